@@ -1,0 +1,18 @@
+package skytile.cluster;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/** What is fixed when a cluster is founded. */
+public record Charter(int tileOrder, double matchRadiusArcsec, int shards, int replicas) {
+  public static final int MAX_TILE_ORDER = 13;
+
+  /** The tile that holds a HEALPix cell of order 29, such as an object's id. */
+  public long tileOf(long objectId) {
+    return objectId >>> (2 * (29 - tileOrder));
+  }
+
+  /** Tiles are scattered, so that every exposure and every dense patch spreads over all nodes. */
+  public int shardOf(long objectId) {
+    return (int) ((HashCommon.murmurHash3(tileOf(objectId)) >>> 1) % shards);
+  }
+}

@@ -1,0 +1,42 @@
+package skytile.exposure;
+
+import java.util.List;
+import java.util.Locale;
+import skytile.world.BadInput;
+
+/** The survey's filters. */
+public enum Band {
+  U(0),
+  G(1),
+  R(2),
+  I(3),
+  Z(4),
+  Y(5);
+
+  private static final List<Band> BY_CODE = List.of(values());
+  private final int code;
+
+  Band(int code) {
+    this.code = code;
+  }
+
+  /** The band's index in the Avro enum, and so its stored form. */
+  public int code() {
+    return code;
+  }
+
+  public String letter() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public static Band ofCode(int code) {
+    return BY_CODE.get(code);
+  }
+
+  public static Band parse(String letter) {
+    return BY_CODE.stream()
+        .filter(band -> band.letter().equals(letter))
+        .findAny()
+        .orElseThrow(() -> new BadInput("band '" + letter + "' is not one of u, g, r, i, z, y"));
+  }
+}

@@ -1,0 +1,33 @@
+package skytile.exposure;
+
+/**
+ * One exposure's detections, as columns that nobody changes. Rows are valid, have their defaults
+ * filled in, and are in rising order of {@link Ids#key key}, and so of id.
+ */
+public record Exposure(
+    long id,
+    double mjd,
+    Band band,
+    int[] keys,
+    double[] ra,
+    double[] dec,
+    float[] flux,
+    float[] fluxErr,
+    int[] flags) {
+  public static final int MAX_DETECTIONS = 2_000_000;
+
+  public int size() {
+    return keys.length;
+  }
+
+  public long alertId(int row) {
+    return Ids.alertId(id, keys[row]);
+  }
+
+  /** What ranks detections: |flux| / fluxErr in 64 bits, or 0 where that is not a finite number. */
+  public static double strength(float flux, float fluxErr) {
+    double ratio = Math.abs((double) flux) / fluxErr;
+    // Adding zero turns -0.0 into 0.0, so that the two tie however they are compared.
+    return Double.isFinite(ratio) ? ratio + 0.0 : 0;
+  }
+}

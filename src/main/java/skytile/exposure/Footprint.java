@@ -1,0 +1,39 @@
+package skytile.exposure;
+
+/** A cone, in degrees, that holds all of an exposure's detections. All zero if it has none. */
+public record Footprint(double ra, double dec, double radiusDeg) {
+  /** Centres the cone on the mean direction, which is right across RA 0 and at the poles. */
+  public static Footprint of(Exposure exposure) {
+    int size = exposure.size();
+    if (size == 0) {
+      return new Footprint(0, 0, 0);
+    }
+    double x = 0;
+    double y = 0;
+    double z = 0;
+    for (int row = 0; row < size; row += 1 + size / 1024) {
+      double ra = Math.toRadians(exposure.ra()[row]);
+      double dec = Math.toRadians(exposure.dec()[row]);
+      x += StrictMath.cos(dec) * StrictMath.cos(ra);
+      y += StrictMath.cos(dec) * StrictMath.sin(ra);
+      z += StrictMath.sin(dec);
+    }
+    double ra = StrictMath.atan2(y, x);
+    double dec = StrictMath.atan2(z, StrictMath.hypot(x, y));
+    double sinDec = Math.sin(dec);
+    double cosDec = Math.cos(dec);
+    double leastCosine = 1;
+    for (int row = 0; row < size; row++) {
+      double sine = Math.sin(Math.toRadians(exposure.dec()[row]));
+      double across = Math.cos(Math.toRadians(exposure.ra()[row]) - ra);
+      leastCosine =
+          Math.min(leastCosine, sinDec * sine + cosDec * Math.sqrt(1 - sine * sine) * across);
+    }
+    // Rounding up to the next thousandth of a degree covers the arc cosine's error near zero.
+    double radiusDeg = Math.toDegrees(Math.acos(Math.max(-1, leastCosine)));
+    return new Footprint(
+        (Math.toDegrees(ra) + 360) % 360,
+        Math.toDegrees(dec),
+        Math.min(180, Math.ceil(radiusDeg * 1000 + 0.1) / 1000));
+  }
+}

@@ -1,0 +1,37 @@
+package skytile.exposure;
+
+/**
+ * An alert's id, which is also its detection's: 35 bits of exposure, 8 of chip and 20 of source.
+ * Chip and source together are the detection's <em>key</em> within its exposure.
+ */
+public final class Ids {
+  public static final long MAX_EXPOSURE = (1L << 35) - 1;
+  public static final int MAX_CHIP = 255;
+  public static final int MAX_SOURCE = (1 << 20) - 1;
+
+  private Ids() {}
+
+  public static int key(int chip, int source) {
+    return chip << 20 | source;
+  }
+
+  public static int chipOf(int key) {
+    return key >>> 20;
+  }
+
+  public static int sourceOf(int key) {
+    return key & MAX_SOURCE;
+  }
+
+  public static long alertId(long exposureId, int key) {
+    return exposureId << 28 | key;
+  }
+
+  public static long exposureOf(long alertId) {
+    return alertId >>> 28;
+  }
+
+  public static int keyOf(long alertId) {
+    return (int) (alertId & ((1 << 28) - 1));
+  }
+}

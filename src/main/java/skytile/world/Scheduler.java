@@ -1,0 +1,17 @@
+package skytile.world;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * A node's clock and its control thread. Tasks run one at a time, so the state that they share
+ * needs no lock, and they must not block. Any thread may submit one. A task that throws stops the
+ * node.
+ */
+public interface Scheduler extends Executor {
+  /** Monotonic time. It drives timeouts alone: no answer's correctness may rest on it. */
+  long nanoTime();
+
+  /** Runs the task on the control thread after the delay. */
+  void schedule(Duration delay, Runnable task);
+}

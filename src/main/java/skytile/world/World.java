@@ -1,0 +1,16 @@
+package skytile.world;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Time, threads and chance, as a node's logic sees them. The simulation runs all of them on one
+ * thread from one seed, so logic never blocks on a future, sleeps or starts a thread.
+ *
+ * @param loop the clock and the control thread
+ * @param workers computing and disk reads that a live exposure or a look-up waits for
+ * @param background a few threads for what can wait: replays, flushes, merges, scrubs and copies
+ * @param random safe on any thread
+ */
+public record World(
+    Scheduler loop, Executor workers, Executor background, RandomGenerator random) {}
