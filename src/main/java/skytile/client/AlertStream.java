@@ -1,0 +1,145 @@
+package skytile.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.world.BadInput;
+import skytile.world.Unavailable;
+
+/**
+ * The alert stream, which resumes on another node after a cut or a silence, just past the last
+ * event that it handed out. It never drops a repeat, so what it yields is what the nodes sent. One
+ * thread reads; any may close.
+ */
+public final class AlertStream implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AlertStream.class);
+  private static final Duration PAUSE_AFTER_A_ROUND = Duration.ofMillis(250);
+
+  private final HttpClient http;
+  private final List<URI> nodes;
+  private final Queue<StreamEvent> ready = new ArrayDeque<>();
+  private final Subscription subscription;
+  private final Position position;
+  private int failures;
+  private @Nullable Container container;
+  private volatile @Nullable WatchedInput body;
+  private volatile boolean closed;
+
+  AlertStream(HttpClient http, List<URI> nodes, Subscription subscription) {
+    this.http = http;
+    this.nodes = nodes;
+    this.subscription = subscription;
+    this.position = new Position(subscription);
+  }
+
+  /**
+   * Waits for the next event. Empty once the stream has reached its {@code until}, or is closed.
+   *
+   * @throws BadInput if a node refuses the subscription
+   * @throws Unavailable if no node has served it for the subscription's patience
+   */
+  public Optional<StreamEvent> next() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + subscription.patience().toNanos();
+    for (int tries = 1; ready.isEmpty() && !closed; tries++) {
+      try {
+        if (container == null) {
+          container = connect();
+        }
+        if (!ready.addAll(container.nextBlock())) {
+          close();
+        }
+      } catch (IOException e) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        if (!closed) {
+          moveOn(e, tries, deadlineNanos);
+        }
+      }
+    }
+    if (closed) {
+      disconnect();
+      return Optional.empty();
+    }
+    StreamEvent event = ready.remove();
+    position.pass(event);
+    return Optional.of(event);
+  }
+
+  /** How often a connection has failed so far. */
+  public int failures() {
+    return failures;
+  }
+
+  private void moveOn(IOException cause, int tries, long deadlineNanos)
+      throws InterruptedException {
+    String what = node() + ": " + cause;
+    disconnect();
+    container = null;
+    failures++;
+    if (System.nanoTime() - deadlineNanos > 0) {
+      throw new Unavailable("no node serves the alert stream; the last was " + what);
+    }
+    if (tries == 1) {
+      LOG.info("resuming the alert stream, after {}", what);
+    }
+    if (tries % nodes.size() == 0) {
+      Thread.sleep(PAUSE_AFTER_A_ROUND);
+    }
+  }
+
+  private URI node() {
+    return nodes.get((subscription.firstNode() + failures) % nodes.size());
+  }
+
+  private Container connect() throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(node().resolve(position.target())).timeout(subscription.silence());
+    subscription
+        .body()
+        .ifPresent(
+            multipart ->
+                request
+                    .header("Content-Type", multipart.contentType())
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(multipart.bytes())));
+    HttpResponse<InputStream> response =
+        http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+    WatchedInput input = new WatchedInput(response.body(), subscription.silence());
+    body = input;
+    if (response.statusCode() != 200) {
+      Reply reply =
+          new Reply(node(), response.statusCode(), response.headers(), input.readAllBytes());
+      if (reply.isFinal() && reply.status() != 429) {
+        close();
+        throw new BadInput(reply.message());
+      }
+      throw new IOException(reply.status() + " " + reply.message());
+    }
+    response.headers().firstValueAsLong("Skytile-From").ifPresent(position::startsAt);
+    return new Container(input);
+  }
+
+  private void disconnect() {
+    WatchedInput open = body;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    disconnect();
+  }
+}

@@ -1,0 +1,155 @@
+package skytile.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import skytile.world.BadInput;
+import skytile.world.Unavailable;
+
+/** A cluster's public HTTP interface, on whichever node answers. Safe for any number of threads. */
+public final class Client implements AutoCloseable {
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration READ_PATIENCE = Duration.ofSeconds(30);
+  private static final int SLOW_UPLOAD_BYTES_PER_MILLI = 10_000;
+
+  /** The marks of {@code /v1/status}, and the whole of its answer. */
+  public record Status(long lastSaved, long lastPublished, long backlog, JsonNode json) {}
+
+  /** One entry of {@code /v1/exposures}. */
+  public record SavedExposure(long exposureId, double mjd, String band, int alerts) {}
+
+  private final Endpoints endpoints;
+  private final HttpClient http;
+  private final Failover failover;
+
+  public Client(Endpoints endpoints) {
+    this.endpoints = endpoints;
+    this.http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(5))
+            .sslContext(endpoints.tls())
+            .build();
+    this.failover = new Failover(http, endpoints.nodes());
+  }
+
+  public Endpoints endpoints() {
+    return endpoints;
+  }
+
+  /**
+   * Sends an exposure, again and to other nodes while its fate is unknown, and waits out a full
+   * backlog. So the outcome is {@code Unknown} or {@code Backlogged} only once patience runs out.
+   */
+  public Outcome save(Upload upload, Duration patience) throws InterruptedException {
+    return save(upload, patience, _ -> {});
+  }
+
+  /** The same, telling a witness how each single request ended. */
+  public Outcome save(Upload upload, Duration patience, Consumer<Reply> witness)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    Duration silence = SILENCE.plusMillis(upload.body().length / SLOW_UPLOAD_BYTES_PER_MILLI);
+    Function<URI, HttpRequest> put =
+        node ->
+            authorized(request(node, upload.target()))
+                .timeout(REQUEST_TIMEOUT.plus(silence))
+                .header("Content-Type", upload.contentType())
+                .PUT(HttpRequest.BodyPublishers.ofByteArray(upload.body()))
+                .build();
+    while (true) {
+      Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+      Outcome outcome = Outcome.of(failover.ask(put, silence, left, witness));
+      if (!(outcome instanceof Outcome.Backlogged(Duration retryAfter))
+          || retryAfter.toNanos() >= deadlineNanos - System.nanoTime()) {
+        return outcome;
+      }
+      Thread.sleep(retryAfter);
+    }
+  }
+
+  /** The first final reply to a GET of a path with its query, or the last 503 or silence. */
+  public Reply get(String target, String accept, Duration patience) throws InterruptedException {
+    return failover.ask(
+        node -> request(node, target).header("Accept", accept).build(), SILENCE, patience, _ -> {});
+  }
+
+  /** The same for a POST with the token, which must be safe to repeat. */
+  public Reply post(String target, String contentType, byte[] body, Duration patience)
+      throws InterruptedException {
+    return failover.ask(
+        node ->
+            authorized(request(node, target))
+                .header("Content-Type", contentType)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                .build(),
+        SILENCE,
+        patience,
+        _ -> {});
+  }
+
+  /** The answer to a GET that is expected to succeed. */
+  public JsonNode json(String target) throws InterruptedException {
+    Reply reply = get(target, "application/json", READ_PATIENCE);
+    if (reply.status() == 200) {
+      return reply.json();
+    }
+    throw reply.isFinal()
+        ? new BadInput(reply.message())
+        : new Unavailable("no node can answer; the last was " + reply);
+  }
+
+  public Status status() throws InterruptedException {
+    JsonNode json = json("/v1/status");
+    return new Status(
+        json.required("lastSaved").asLong(),
+        json.required("lastPublished").asLong(),
+        json.required("backlog").asLong(),
+        json);
+  }
+
+  /** Every saved exposure at or past this id, in order. */
+  public List<SavedExposure> exposures(long fromId) throws InterruptedException {
+    List<SavedExposure> all = new ArrayList<>();
+    for (long from = fromId; ; from = all.getLast().exposureId() + 1) {
+      JsonNode page = json("/v1/exposures?limit=1000&from=" + from);
+      for (JsonNode each : page.required("exposures")) {
+        all.add(
+            new SavedExposure(
+                each.required("exposureId").asLong(),
+                each.required("mjd").asDouble(),
+                each.required("band").asText(),
+                each.required("alerts").asInt()));
+      }
+      if (!page.hasNonNull("next")) {
+        return all;
+      }
+    }
+  }
+
+  /** Opens nothing until the first event is asked for. */
+  public AlertStream alerts(Subscription subscription) {
+    return new AlertStream(http, endpoints.nodes(), subscription);
+  }
+
+  private static HttpRequest.Builder request(URI node, String target) {
+    return HttpRequest.newBuilder(node.resolve(target)).timeout(REQUEST_TIMEOUT);
+  }
+
+  private HttpRequest.Builder authorized(HttpRequest.Builder request) {
+    endpoints.token().ifPresent(token -> request.header("Authorization", "Bearer " + token));
+    return request;
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

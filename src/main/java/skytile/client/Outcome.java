@@ -1,0 +1,36 @@
+package skytile.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+
+/** What became of an upload. A refusal speaks for its own request, not for earlier ones. */
+public sealed interface Outcome {
+  /** On the disks of a majority: just now (201), or before, if this was a {@code repeat} (200). */
+  record Saved(boolean repeat, JsonNode answer) implements Outcome {}
+
+  /** Not saved, and sending the same again will not help: 400, 401, 409, 413 or 415. */
+  record Refused(int status, String message) implements Outcome {}
+
+  /** Not saved, because the previous exposure is not saved yet (425). */
+  record TooEarly(long lastSaved) implements Outcome {}
+
+  /** Not saved, because the backlog is at its bound (429). */
+  record Backlogged(Duration retryAfter) implements Outcome {}
+
+  /** It may or may not be saved (503, or no answer). */
+  record Unknown(String cause) implements Outcome {}
+
+  static Outcome of(Reply reply) {
+    return switch (reply.status()) {
+      case 200, 201 -> new Saved(reply.status() == 200, reply.json());
+      case 425 -> new TooEarly(reply.json().path("lastSaved").asLong());
+      case 429 ->
+          new Backlogged(
+              Duration.ofSeconds(reply.headers().firstValueAsLong("Retry-After").orElse(1)));
+      default ->
+          reply.isFinal()
+              ? new Refused(reply.status(), reply.message())
+              : new Unknown(reply.toString());
+    };
+  }
+}

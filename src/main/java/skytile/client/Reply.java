@@ -1,0 +1,46 @@
+package skytile.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpHeaders;
+import java.util.Map;
+
+/** What one node said to one request. The status is 0 if it said nothing, and the body says why. */
+public record Reply(URI node, int status, HttpHeaders headers, byte[] body) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  static Reply none(URI node, Object cause) {
+    return new Reply(
+        node, 0, HttpHeaders.of(Map.of(), (_, _) -> true), cause.toString().getBytes(UTF_8));
+  }
+
+  /** Whether asking again, or asking another node, would be pointless. */
+  public boolean isFinal() {
+    return status != 0 && status < 500 && status != 408;
+  }
+
+  /** The body as JSON, or a missing node if it is something else. */
+  public JsonNode json() {
+    try {
+      return JSON.readTree(body);
+    } catch (IOException e) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  /** The node's own words for what went wrong. */
+  public String message() {
+    JsonNode json = json();
+    return json.path("message").asText(json.path("error").asText(new String(body, UTF_8).strip()));
+  }
+
+  @Override
+  public String toString() {
+    return "%s: %s (%s)".formatted(node, status == 0 ? "no answer" : status, message());
+  }
+}

@@ -1,0 +1,53 @@
+package skytile.client;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What a subscriber asks of {@code /v1/alerts}.
+ *
+ * @param parameters such as {@code from}, {@code until} and {@code where}
+ * @param body a multipart body with a watchlist or a region, which makes the request a POST
+ * @param firstNode the node to try first, modulo their number
+ * @param silence how long a node may send nothing, heartbeats included, before another is tried
+ * @param patience how long all nodes together may fail before the stream gives up
+ */
+public record Subscription(
+    Map<String, String> parameters,
+    Optional<Body> body,
+    int firstNode,
+    Duration silence,
+    Duration patience) {
+  public record Body(String contentType, byte[] bytes) {}
+
+  /** All alerts from now on, for ever. Nodes send a heartbeat every 10 s. */
+  public static Subscription live() {
+    return new Subscription(
+        Map.of(), Optional.empty(), 0, Duration.ofSeconds(15), Duration.ofDays(36_500));
+  }
+
+  /** All alerts of these exposures, both included. */
+  public static Subscription range(long fromExposure, long untilExposure) {
+    return live().with("from", fromExposure).with("until", untilExposure);
+  }
+
+  public Subscription with(String parameter, Object value) {
+    Map<String, String> more = new TreeMap<>(parameters);
+    more.put(parameter, value.toString());
+    return new Subscription(more, body, firstNode, silence, patience);
+  }
+
+  public Subscription narrowedBy(Body multipart) {
+    return new Subscription(parameters, Optional.of(multipart), firstNode, silence, patience);
+  }
+
+  public Subscription startingOn(int node) {
+    return new Subscription(parameters, body, node, silence, patience);
+  }
+
+  public Subscription givingUpAfter(Duration outage) {
+    return new Subscription(parameters, body, firstNode, silence, outage);
+  }
+}

@@ -1,0 +1,36 @@
+package skytile.client;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One exposure, as it is sent.
+ *
+ * @param parameters the optional ones: {@code previous}, {@code chips}, {@code jump}, {@code
+ *     badRows}
+ */
+public record Upload(
+    long exposureId,
+    double mjd,
+    String band,
+    String contentType,
+    byte[] body,
+    Map<String, String> parameters) {
+  public static final String CSV = "text/csv";
+  public static final String AVRO = "application/avro";
+
+  public Upload(long exposureId, double mjd, String band, String contentType, byte[] body) {
+    this(exposureId, mjd, band, contentType, body, Map.of());
+  }
+
+  public Upload with(String parameter, Object value) {
+    Map<String, String> more = new TreeMap<>(parameters);
+    more.put(parameter, value.toString());
+    return new Upload(exposureId, mjd, band, contentType, body, more);
+  }
+
+  String target() {
+    return "/v1/exposures/%d?%s"
+        .formatted(exposureId, Query.encode(with("mjd", mjd).with("band", band).parameters));
+  }
+}
