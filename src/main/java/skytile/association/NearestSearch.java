@@ -1,0 +1,179 @@
+package skytile.association;
+
+import skytile.sky.Healpix;
+import skytile.sky.Squares;
+
+/**
+ * Finds the nearest point that a subclass accepts, among points sorted by {@link Squares} grid
+ * cell. The sorted keys are an implicit quadtree, which is searched from the query outwards within
+ * a square that shrinks with each find, so a pile-up costs little more than empty sky.
+ *
+ * <p>A search holds one query's state, so each chunk of work makes its own.
+ */
+abstract class NearestSearch implements Squares.Visitor {
+  static final int NONE = -1;
+
+  private static final int SCAN_LENGTH = 8;
+
+  // Interleaved cells compare along one axis once the other's bits are masked off.
+  private static final long FACE = -1L << (2 * Squares.ORDER);
+  private static final long X_AXIS = FACE | Healpix.cell(Squares.ORDER, 0, -1, 0);
+  private static final long Y_AXIS = FACE | Healpix.cell(Squares.ORDER, 0, 0, -1);
+
+  private final long[] keys;
+  private final int fineBits;
+
+  /** Where the last search began. Queries come in sky order, so the next begins nearby. */
+  private int finger;
+
+  private double cellsPerRadian;
+  private int best;
+  private double bestChordSquared;
+  private int face;
+  private int x;
+  private int y;
+  private long middleCell;
+  private long lowCell;
+  private long highCell;
+
+  /** Each key is a grid cell followed by {@code fineBits} bits that do not matter here. */
+  NearestSearch(long[] keys, int fineBits) {
+    this.keys = keys;
+    this.fineBits = fineBits;
+  }
+
+  abstract double chordSquared(int point);
+
+  /** Asked only of a point that would be the best so far. */
+  abstract boolean accepts(int point);
+
+  /** Among points at one distance, the lowest rank wins. */
+  abstract int rank(int point);
+
+  /**
+   * The nearest accepted point within a limit, inclusive, of a query in this grid cell. If none
+   * beats {@code incumbent}, a point at the limit or {@link #NONE}, the answer is that.
+   */
+  final int nearest(long cell, double limitChordSquared, int incumbent) {
+    best = incumbent;
+    bestChordSquared = limitChordSquared;
+    if (keys.length > 0) {
+      cellsPerRadian = Squares.cellsPerRadian(cell, Math.sqrt(limitChordSquared));
+      Squares.around(cell, reach(), this);
+    }
+    return best;
+  }
+
+  /** The distance of the last search's answer. */
+  final double bestChordSquared() {
+    return bestChordSquared;
+  }
+
+  @Override
+  public final void square(int face, int x, int y) {
+    this.face = face;
+    this.x = x;
+    this.y = y;
+    middleCell = clippedCell(0);
+    fitSquare();
+    finger = gallopTo(middleCell);
+    int from = finger;
+    for (int step = 1; from > 0 && cell(from - 1) >= lowCell; step *= 2) {
+      from = Math.max(0, from - step);
+    }
+    int to = finger;
+    for (int step = 1; to < keys.length && cell(to) <= highCell; step *= 2) {
+      to = Math.min(keys.length, to + step);
+    }
+    search(from, to);
+  }
+
+  /** The first point at or after a cell, in time that follows its distance from the finger. */
+  private int gallopTo(long cell) {
+    int low = finger;
+    int high = finger;
+    for (int step = 1; low > 0 && cell(low - 1) >= cell; step *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
+    for (int step = 1; high < keys.length && cell(high) < cell; step *= 2) {
+      low = high + 1;
+      high = Math.min(keys.length, high + step);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (cell(middle) < cell) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private void search(int from, int to) {
+    if (to - from <= SCAN_LENGTH) {
+      for (int point = from; point < to; point++) {
+        if (overlaps(cell(point), cell(point))) {
+          consider(point);
+        }
+      }
+      return;
+    }
+    long first = cell(from);
+    long last = cell(to - 1);
+    long varying = Long.MAX_VALUE >>> (Long.numberOfLeadingZeros(first ^ last) - 1);
+    if (last < lowCell || first > highCell || !overlaps(first & ~varying, first | varying)) {
+      return;
+    }
+    int middle = (from + to) >>> 1;
+    if (middleCell < cell(middle)) {
+      search(from, middle);
+      search(middle, to);
+    } else {
+      search(middle, to);
+      search(from, middle);
+    }
+  }
+
+  /** Whether the square meets the rectangle with these corners. */
+  private boolean overlaps(long low, long high) {
+    long anyNegative =
+        ((high & X_AXIS) - (lowCell & X_AXIS))
+            | ((high & Y_AXIS) - (lowCell & Y_AXIS))
+            | ((highCell & X_AXIS) - (low & X_AXIS))
+            | ((highCell & Y_AXIS) - (low & Y_AXIS));
+    return anyNegative >= 0;
+  }
+
+  private void consider(int point) {
+    double chordSquared = chordSquared(point);
+    boolean better =
+        chordSquared < bestChordSquared
+            || (chordSquared == bestChordSquared && (best == NONE || rank(point) < rank(best)));
+    if (better && accepts(point)) {
+      best = point;
+      bestChordSquared = chordSquared;
+      fitSquare();
+    }
+  }
+
+  private void fitSquare() {
+    int reach = reach();
+    lowCell = clippedCell(-reach);
+    highCell = clippedCell(reach);
+  }
+
+  // At these angles a chord is its arc to ten digits, well inside the stretch's own margin.
+  private int reach() {
+    return Squares.reach(Math.sqrt(bestChordSquared) * cellsPerRadian);
+  }
+
+  private long clippedCell(int offset) {
+    return Healpix.cell(Squares.ORDER, face, Squares.clip(x + offset), Squares.clip(y + offset));
+  }
+
+  private long cell(int point) {
+    return keys[point] >>> fineBits;
+  }
+}

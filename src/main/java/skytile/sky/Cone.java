@@ -1,0 +1,63 @@
+package skytile.sky;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** The directions within a radius of a centre, inclusive. 180 degrees or more is the whole sky. */
+public final class Cone {
+  public static final double WHOLE_SKY_ARCSEC = 180 * 3600;
+
+  /** No point of a cell is further from its centre than this many radians, over 2^order. */
+  private static final double CELL_REACH = 1.1;
+
+  /** The cover's cells reach at most this share of the radius. */
+  private static final double COVER_PRECISION = 1.0 / 16;
+
+  private final Vector centre;
+  private final double radians;
+  private final double chordSquared;
+
+  public Cone(Vector centre, double radiusArcsec) {
+    if (!(radiusArcsec >= 0)) {
+      throw new IllegalArgumentException("not a radius: " + radiusArcsec);
+    }
+    this.centre = centre;
+    this.radians = Vector.radians(Math.min(radiusArcsec, WHOLE_SKY_ARCSEC));
+    this.chordSquared =
+        radiusArcsec >= WHOLE_SKY_ARCSEC
+            ? Double.POSITIVE_INFINITY
+            : Vector.chordSquaredOf(radiusArcsec);
+  }
+
+  public boolean contains(Vector direction) {
+    return centre.chordSquared(direction) <= chordSquared;
+  }
+
+  /**
+   * Ids of order 29 that hold the whole cone and a thin rim about it: sorted, disjoint pairs of an
+   * inclusive start and an exclusive end, a few hundred at most.
+   */
+  public long[] cover() {
+    LongArrayList ranges = new LongArrayList();
+    for (int face = 0; face < 12; face++) {
+      cover(0, face, ranges);
+    }
+    return ranges.toLongArray();
+  }
+
+  // Only distances decide, never neighbours, so no place on the sky is a special case.
+  private void cover(int order, long cell, LongArrayList ranges) {
+    double reach = CELL_REACH / (1L << order);
+    double distance = Vector.radians(centre.separationArcsec(Healpix.centreVector(order, cell)));
+    if (distance - reach > radians) {
+      return;
+    }
+    boolean inside = Math.min(distance + reach, Math.PI) <= radians;
+    if (inside || reach <= radians * COVER_PRECISION || order == Healpix.MAX_ORDER) {
+      Ranges.append(ranges, Healpix.firstId(order, cell), Healpix.firstId(order, cell + 1));
+      return;
+    }
+    for (int child = 0; child < 4; child++) {
+      cover(order + 1, 4 * cell + child, ranges);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package skytile.sky;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** Sets of ids, as sorted, disjoint pairs of an inclusive start and an exclusive end. */
+public final class Ranges {
+  private Ranges() {}
+
+  /** Adds a range that starts no earlier than the last one, and joins the two if they meet. */
+  public static void append(LongArrayList ranges, long start, long end) {
+    int last = ranges.size() - 1;
+    if (last > 0 && start <= ranges.getLong(last)) {
+      ranges.set(last, Math.max(end, ranges.getLong(last)));
+    } else {
+      ranges.add(start);
+      ranges.add(end);
+    }
+  }
+
+  /** Whether ranges that {@link #append} built hold an id. */
+  public static boolean contains(long[] ranges, long id) {
+    int found = Arrays.binarySearch(ranges, id);
+    int boundsUpToId = found >= 0 ? found + 1 : -found - 1;
+    return boundsUpToId % 2 == 1;
+  }
+}

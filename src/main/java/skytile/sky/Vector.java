@@ -1,0 +1,57 @@
+package skytile.sky;
+
+/**
+ * A direction, as a unit vector. All of it uses {@link StrictMath}, so every machine gets the same
+ * bits. Distances are compared as squared chords, which keep their precision at tiny angles and
+ * know nothing of poles or of RA 0.
+ */
+public record Vector(double x, double y, double z) {
+  private static final double ARCSEC_PER_DEGREE = 3600;
+  private static final Vector GALACTIC_POLE = of(192.85947789477606, 27.128252414968028);
+
+  public static Vector of(double raDeg, double decDeg) {
+    double ra = Math.toRadians(raDeg);
+    double dec = Math.toRadians(decDeg);
+    double cosDec = StrictMath.cos(dec);
+    return new Vector(
+        cosDec * StrictMath.cos(ra), cosDec * StrictMath.sin(ra), StrictMath.sin(dec));
+  }
+
+  public static double radians(double arcsec) {
+    return Math.toRadians(arcsec / ARCSEC_PER_DEGREE);
+  }
+
+  /** (2 sin(r/2))²: what {@link #chordSquared(Vector)} gives for directions this far apart. */
+  public static double chordSquaredOf(double arcsec) {
+    double chord = 2 * StrictMath.sin(radians(arcsec) / 2);
+    return chord * chord;
+  }
+
+  /** dx² + dy² + dz², summed in that order. */
+  public double chordSquared(Vector other) {
+    return chordSquared(other.x, other.y, other.z);
+  }
+
+  public double chordSquared(double otherX, double otherY, double otherZ) {
+    double dx = x - otherX;
+    double dy = y - otherY;
+    double dz = z - otherZ;
+    return dx * dx + dy * dy + dz * dz;
+  }
+
+  public double separationArcsec(Vector other) {
+    double halfChord = Math.min(1, Math.sqrt(chordSquared(other)) / 2);
+    return Math.toDegrees(2 * StrictMath.asin(halfChord)) * ARCSEC_PER_DEGREE;
+  }
+
+  public double galacticLatitudeDeg() {
+    double sine = x * GALACTIC_POLE.x + y * GALACTIC_POLE.y + z * GALACTIC_POLE.z;
+    return Math.toDegrees(StrictMath.asin(Math.clamp(sine, -1.0, 1.0)));
+  }
+
+  public Position position() {
+    return new Position(
+        Position.wrapRa(Math.toDegrees(StrictMath.atan2(y, x))),
+        Math.toDegrees(StrictMath.atan2(z, Math.sqrt(x * x + y * y))));
+  }
+}
