@@ -40,28 +40,96 @@ public final class DetectionCodec {
 
   /** The offset at which a light curve's records of exposures later than the given one begin. */
   public static int endOfExposure(byte[] curve, int from, int to, long exposureId) {
-    int at = from;
-    while (at < to && Ids.exposureOf(readVarint(curve, at)) <= exposureId) {
-      at = skipVarint(curve, skipVarint(curve, at) + 33);
-    }
-    return at;
-  }
-
-  private static long readVarint(byte[] bytes, int offset) {
-    long zigzag = 0;
-    for (int at = offset, shift = 0; ; at++, shift += 7) {
-      zigzag |= (bytes[at] & 0x7fL) << shift;
-      if (bytes[at] >= 0) {
-        return zigzag >>> 1 ^ -(zigzag & 1);
+    Reader reader = new Reader(curve, from, to);
+    while (reader.next()) {
+      if (Ids.exposureOf(reader.id()) > exposureId) {
+        return reader.start();
       }
     }
+    return to;
   }
 
-  private static int skipVarint(byte[] bytes, int offset) {
-    int at = offset;
-    while (bytes[at] < 0) {
-      at++;
+  /** A cursor over records that lie end to end. It starts before the first. */
+  public static final class Reader {
+    private final byte[] bytes;
+    private final int limit;
+    private int start;
+    private int fixed;
+    private int end;
+    private long id;
+    private int flags;
+
+    public Reader(byte[] bytes, int from, int to) {
+      this.bytes = bytes;
+      this.end = from;
+      this.limit = to;
     }
-    return at + 1;
+
+    /** Moves to the next record, and says whether there is one. */
+    public boolean next() {
+      if (end >= limit) {
+        return false;
+      }
+      start = end;
+      id = varint();
+      fixed = end;
+      end += 33;
+      flags = (int) varint();
+      return true;
+    }
+
+    private long varint() {
+      int at = end;
+      byte last = bytes[at++];
+      long zigzag = last & 0x7f;
+      for (int shift = 7; last < 0; shift += 7) {
+        last = bytes[at++];
+        zigzag |= (last & 0x7fL) << shift;
+      }
+      end = at;
+      return zigzag >>> 1 ^ -(zigzag & 1);
+    }
+
+    /** The offset of the record's first byte. */
+    public int start() {
+      return start;
+    }
+
+    /** The offset after the record's last byte. */
+    public int end() {
+      return end;
+    }
+
+    public long id() {
+      return id;
+    }
+
+    public double mjd() {
+      return (double) DOUBLE.get(bytes, fixed);
+    }
+
+    public int bandCode() {
+      return bytes[fixed + 8] >> 1;
+    }
+
+    public double ra() {
+      return (double) DOUBLE.get(bytes, fixed + 9);
+    }
+
+    public double dec() {
+      return (double) DOUBLE.get(bytes, fixed + 17);
+    }
+
+    public float flux() {
+      return Float.intBitsToFloat((int) INT.get(bytes, fixed + 25));
+    }
+
+    public float fluxErr() {
+      return Float.intBitsToFloat((int) INT.get(bytes, fixed + 29));
+    }
+
+    public int flags() {
+      return flags;
+    }
   }
 }

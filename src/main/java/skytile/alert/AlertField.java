@@ -1,0 +1,71 @@
+package skytile.alert;
+
+import java.util.List;
+import java.util.Optional;
+
+/** The scalar fields of an alert and of its detection, in the order in which they are encoded. */
+public enum AlertField {
+  ALERT_ID("alertId", Type.ID),
+  OBJECT_ID("objectId", Type.ID),
+  EXPOSURE_ID("exposureId", Type.INT),
+  DETECTION_ID("detectionId", Type.ID),
+  MJD("mjd", Type.DOUBLE),
+  BAND("band", Type.BAND),
+  RA("ra", Type.DOUBLE),
+  DEC("dec", Type.DOUBLE),
+  FLUX("flux", Type.FLOAT),
+  FLUX_ERR("fluxErr", Type.FLOAT),
+  FLAGS("flags", Type.FLAGS),
+  IS_PRIMARY("isPrimary", Type.BOOLEAN),
+  N_HISTORY("nHistory", Type.INT),
+  SCORE("score", Type.FLOAT),
+  OUTBURST("outburst", Type.FLOAT),
+  N_NIGHTS("nNights", Type.INT),
+  FIRST_MJD("firstMjd", Type.DOUBLE),
+  DAYS_SINCE_PREVIOUS("daysSincePrevious", Type.DOUBLE),
+  SEPARATION_ARCSEC("separationArcsec", Type.FLOAT),
+  BASELINE_FLUX("baselineFlux", Type.FLOAT),
+  PEAK_FLUX("peakFlux", Type.FLOAT),
+  RISE_30("rise30", Type.FLOAT),
+  RISE_180("rise180", Type.FLOAT);
+
+  public static final List<AlertField> ALL = List.of(values());
+
+  /** How a field is encoded and shown. */
+  public enum Type {
+    /** A whole number that a double cannot hold. */
+    ID,
+    INT,
+    /** 32 bits, unsigned. */
+    FLAGS,
+    BOOLEAN,
+    BAND,
+    FLOAT,
+    DOUBLE;
+
+    public boolean isReal() {
+      return this == FLOAT || this == DOUBLE;
+    }
+  }
+
+  private final String fieldName;
+  private final Type type;
+
+  AlertField(String fieldName, Type type) {
+    this.fieldName = fieldName;
+    this.type = type;
+  }
+
+  /** The name in the schema. */
+  public String fieldName() {
+    return fieldName;
+  }
+
+  public Type type() {
+    return type;
+  }
+
+  public static Optional<AlertField> named(String name) {
+    return ALL.stream().filter(field -> field.fieldName.equals(name)).findAny();
+  }
+}

@@ -1,0 +1,122 @@
+package skytile.alert;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.io.SerializedString;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import skytile.exposure.Band;
+
+/**
+ * Alerts and light curves as strict JSON: ids are strings, flags are unsigned, and a number that is
+ * not finite is null.
+ */
+public final class AlertJson {
+  private record Field(SerializableString name, AlertField.Type type) {}
+
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build();
+  private static final List<Field> IDS = fields(AlertField.ALERT_ID, AlertField.EXPOSURE_ID);
+  private static final List<Field> DETECTION = fields(AlertField.DETECTION_ID, AlertField.FLAGS);
+  private static final List<Field> SUMMARY = fields(AlertField.IS_PRIMARY, AlertField.RISE_180);
+
+  private AlertJson() {}
+
+  /** Turns Avro alerts that lie end to end into one line each. */
+  public static byte[] lines(byte[] alerts, int length) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream(4 * length);
+    try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
+      BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, 0, length, null);
+      while (!in.isEnd()) {
+        writeAlert(json, in);
+        json.writeRaw('\n');
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.toByteArray();
+  }
+
+  /** Writes the Avro alert that begins at the offset as an object. */
+  public static void writeAlert(JsonGenerator json, byte[] alert, int offset) throws IOException {
+    writeAlert(
+        json, DecoderFactory.get().binaryDecoder(alert, offset, alert.length - offset, null));
+  }
+
+  /** Writes a light curve as an array. */
+  public static void writeDetections(JsonGenerator json, byte[] curve, int from, int to)
+      throws IOException {
+    BinaryDecoder in = DecoderFactory.get().binaryDecoder(curve, from, to - from, null);
+    json.writeStartArray();
+    while (!in.isEnd()) {
+      writeDetection(json, in);
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeAlert(JsonGenerator json, BinaryDecoder in) throws IOException {
+    json.writeStartObject();
+    write(json, in, IDS);
+    json.writeFieldName("detection");
+    writeDetection(json, in);
+    write(json, in, SUMMARY);
+    json.writeArrayFieldStart("history");
+    for (long count = in.readLong(); count > 0; count = in.readLong()) {
+      for (long i = 0; i < count; i++) {
+        writeDetection(json, in);
+      }
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  private static void writeDetection(JsonGenerator json, BinaryDecoder in) throws IOException {
+    json.writeStartObject();
+    write(json, in, DETECTION);
+    json.writeEndObject();
+  }
+
+  private static void write(JsonGenerator json, BinaryDecoder in, List<Field> fields)
+      throws IOException {
+    for (Field field : fields) {
+      json.writeFieldName(field.name());
+      switch (field.type()) {
+        case ID -> json.writeString(Long.toString(in.readLong()));
+        case INT -> json.writeNumber(in.readLong());
+        case FLAGS -> json.writeNumber(Integer.toUnsignedLong(in.readInt()));
+        case BOOLEAN -> json.writeBoolean(in.readBoolean());
+        case BAND -> json.writeString(Band.ofCode(in.readInt()).letter());
+        case FLOAT -> {
+          float value = in.readFloat();
+          if (Float.isFinite(value)) {
+            json.writeNumber(value);
+          } else {
+            json.writeNull();
+          }
+        }
+        case DOUBLE -> {
+          double value = in.readDouble();
+          if (Double.isFinite(value)) {
+            json.writeNumber(value);
+          } else {
+            json.writeNull();
+          }
+        }
+      }
+    }
+  }
+
+  private static List<Field> fields(AlertField first, AlertField last) {
+    return AlertField.ALL
+        .subList(AlertField.ALL.indexOf(first), AlertField.ALL.indexOf(last) + 1)
+        .stream()
+        .map(field -> new Field(new SerializedString(field.fieldName()), field.type()))
+        .toList();
+  }
+}

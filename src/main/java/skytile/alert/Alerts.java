@@ -1,0 +1,74 @@
+package skytile.alert;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Encoded alerts, with their histories kept apart, so that a stored light curve is not copied on
+ * its way and twins share one. An alert is its head, and if it has a history, that and a zero byte.
+ * A head is the scalar fields and the count that opens the history's array.
+ *
+ * @param heads end to end
+ */
+public record Alerts(
+    byte[] heads, int[] headEnds, byte[] histories, int[] historyStarts, int[] historyEnds) {
+
+  public int size() {
+    return headEnds.length;
+  }
+
+  public int headStart(int row) {
+    return row == 0 ? 0 : headEnds[row - 1];
+  }
+
+  public int length(int row) {
+    int history = historyEnds[row] - historyStarts[row];
+    return headEnds[row] - headStart(row) + history + (history > 0 ? 1 : 0);
+  }
+
+  public void writeHead(int row, ByteBuffer out) {
+    out.put(heads, headStart(row), headEnds[row] - headStart(row));
+  }
+
+  public void write(int row, ByteBuffer out) {
+    writeHead(row, out);
+    if (historyEnds[row] > historyStarts[row]) {
+      out.put(histories, historyStarts[row], historyEnds[row] - historyStarts[row]).put((byte) 0);
+    }
+  }
+
+  public byte[] bytes(int row) {
+    ByteBuffer out = ByteBuffer.allocate(length(row));
+    write(row, out);
+    return out.array();
+  }
+
+  /** The same alerts, without the bytes that none of them refers to, if those are many. */
+  Alerts compact() {
+    long used = 0;
+    for (int row = 0; row < size(); row++) {
+      used += sharesHistoryWithPrevious(row) ? 0 : historyEnds[row] - historyStarts[row];
+    }
+    if (used >= histories.length * 0.75) {
+      return this;
+    }
+    ByteBuffer kept = ByteBuffer.allocate((int) used);
+    int[] starts = new int[size()];
+    int[] ends = new int[size()];
+    for (int row = 0; row < size(); row++) {
+      if (sharesHistoryWithPrevious(row)) {
+        starts[row] = starts[row - 1];
+      } else {
+        starts[row] = kept.position();
+        kept.put(histories, historyStarts[row], historyEnds[row] - historyStarts[row]);
+      }
+      ends[row] = kept.position();
+    }
+    return new Alerts(heads, headEnds, kept.array(), starts, ends);
+  }
+
+  private boolean sharesHistoryWithPrevious(int row) {
+    return row > 0
+        && historyStarts[row] == historyStarts[row - 1]
+        && historyEnds[row] == historyEnds[row - 1];
+  }
+}

@@ -1,0 +1,52 @@
+package skytile.alert;
+
+import java.util.Arrays;
+import skytile.exposure.DetectionCodec;
+import skytile.exposure.Ids;
+
+/**
+ * An object's detections before one exposure, as columns that the summary and the scores read. One
+ * instance serves object after object, so its arrays are longer than {@link #size}.
+ */
+final class History {
+  int size;
+  double[] mjd = new double[256];
+  byte[] band = new byte[256];
+  float[] flux = new float[256];
+  float[] fluxErr = new float[256];
+
+  /** How many of the detections have a flag set. */
+  int flagged;
+
+  /** Reads a light curve up to the exposure, and returns the offset at which it stopped. */
+  int read(byte[] curve, int from, int to, long exposureId) {
+    long firstId = Ids.alertId(exposureId, 0);
+    DetectionCodec.Reader reader = new DetectionCodec.Reader(curve, from, to);
+    int count = 0;
+    int withFlags = 0;
+    int end = from;
+    while (reader.next() && reader.id() < firstId) {
+      if (count == mjd.length) {
+        grow();
+      }
+      mjd[count] = reader.mjd();
+      band[count] = (byte) reader.bandCode();
+      flux[count] = reader.flux();
+      fluxErr[count] = reader.fluxErr();
+      withFlags += reader.flags() == 0 ? 0 : 1;
+      count++;
+      end = reader.end();
+    }
+    size = count;
+    flagged = withFlags;
+    return end;
+  }
+
+  private void grow() {
+    int capacity = 2 * mjd.length;
+    mjd = Arrays.copyOf(mjd, capacity);
+    band = Arrays.copyOf(band, capacity);
+    flux = Arrays.copyOf(flux, capacity);
+    fluxErr = Arrays.copyOf(fluxErr, capacity);
+  }
+}

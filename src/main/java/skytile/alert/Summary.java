@@ -1,0 +1,61 @@
+package skytile.alert;
+
+/**
+ * What an object's history says at the time and in the band of one exposure. Twins share it. A
+ * value that the history cannot give is NaN. The formulas are in docs/alerts.md.
+ *
+ * @param highestFlux in the history alone
+ * @param flux30DaysAgo the first flux in the last 30 days
+ */
+record Summary(
+    int nNights,
+    double firstMjd,
+    double daysSincePrevious,
+    float baselineFlux,
+    float highestFlux,
+    float flux30DaysAgo,
+    float flux180DaysAgo) {
+
+  /** Nights change at 16:00, which is daytime at every observatory in the Americas. */
+  private static final double NIGHT_STARTS = 16.0 / 24;
+
+  static Summary of(History history, double mjd, int band) {
+    int nights = 1;
+    int night = nightOf(mjd);
+    int measured = 0;
+    double sum = 0;
+    float highest = Float.NEGATIVE_INFINITY;
+    float flux30 = Float.NaN;
+    float flux180 = Float.NaN;
+    for (int i = history.size - 1; i >= 0; i--) {
+      int itsNight = nightOf(history.mjd[i]);
+      nights += itsNight == night ? 0 : 1;
+      night = itsNight;
+      float flux = history.flux[i];
+      if (history.band[i] == band && Float.isFinite(flux)) {
+        measured++;
+        sum += flux;
+        highest = Math.max(highest, flux);
+        double daysAgo = mjd - history.mjd[i];
+        flux30 = daysAgo <= 30 ? flux : flux30;
+        flux180 = daysAgo <= 180 ? flux : flux180;
+      }
+    }
+    return new Summary(
+        nights,
+        history.size == 0 ? mjd : history.mjd[0],
+        history.size == 0 ? Double.NaN : mjd - history.mjd[history.size - 1],
+        (float) (sum / measured),
+        measured == 0 ? Float.NaN : highest,
+        flux30,
+        flux180);
+  }
+
+  float peakFlux(float flux) {
+    return !Float.isFinite(flux) || flux <= highestFlux ? highestFlux : flux;
+  }
+
+  private static int nightOf(double mjd) {
+    return (int) (mjd - NIGHT_STARTS);
+  }
+}

@@ -1,0 +1,255 @@
+package skytile.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
+import org.junit.jupiter.api.Test;
+import skytile.exposure.Band;
+import skytile.exposure.DetectionCodec;
+import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
+import skytile.sky.Healpix;
+
+class RecipeTest {
+  private static final Recipe RECIPE = Recipe.of(1);
+  private static final double RA = 359.9999;
+  private static final double DEC = -30;
+  private static final long OBJECT = Healpix.index(29, RA, DEC);
+
+  private record Seen(
+      long id, double mjd, Band band, double dec, float flux, float err, int flags) {
+    long exposure() {
+      return Ids.exposureOf(id);
+    }
+  }
+
+  @Test
+  void everyFieldFollowsItsFormulaAndStockAvroGivesTheSameBytes() throws IOException {
+    for (int seed = 0; seed < 40; seed++) {
+      List<Seen> curve = randomCurve(new Random(seed));
+      Alerts alerts = build(curve, curve, true);
+      for (int row = 0; row < curve.size(); row++) {
+        GenericRecord alert = decode(alerts.bytes(row));
+        assertFollowsFormulas(alert, curve.get(row), curve);
+        assertThat(encode(alert)).isEqualTo(alerts.bytes(row));
+        assertThat(build(curve, List.of(curve.get(row)), true).bytes(0))
+            .isEqualTo(alerts.bytes(row));
+        alert.put("history", List.of());
+        assertThat(build(curve, curve, false).bytes(row)).isEqualTo(encode(alert));
+      }
+    }
+  }
+
+  @Test
+  void columnsAndJsonAgreeWithStockAvro() throws IOException {
+    List<Seen> curve = randomCurve(new Random(7));
+    Alerts alerts = build(curve, curve, true);
+    AlertColumns columns = AlertColumns.decode(alerts.heads(), alerts.size());
+    for (int row = 0; row < alerts.size(); row++) {
+      GenericRecord alert = decode(alerts.bytes(row));
+      JsonNode line =
+          new ObjectMapper().readTree(AlertJson.lines(alerts.bytes(row), alerts.length(row)));
+      assertThat(line.get("history").size()).isEqualTo(alert.get("nHistory"));
+      for (AlertField field : AlertField.ALL) {
+        String name = field.fieldName();
+        boolean top = alert.hasField(name);
+        Object value = (top ? alert : (GenericRecord) alert.get("detection")).get(name);
+        JsonNode json = (top ? line : line.get("detection")).get(name);
+        if (field.type().isReal()) {
+          double real = ((Number) value).doubleValue();
+          assertThat((Double) columns.doubles(field)[row]).isEqualTo((Double) real);
+          assertThat(json.isNull()).isEqualTo(!Double.isFinite(real));
+          if (Double.isFinite(real)) {
+            assertThat(value instanceof Float ? json.floatValue() : json.doubleValue())
+                .isEqualTo(real);
+          }
+          continue;
+        }
+        long whole = columns.longs(field)[row];
+        String text =
+            switch (field.type()) {
+              case BAND -> Band.ofCode((int) whole).letter();
+              case BOOLEAN -> Boolean.toString(whole == 1);
+              default -> Long.toString(whole);
+            };
+        assertThat(text)
+            .isEqualTo(json.asText())
+            .isEqualTo(
+                field == AlertField.FLAGS
+                    ? Integer.toUnsignedString((int) value)
+                    : value.toString());
+        assertThat(json.isTextual()).isEqualTo(name.matches("(alert|object|detection)Id|band"));
+      }
+    }
+  }
+
+  @Test
+  void twinsShareOneCopyOfTheirHistory() {
+    List<Seen> curve =
+        IntStream.range(0, 6000)
+            .mapToObj(i -> new Seen(Ids.alertId(1 + i / 3000, i), 6e4, Band.G, DEC, i, 1, 0))
+            .toList();
+    Alerts alerts = build(curve, curve.subList(3000, 6000), true);
+    assertThat(alerts.histories().length).isLessThan(3000 * DetectionCodec.MAX_BYTES);
+    assertThat(alerts.length(2999)).isGreaterThan(3000 * 38);
+  }
+
+  @Test
+  void aSlowRiseOutscoresAFlareAndAFlaggedBlipScoresLow() throws IOException {
+    List<Seen> rise = new ArrayList<>();
+    List<Seen> flare = new ArrayList<>();
+    for (int day = 1; day <= 100; day++) {
+      long id = Ids.alertId(day, 0);
+      rise.add(new Seen(id, 6e4 + day, Band.R, DEC, 900 + 200 * Math.max(0, day - 70), 50, 0));
+      flare.add(new Seen(id, 6e4 + day, Band.R, DEC, day == 100 ? 9000 : 900, 50, 0));
+    }
+    GenericRecord risen = decode(build(rise, rise, true).bytes(99));
+    GenericRecord flared = decode(build(flare, flare, true).bytes(99));
+    assertThat((float) risen.get("outburst")).isGreaterThan(0.3f + (float) flared.get("outburst"));
+    assertThat((float) risen.get("score")).isGreaterThan(0.8f);
+    List<Seen> blip = List.of(new Seen(Ids.alertId(1, 0), 6e4, Band.R, DEC, 250, 50, 4));
+    assertThat((float) decode(build(blip, blip, true).bytes(0)).get("score")).isLessThan(0.2f);
+  }
+
+  @Test
+  void recipeOneKeepsItsBytes() throws Exception {
+    MessageDigest digest = MessageDigest.getInstance("SHA-256");
+    for (int seed = 0; seed < 20; seed++) {
+      List<Seen> curve = randomCurve(new Random(seed));
+      Alerts alerts = build(curve, curve, true);
+      IntStream.range(0, alerts.size()).forEach(row -> digest.update(alerts.bytes(row)));
+    }
+    assertThat(HexFormat.of().formatHex(digest.digest()))
+        .isEqualTo("5694ce7f28fee3c2265fef39f1aa0ee8af19193e52568de49a60170096e1a6dd");
+  }
+
+  private static void assertFollowsFormulas(GenericRecord alert, Seen seen, List<Seen> curve) {
+    List<Seen> history = curve.stream().filter(s -> s.exposure() < seen.exposure()).toList();
+    List<Seen> inBand =
+        history.stream().filter(s -> s.band == seen.band && Float.isFinite(s.flux)).toList();
+    Seen primary =
+        curve.stream()
+            .filter(s -> s.exposure() == seen.exposure())
+            .min(Comparator.comparingDouble(s -> -Exposure.strength(s.flux, s.err)))
+            .orElseThrow();
+    assertThat(alert.get("alertId")).isEqualTo(seen.id);
+    assertThat(alert.get("objectId")).isEqualTo(OBJECT);
+    assertThat(alert.get("exposureId")).isEqualTo(seen.exposure());
+    assertThat(alert.get("isPrimary")).isEqualTo(primary.id == seen.id);
+    assertThat(alert.get("nHistory")).isEqualTo(history.size());
+    assertThat(
+            ((List<?>) alert.get("history")).stream().map(d -> ((GenericRecord) d).get(0)).toList())
+        .isEqualTo(history.stream().map(Seen::id).toList());
+    assertThat((long) (int) alert.get("nNights"))
+        .isEqualTo(
+            Stream.concat(history.stream(), Stream.of(seen))
+                .map(s -> Math.floor(s.mjd - 2.0 / 3))
+                .distinct()
+                .count());
+    assertThat(alert.get("firstMjd")).isEqualTo(curve.getFirst().mjd);
+    assertThat(alert.get("daysSincePrevious"))
+        .isEqualTo(history.isEmpty() ? Double.NaN : seen.mjd - history.getLast().mjd);
+    assertThat((float) alert.get("separationArcsec"))
+        .isCloseTo((float) (Math.abs(seen.dec - DEC) * 3600), within(0.001f));
+    assertThat(alert.get("baselineFlux"))
+        .isEqualTo((float) inBand.stream().mapToDouble(Seen::flux).average().orElse(Double.NaN));
+    assertThat(alert.get("peakFlux"))
+        .isEqualTo(
+            (float)
+                DoubleStream.concat(
+                        inBand.stream().mapToDouble(Seen::flux), DoubleStream.of(seen.flux))
+                    .filter(Double::isFinite)
+                    .max()
+                    .orElse(Double.NaN));
+    for (int days : new int[] {30, 180}) {
+      assertThat(alert.get("rise" + days))
+          .isEqualTo(
+              inBand.stream()
+                  .filter(s -> seen.mjd - s.mjd <= days)
+                  .findFirst()
+                  .map(s -> seen.flux - s.flux)
+                  .orElse(Float.NaN));
+    }
+    assertThat((float) alert.get("score")).isBetween(0f, 1f);
+    assertThat((float) alert.get("outburst")).isBetween(0f, 1f);
+  }
+
+  private static List<Seen> randomCurve(Random random) {
+    float[] odd = {Float.NaN, Float.POSITIVE_INFINITY, 0, -3};
+    List<Seen> curve = new ArrayList<>();
+    long exposure = random.nextBoolean() ? 0 : Ids.MAX_EXPOSURE - 500;
+    double mjd = 61000;
+    for (int visit = random.nextInt(30, 70); visit > 0; visit--) {
+      exposure += random.nextInt(1, 5);
+      mjd += random.nextBoolean() ? 0.25 : random.nextInt(30);
+      Band band = Band.ofCode(random.nextInt(3));
+      for (int twin = 0; twin == 0 || random.nextInt(4) == 0; twin++) {
+        curve.add(
+            new Seen(
+                Ids.alertId(exposure, Ids.key(200, twin)),
+                mjd,
+                band,
+                DEC + random.nextDouble(-2, 2) / 3600,
+                random.nextInt(8) == 0 ? odd[random.nextInt(4)] : random.nextInt(-900, 3000),
+                random.nextInt(8) == 0 ? odd[random.nextInt(4)] : 100,
+                random.nextInt(4) == 0 ? random.nextInt() : 0));
+      }
+    }
+    return curve;
+  }
+
+  private static Alerts build(List<Seen> curve, List<Seen> wanted, boolean withHistory) {
+    byte[] bytes = new byte[curve.size() * DetectionCodec.MAX_BYTES];
+    int end = 0;
+    for (Seen s : curve) {
+      Exposure one =
+          new Exposure(
+              s.exposure(),
+              s.mjd,
+              s.band,
+              new int[] {Ids.keyOf(s.id)},
+              new double[] {RA},
+              new double[] {s.dec},
+              new float[] {s.flux},
+              new float[] {s.err},
+              new int[] {s.flags});
+      end = DetectionCodec.write(one, 0, bytes, end);
+    }
+    return RECIPE.build(
+        wanted.stream().mapToLong(_ -> OBJECT).toArray(),
+        wanted.stream().mapToLong(Seen::id).toArray(),
+        new Recipe.Curves(new long[] {OBJECT}, Arrays.copyOf(bytes, end), new int[] {end}),
+        withHistory);
+  }
+
+  private static GenericRecord decode(byte[] bytes) throws IOException {
+    return new GenericDatumReader<GenericRecord>(RECIPE.schema())
+        .read(null, DecoderFactory.get().binaryDecoder(bytes, null));
+  }
+
+  private static byte[] encode(GenericRecord alert) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    new GenericDatumWriter<GenericRecord>(RECIPE.schema())
+        .write(alert, EncoderFactory.get().directBinaryEncoder(out, null));
+    return out.toByteArray();
+  }
+}
