@@ -1,0 +1,87 @@
+package skytile.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.ReferenceCountUtil;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * The body of a streamed response. Any thread may call it, and calls take effect in the order in
+ * which they were made. Futures complete on an event loop, so what follows them must be light.
+ */
+public final class ChunkedBody {
+  private final ChannelHandlerContext socket;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  /** Writes to this context pass below the HTTP encoder, so that a chunk can be many buffers. */
+  ChunkedBody(ChannelHandlerContext socket) {
+    this.socket = socket;
+    socket.channel().closeFuture().addListener(unused -> closed.complete(null));
+  }
+
+  /**
+   * Sends the buffers as one chunk, and releases them. Direct ones are not copied, so subscribers
+   * can share one through {@code retainedSlice}. Nothing else bounds what is queued: the caller
+   * waits for the future before it is more than a few writes ahead.
+   *
+   * @return true once the socket has taken all of it; false if the connection is closed
+   */
+  public CompletableFuture<Boolean> write(List<ByteBuf> buffers) {
+    CompletableFuture<Boolean> sent = new CompletableFuture<>();
+    Runnable discard =
+        () -> {
+          buffers.forEach(ReferenceCountUtil::release);
+          sent.complete(false);
+        };
+    long bytes = buffers.stream().mapToLong(ByteBuf::readableBytes).sum();
+    if (bytes == 0) {
+      // An empty chunk would be the last one.
+      buffers.forEach(ReferenceCountUtil::release);
+      return CompletableFuture.completedFuture(!closed.isDone());
+    }
+    inOrder(
+        () -> {
+          socket.write(ascii(Long.toHexString(bytes) + "\r\n"), socket.voidPromise());
+          buffers.forEach(buffer -> socket.write(buffer, socket.voidPromise()));
+          flush("\r\n").addListener(write -> sent.complete(write.isSuccess()));
+        },
+        discard);
+    return sent;
+  }
+
+  /** Ends cleanly, after all that was written. */
+  public void end() {
+    inOrder(() -> flush("0\r\n\r\n").addListener(ChannelFutureListener.CLOSE), () -> {});
+  }
+
+  /** Closes without the last chunk, so that the client sees a cut. Queued writes are dropped. */
+  public void abort() {
+    inOrder(socket::close, () -> {});
+  }
+
+  /** Completes when the connection has closed, for whatever reason. */
+  public CompletableFuture<Void> closed() {
+    return closed;
+  }
+
+  private ChannelFuture flush(String framing) {
+    return socket.writeAndFlush(ascii(framing));
+  }
+
+  private ByteBuf ascii(String text) {
+    return ByteBufUtil.writeAscii(socket.alloc(), text);
+  }
+
+  private void inOrder(Runnable ifOpen, Runnable ifClosed) {
+    try {
+      socket.executor().execute(() -> (socket.channel().isActive() ? ifOpen : ifClosed).run());
+    } catch (RejectedExecutionException serverStopped) {
+      ifClosed.run();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package skytile.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import skytile.http.Route.Access;
+import skytile.world.BadInput;
+
+/** Finds a request's route, the first that matches, and checks its token. */
+record Router(List<Route> routes, BiPredicate<Access, String> tokenGrants) {
+  private static final String BEARER = "Bearer ";
+
+  Call route(HttpRequest request, RequestBody body) {
+    // A proxy's client may name the scheme and the host too.
+    String target = request.uri().replaceFirst("^(?i)https?://[^/?]*", "");
+    QueryStringDecoder uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
+    List<String> segments;
+    try {
+      segments = Route.segmentsOf(uri.path());
+    } catch (IllegalArgumentException e) {
+      throw new BadInput("the path has a % that two hexadecimal digits do not follow");
+    }
+    String method = request.method().name().equals("HEAD") ? "GET" : request.method().name();
+    Set<String> allowed = new TreeSet<>();
+    for (Route route : routes) {
+      Optional<String> value = route.match(segments);
+      if (value.isPresent() && route.method().equals(method)) {
+        checkToken(route.access(), request.headers().get("Authorization", ""));
+        return new Call(route, request, uri, value.get(), body);
+      }
+      value.ifPresent(unused -> allowed.add(route.method()));
+    }
+    if (allowed.isEmpty()) {
+      throw new HttpError(404, "no route " + uri.rawPath() + "; /v1/openapi.json lists them");
+    }
+    String methods = String.join(", ", allowed);
+    throw new HttpError(405, uri.rawPath() + " takes only " + methods, Map.of("Allow", methods));
+  }
+
+  private void checkToken(Access access, String authorization) {
+    if (access != Access.PUBLIC
+        && !(authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
+            && tokenGrants.test(access, authorization.substring(BEARER.length()).strip()))) {
+      String kind = access == Access.INGEST ? "ingest" : "admin";
+      throw new HttpError(
+          401,
+          "this route needs 'Authorization: Bearer TOKEN' with a valid " + kind + " token",
+          Map.of("WWW-Authenticate", "Bearer"));
+    }
+  }
+}
