@@ -21,7 +21,7 @@ public final class ChunkedBody {
   /** Writes to this context pass below the HTTP encoder, so that a chunk can be many buffers. */
   ChunkedBody(ChannelHandlerContext socket) {
     this.socket = socket;
-    socket.channel().closeFuture().addListener(unused -> closed.complete(null));
+    socket.channel().closeFuture().addListener(_ -> closed.complete(null));
   }
 
   /**
@@ -46,8 +46,10 @@ public final class ChunkedBody {
     }
     inOrder(
         () -> {
-          socket.write(ascii(Long.toHexString(bytes) + "\r\n"), socket.voidPromise());
-          buffers.forEach(buffer -> socket.write(buffer, socket.voidPromise()));
+          var _ = socket.write(ascii(Long.toHexString(bytes) + "\r\n"), socket.voidPromise());
+          for (ByteBuf buffer : buffers) {
+            var _ = socket.write(buffer, socket.voidPromise());
+          }
           flush("\r\n").addListener(write -> sent.complete(write.isSuccess()));
         },
         discard);
@@ -61,7 +63,11 @@ public final class ChunkedBody {
 
   /** Closes without the last chunk, so that the client sees a cut. Queued writes are dropped. */
   public void abort() {
-    inOrder(socket::close, () -> {});
+    inOrder(
+        () -> {
+          var _ = socket.close();
+        },
+        () -> {});
   }
 
   /** Completes when the connection has closed, for whatever reason. */

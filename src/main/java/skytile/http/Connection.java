@@ -44,7 +44,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     unread.add(message);
     if (message instanceof HttpRequest && ++unreadRequests > HttpLimits.MAX_PIPELINED) {
-      context.close();
+      var _ = context.close();
     }
     advance(context);
   }
@@ -62,7 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("closing the connection from {}", context.channel().remoteAddress(), cause);
-    context.close();
+    var _ = context.close();
   }
 
   /** Goes as far as it can, after anything has changed. */
@@ -70,7 +70,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (context.channel().isActive()) {
       if (current != null && current.isOver()) {
         if (!current.keepsAlive()) {
-          context.close();
+          var _ = context.close();
           return;
         }
         current = null;
@@ -104,7 +104,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void closeAfter(ChannelHandlerContext context, Duration time) {
     keepOpen();
     deadline =
-        context.executor().schedule(() -> context.close(), time.toNanos(), TimeUnit.NANOSECONDS);
+        context
+            .executor()
+            .schedule(
+                () -> {
+                  var _ = context.close();
+                },
+                time.toNanos(),
+                TimeUnit.NANOSECONDS);
   }
 
   private void keepOpen() {

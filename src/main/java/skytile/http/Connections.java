@@ -21,9 +21,9 @@ final class Connections {
         evicted = idle.removeFirst();
       }
     }
-    channel.closeFuture().addListener(unused -> closed(channel));
+    channel.closeFuture().addListener(_ -> closed(channel));
     if (evicted != null) {
-      evicted.close();
+      var _ = evicted.close();
     }
   }
 

@@ -100,7 +100,8 @@ final class Exchange {
   private void invite() {
     if (owesContinue) {
       owesContinue = false;
-      context.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
+      var _ =
+          context.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
     connection.advance(context);
   }
@@ -149,7 +150,7 @@ final class Exchange {
   }
 
   private void sendHead(Response.Streamed streamed, Runnable done) {
-    context.channel().closeFuture().addListener(unused -> done.run());
+    context.channel().closeFuture().addListener(_ -> done.run());
     body.discard("the request has been answered");
     keepsAlive = false;
     HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
@@ -157,9 +158,9 @@ final class Exchange {
     // Asks a reverse proxy not to hold alerts back.
     head.headers().set("X-Accel-Buffering", "no");
     setHeaders(head, streamed.contentType(), streamed.headers());
-    context.writeAndFlush(head);
+    var _ = context.writeAndFlush(head);
     if (request.method().equals(HttpMethod.HEAD)) {
-      context.close();
+      var _ = context.close();
     }
     connection.advance(context);
   }

@@ -19,7 +19,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
+import skytile.security.Tokens;
 
 /** A node's HTTP/1.1 server. */
 public final class HttpServer implements AutoCloseable {
@@ -33,12 +33,11 @@ public final class HttpServer implements AutoCloseable {
    * Starts to listen.
    *
    * @param tls makes it HTTPS
-   * @param tokenGrants whether a bearer token is of that kind; it runs on an event loop
    */
   public HttpServer(
       InetSocketAddress address,
       Optional<SslContext> tls,
-      BiPredicate<Route.Access, String> tokenGrants,
+      Tokens tokens,
       List<Route> routes,
       HttpLimits limits) {
     loops =
@@ -49,7 +48,7 @@ public final class HttpServer implements AutoCloseable {
     dispatcher = new Dispatcher(limits);
     Connection.Server shared =
         new Connection.Server(
-            new Router(List.copyOf(routes), tokenGrants),
+            new Router(List.copyOf(routes), tokens),
             dispatcher,
             new Connections(limits.connections()),
             limits);

@@ -7,14 +7,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import skytile.http.Route.Access;
+import skytile.security.Tokens;
 import skytile.world.BadInput;
 
 /** Finds a request's route, the first that matches, and checks its token. */
-record Router(List<Route> routes, BiPredicate<Access, String> tokenGrants) {
-  private static final String BEARER = "Bearer ";
-
+record Router(List<Route> routes, Tokens tokens) {
   Call route(HttpRequest request, RequestBody body) {
     // A proxy's client may name the scheme and the host too.
     String target = request.uri().replaceFirst("^(?i)https?://[^/?]*", "");
@@ -33,7 +31,7 @@ record Router(List<Route> routes, BiPredicate<Access, String> tokenGrants) {
         checkToken(route.access(), request.headers().get("Authorization", ""));
         return new Call(route, request, uri, value.get(), body);
       }
-      value.ifPresent(unused -> allowed.add(route.method()));
+      value.ifPresent(_ -> allowed.add(route.method()));
     }
     if (allowed.isEmpty()) {
       throw new HttpError(404, "no route " + uri.rawPath() + "; /v1/openapi.json lists them");
@@ -43,9 +41,8 @@ record Router(List<Route> routes, BiPredicate<Access, String> tokenGrants) {
   }
 
   private void checkToken(Access access, String authorization) {
-    if (access != Access.PUBLIC
-        && !(authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
-            && tokenGrants.test(access, authorization.substring(BEARER.length()).strip()))) {
+    Tokens.Role role = access == Access.INGEST ? Tokens.Role.INGEST : Tokens.Role.ADMIN;
+    if (access != Access.PUBLIC && !tokens.allows(role, authorization)) {
       String kind = access == Access.INGEST ? "ingest" : "admin";
       throw new HttpError(
           401,
