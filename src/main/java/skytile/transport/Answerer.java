@@ -1,0 +1,70 @@
+package skytile.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.EventLoop;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The end of a connection that replies. */
+final class Answerer extends Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(Answerer.class);
+
+  private final Function<byte[], CompletableFuture<byte[]>> handler;
+  private final Set<Long> open = new HashSet<>();
+
+  Answerer(EventLoop loop, Function<byte[], CompletableFuture<byte[]>> handler) {
+    super(loop);
+    this.handler = handler;
+  }
+
+  @Override
+  public boolean wants(Frame frame) {
+    return frame.kind() != Frame.Kind.HEARTBEAT;
+  }
+
+  @Override
+  public void receive(Frame.Kind kind, long call, byte[] message) {
+    if (kind == Frame.Kind.REQUEST) {
+      open.add(call);
+      handOn(message, () -> handle(call, message));
+    } else {
+      open.remove(call);
+      inbox.drop(call);
+      outbox.drop(call);
+    }
+  }
+
+  private void handle(long call, byte[] request) {
+    var _ =
+        CompletableFuture.completedFuture(request)
+            .thenCompose(handler)
+            .whenCompleteAsync((reply, failure) -> answer(call, reply, failure), loop);
+  }
+
+  private void answer(long call, byte[] reply, @Nullable Throwable failure) {
+    if (!open.remove(call)) {
+      return;
+    }
+    if (failure != null) {
+      LOG.error("a request from another node failed", failure);
+      send(Frame.Kind.REFUSAL, call, "it failed to answer; see its log".getBytes(UTF_8));
+    } else if (outbox.hasRoomFor(reply)) {
+      send(Frame.Kind.REPLY, call, reply);
+    } else {
+      String reason = "it has no room for a reply of " + reply.length + " bytes";
+      send(Frame.Kind.REFUSAL, call, reason.getBytes(UTF_8));
+    }
+  }
+
+  @Override
+  void ended(String reason) {
+    open.clear();
+    LOG.debug("a connection from another node ended: {}", reason);
+  }
+}
