@@ -29,7 +29,7 @@ public interface ShardStore extends AutoCloseable {
   /** Syncs all that was appended, atomically with its position. */
   void flush();
 
-  /** Does one merge if one is due, and says whether it did. */
+  /** Does a bounded step of merging if any is due, and says whether it did. */
   boolean merge();
 
   /** Checks about this many stored bytes, going on from the last call, round and round. */

@@ -20,7 +20,10 @@ public interface Store {
   /** Deletes a shard that is closed. */
   void delete(int shard);
 
-  /** A shard's whole state, written in pages and in bounded memory: a copy, or a bulk load. */
+  /**
+   * A shard's whole state, written in pages and in bounded memory: a copy, or a bulk load. After a
+   * failure it can only be closed.
+   */
   interface Replacement extends AutoCloseable {
     /** Object ids rise from page to page. */
     void addLightCurves(LightCurves page);

@@ -1,0 +1,84 @@
+package skytile.world;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One folder of files that are written once, from start to end. Calls block, are safe on any
+ * thread, and fail with {@code UncheckedIOException}. A file's bytes survive a power cut once the
+ * file is synced; its creation, renaming or deletion once the folder is.
+ */
+public interface Disk {
+  /** The files' names, sorted. */
+  List<String> list();
+
+  /** Starts an empty file, in place of any of that name. */
+  Output create(String name);
+
+  /** Opens a file if it exists. It stays readable after it is deleted. */
+  Optional<Input> open(String name);
+
+  /** Atomic, and replaces any file of the new name. */
+  void rename(String from, String to);
+
+  /** Does nothing if there is no such file. */
+  void delete(String name);
+
+  void syncFolder();
+
+  long freeBytes();
+
+  /** The whole of a small file, if it exists. */
+  default Optional<byte[]> read(String name) {
+    return open(name)
+        .map(
+            file -> {
+              try (file) {
+                return file.read(0, Math.toIntExact(file.size()));
+              }
+            });
+  }
+
+  /** Replaces a small file, durably. After a failure or a power cut it is the old or the new. */
+  default void write(String name, byte[] content) {
+    String draft = name + ".draft";
+    try (Output file = create(draft)) {
+      file.append(content, 0, content.length);
+      file.sync();
+    }
+    rename(draft, name);
+    syncFolder();
+  }
+
+  /** A file being written, by one thread at a time. */
+  interface Output extends AutoCloseable {
+    void append(byte[] bytes, int offset, int length);
+
+    void sync();
+
+    @Override
+    void close();
+  }
+
+  /** A finished file. Reading past its end fails. */
+  interface Input extends AutoCloseable {
+    long size();
+
+    /** Copies each extent to its target offset in the array. */
+    void read(Extents extents, byte[] into);
+
+    default byte[] read(long position, int length) {
+      Extents whole = new Extents(1);
+      whole.add(position, length, 0);
+      byte[] bytes = new byte[length];
+      read(whole, bytes);
+      return bytes;
+    }
+
+    /** A hint that the extents will be read soon. It does not wait for them. */
+    void prefetch(Extents extents);
+
+    @Override
+    void close();
+  }
+}

@@ -1,0 +1,56 @@
+package skytile.world;
+
+/** Stretches of one file, rising and disjoint, each with the offset in memory that it goes to. */
+public final class Extents {
+  private final long[] positions;
+  private final int[] lengths;
+  private final int[] targets;
+  private int size;
+
+  public Extents(int capacity) {
+    positions = new long[capacity];
+    lengths = new int[capacity];
+    targets = new int[capacity];
+  }
+
+  public void add(long position, int length, int target) {
+    positions[size] = position;
+    lengths[size] = length;
+    targets[size++] = target;
+  }
+
+  public void retarget(int extent, int target) {
+    targets[extent] = target;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public long position(int extent) {
+    return positions[extent];
+  }
+
+  public int length(int extent) {
+    return lengths[extent];
+  }
+
+  public long end(int extent) {
+    return positions[extent] + lengths[extent];
+  }
+
+  public int target(int extent) {
+    return targets[extent];
+  }
+
+  /** The last extent of the cluster that starts at {@code first} and keeps within both bounds. */
+  int lastNear(int first, int maxGapBytes, long maxSpanBytes) {
+    int last = first;
+    while (last + 1 < size
+        && positions[last + 1] - end(last) <= maxGapBytes
+        && end(last + 1) - positions[first] <= maxSpanBytes) {
+      last++;
+    }
+    return last;
+  }
+}

@@ -1,0 +1,130 @@
+package skytile.world;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A folder of the real file system. */
+public final class FolderDisk implements Disk {
+  /** A channel copies through a native buffer of the write's size, and keeps it for the thread. */
+  private static final int MAX_WRITE_BYTES = 1 << 19;
+
+  private final Path folder;
+
+  /** Makes the folder, durably, if it is not there. */
+  public FolderDisk(Path folder) {
+    this.folder = folder.toAbsolutePath();
+    run(() -> make(this.folder));
+  }
+
+  private static void make(Path folder) throws IOException {
+    Path parent = folder.getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      make(parent);
+      Files.createDirectories(folder);
+      sync(parent);
+    }
+  }
+
+  private static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public List<String> list() {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Output create(String name) {
+    delete(name);
+    try {
+      return new ChannelOutput(FileChannel.open(folder.resolve(name), CREATE_NEW, WRITE));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Optional<Input> open(String name) {
+    try {
+      return Optional.of(new FileInput(folder.resolve(name)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    run(() -> Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  @Override
+  public void delete(String name) {
+    run(() -> Files.deleteIfExists(folder.resolve(name)));
+  }
+
+  @Override
+  public void syncFolder() {
+    run(() -> sync(folder));
+  }
+
+  @Override
+  public long freeBytes() {
+    return folder.toFile().getUsableSpace();
+  }
+
+  interface Action {
+    void run() throws IOException;
+  }
+
+  static void run(Action action) {
+    try {
+      action.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private record ChannelOutput(FileChannel channel) implements Output {
+    @Override
+    public void append(byte[] bytes, int offset, int length) {
+      run(
+          () -> {
+            for (int done = 0; done < length; ) {
+              int step = Math.min(length - done, MAX_WRITE_BYTES);
+              done += channel.write(ByteBuffer.wrap(bytes, offset + done, step));
+            }
+          });
+    }
+
+    @Override
+    public void sync() {
+      run(() -> channel.force(false));
+    }
+
+    @Override
+    public void close() {
+      run(channel::close);
+    }
+  }
+}
