@@ -5,21 +5,27 @@ import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-/** The first 128 bits of the SHA-256 of an exposure's time, band and rows, with all NaNs alike. */
+/**
+ * Names an exposure's content, with all NaNs alike: the first 128 bits of the SHA-256 of its time,
+ * its band and the SHA-256 of each {@link Stripe} of its rows. The two levels let all cores hash.
+ */
 public record ContentHash(long high, long low) {
   private static final int ROW_BYTES = 32;
+  private static final int ROWS_PER_UPDATE = 256;
 
   public static ContentHash of(Exposure exposure) {
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
-    ByteBuffer buffer = ByteBuffer.allocate(256 * ROW_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    buffer.putDouble(exposure.mjd()).putInt(exposure.band().code());
-    for (int row = 0; row < exposure.size(); row++) {
-      if (buffer.remaining() < ROW_BYTES) {
+    MessageDigest digest = sha256();
+    digest.update(buffer(1).putDouble(exposure.mjd()).putInt(exposure.band().code()).flip());
+    Stripe.of(exposure.size()).map(rows -> hash(exposure, rows)).toList().forEach(digest::update);
+    ByteBuffer hash = ByteBuffer.wrap(digest.digest());
+    return new ContentHash(hash.getLong(), hash.getLong());
+  }
+
+  private static byte[] hash(Exposure exposure, Stripe stripe) {
+    MessageDigest digest = sha256();
+    ByteBuffer buffer = buffer(Math.min(ROWS_PER_UPDATE, exposure.size()));
+    for (int row = stripe.from(); row < stripe.to(); row++) {
+      if (!buffer.hasRemaining()) {
         digest.update(buffer.flip());
         buffer.clear();
       }
@@ -32,7 +38,18 @@ public record ContentHash(long high, long low) {
           .putInt(exposure.flags()[row]);
     }
     digest.update(buffer.flip());
-    ByteBuffer hash = ByteBuffer.wrap(digest.digest());
-    return new ContentHash(hash.getLong(), hash.getLong());
+    return digest.digest();
+  }
+
+  private static ByteBuffer buffer(int rows) {
+    return ByteBuffer.allocate(rows * ROW_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

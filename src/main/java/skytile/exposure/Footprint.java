@@ -20,20 +20,25 @@ public record Footprint(double ra, double dec, double radiusDeg) {
     }
     double ra = StrictMath.atan2(y, x);
     double dec = StrictMath.atan2(z, StrictMath.hypot(x, y));
-    double sinDec = Math.sin(dec);
-    double cosDec = Math.cos(dec);
-    double leastCosine = 1;
-    for (int row = 0; row < size; row++) {
-      double sine = Math.sin(Math.toRadians(exposure.dec()[row]));
-      double across = Math.cos(Math.toRadians(exposure.ra()[row]) - ra);
-      leastCosine =
-          Math.min(leastCosine, sinDec * sine + cosDec * Math.sqrt(1 - sine * sine) * across);
-    }
+    double leastCosine =
+        Stripe.of(size).mapToDouble(rows -> leastCosine(exposure, rows, ra, dec)).min().orElse(1);
     // Rounding up to the next thousandth of a degree covers the arc cosine's error near zero.
     double radiusDeg = Math.toDegrees(Math.acos(Math.max(-1, leastCosine)));
     return new Footprint(
         (Math.toDegrees(ra) + 360) % 360,
         Math.toDegrees(dec),
         Math.min(180, Math.ceil(radiusDeg * 1000 + 0.1) / 1000));
+  }
+
+  private static double leastCosine(Exposure exposure, Stripe rows, double raRad, double decRad) {
+    double sinDec = Math.sin(decRad);
+    double cosDec = Math.cos(decRad);
+    double least = 1;
+    for (int row = rows.from(); row < rows.to(); row++) {
+      double sine = Math.sin(Math.toRadians(exposure.dec()[row]));
+      double across = Math.cos(Math.toRadians(exposure.ra()[row]) - raRad);
+      least = Math.min(least, sinDec * sine + cosDec * Math.sqrt(1 - sine * sine) * across);
+    }
+    return least;
   }
 }

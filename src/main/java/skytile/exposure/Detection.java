@@ -1,0 +1,65 @@
+package skytile.exposure;
+
+import skytile.world.BadInput;
+
+/**
+ * One valid row of an exposure, and the rules that make each value so.
+ *
+ * @param source or {@link RowBatch#NO_SOURCE}
+ */
+public record Detection(
+    int chip, int source, double ra, double dec, float flux, float fluxErr, int flags) {
+  public static int checkChip(long chip) {
+    return (int) within(chip, Ids.MAX_CHIP);
+  }
+
+  public static int checkSource(long source) {
+    return (int) within(source, Ids.MAX_SOURCE);
+  }
+
+  public static int checkFlags(long unsigned) {
+    return (int) within(unsigned, 0xffff_ffffL);
+  }
+
+  /** Wraps the angle into [0, 360), and keeps every bit of one that is there already. */
+  public static double checkRa(double degrees) {
+    if (degrees >= 0 && degrees < 360) {
+      return degrees;
+    }
+    double turned = finite(degrees) % 360;
+    double wrapped = turned < 0 ? turned + 360 : turned;
+    return wrapped == 360 || wrapped == 0 ? 0 : wrapped;
+  }
+
+  public static double checkDec(double degrees) {
+    if (Math.abs(finite(degrees)) > 90) {
+      throw new BadInput(degrees + " is not within -90 to 90 degrees");
+    }
+    return degrees;
+  }
+
+  /** Serves the flux and its error. Every NaN becomes the same one. */
+  public static float checkFlux(double nanojanskys) {
+    float flux = (float) nanojanskys;
+    if (Float.isInfinite(flux)) {
+      throw new BadInput(
+          nanojanskys + " is not a finite 32-bit float; leave an unmeasured value empty or NaN");
+    }
+    return Float.isNaN(flux) ? Float.NaN : flux;
+  }
+
+  private static double finite(double degrees) {
+    if (!Double.isFinite(degrees)) {
+      String found = Double.isNaN(degrees) ? "an empty value or NaN" : String.valueOf(degrees);
+      throw new BadInput("a position must be a finite number of degrees, not " + found);
+    }
+    return degrees;
+  }
+
+  private static long within(long value, long max) {
+    if (value < 0 || value > max) {
+      throw new BadInput(value + " is not within 0 to " + max);
+    }
+    return value;
+  }
+}

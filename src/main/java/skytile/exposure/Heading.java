@@ -1,0 +1,21 @@
+package skytile.exposure;
+
+import skytile.world.BadInput;
+
+/** What is said of an exposure apart from its rows. */
+public record Heading(long id, double mjd, Band band) {
+  public Heading {
+    if (id < 1 || id > Ids.MAX_EXPOSURE) {
+      throw new BadInput("exposureId " + id + " is not within 1 to " + Ids.MAX_EXPOSURE);
+    }
+    checkMjd(mjd);
+  }
+
+  public static double checkMjd(double mjd) {
+    if (!(mjd >= 15_000 && mjd < 100_000)) {
+      throw new BadInput(
+          "mjd " + mjd + " is not a Modified Julian Date from 15000 to below 100000");
+    }
+    return mjd;
+  }
+}

@@ -1,0 +1,144 @@
+package skytile.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import skytile.world.BadInput;
+
+/** The records of one unpacked Avro block, read in time that follows its size. */
+final class AvroRecords {
+  private static final int MAX_DEPTH = 64;
+  private static final int MAX_TEXT_BYTES = 1024;
+
+  /** Nulls and empty records take no bytes, so a few bytes can declare any number of them. */
+  private static final int MAX_VALUES_PER_BYTE = 8;
+
+  private final Schema[] fields;
+  private final BinaryDecoder in;
+  private long valuesLeft;
+
+  AvroRecords(AvroLayout layout, byte[] block) {
+    fields = layout.fields();
+    in = DecoderFactory.get().binaryDecoder(block, null);
+    valuesLeft = (long) MAX_VALUES_PER_BYTE * block.length;
+  }
+
+  void scan(long records, Row row, Consumer<Row> visitor) throws IOException {
+    for (long record = 0; record < records; record++) {
+      if (in.isEnd()) {
+        throw new EOFException();
+      }
+      spend(fields.length + 1);
+      for (int column = 0; column < fields.length; column++) {
+        int slot = row.slotOf(column);
+        if (slot == Row.ABSENT) {
+          skip(fields[column], 0);
+        } else {
+          read(fields[column], row, slot);
+        }
+      }
+      visitor.accept(row.complete(null));
+    }
+    if (!in.isEnd()) {
+      throw new IOException("a block holds more than the records that it declares");
+    }
+  }
+
+  private void read(Schema schema, Row row, int slot) throws IOException {
+    switch (schema.getType()) {
+      case DOUBLE -> row.setReal(slot, in.readDouble());
+      case FLOAT -> row.setReal(slot, in.readFloat());
+      case INT -> row.setInt32(slot, in.readInt());
+      case LONG -> row.setInteger(slot, in.readLong());
+      case NULL -> row.setEmpty(slot);
+      case UNION -> read(choose(schema.getTypes()), row, slot);
+      case ENUM -> row.parse(slot, choose(schema.getEnumSymbols()));
+      case STRING -> row.parse(slot, readText());
+      default -> {
+        skip(schema, 0);
+        row.parse(slot, "a value of type " + schema.getType().getName());
+      }
+    }
+  }
+
+  private String readText() throws IOException {
+    long length = in.readLong();
+    if (length > MAX_TEXT_BYTES) {
+      skipBytes(length);
+      return "a text of " + length + " bytes";
+    }
+    byte[] text = new byte[checkLength(length)];
+    in.readFixed(text);
+    return new String(text, UTF_8);
+  }
+
+  private void skip(Schema schema, int depth) throws IOException {
+    if (depth > MAX_DEPTH) {
+      throw new BadInput("an Avro value is nested deeper than the limit of " + MAX_DEPTH);
+    }
+    switch (schema.getType()) {
+      case NULL -> {}
+      case BOOLEAN -> in.skipFixed(1);
+      case INT, LONG, ENUM -> in.readLong();
+      case FLOAT -> in.skipFixed(Float.BYTES);
+      case DOUBLE -> in.skipFixed(Double.BYTES);
+      case FIXED -> skipBytes(schema.getFixedSize());
+      case STRING, BYTES -> skipBytes(in.readLong());
+      case UNION -> skip(choose(schema.getTypes()), depth + 1);
+      case ARRAY -> skipItems(schema.getElementType(), false, depth + 1);
+      case MAP -> skipItems(schema.getValueType(), true, depth + 1);
+      case RECORD -> {
+        spend(schema.getFields().size());
+        for (Schema.Field field : schema.getFields()) {
+          skip(field.schema(), depth + 1);
+        }
+      }
+    }
+  }
+
+  private void skipItems(Schema item, boolean keyed, int depth) throws IOException {
+    for (long count = in.readLong(); count != 0; count = in.readLong()) {
+      if (count < 0) {
+        skipBytes(in.readLong());
+      }
+      for (long at = 0; at < count; at++) {
+        spend(1);
+        skipBytes(keyed ? in.readLong() : 0);
+        skip(item, depth);
+      }
+    }
+  }
+
+  private <T> T choose(List<T> choices) throws IOException {
+    int index = in.readInt();
+    if (index < 0 || index >= choices.size()) {
+      throw new IOException("a value is choice " + index + " of only " + choices.size());
+    }
+    return choices.get(index);
+  }
+
+  private void skipBytes(long length) throws IOException {
+    in.skipFixed(checkLength(length));
+  }
+
+  private static int checkLength(long length) throws EOFException {
+    if (length < 0 || length > AvroCodec.MAX_BLOCK_BYTES) {
+      throw new EOFException();
+    }
+    return (int) length;
+  }
+
+  private void spend(int values) {
+    valuesLeft -= values;
+    if (valuesLeft < 0) {
+      throw new BadInput(
+          "an Avro block declares more than the limit of " + MAX_VALUES_PER_BYTE + " values a byte");
+    }
+  }
+}

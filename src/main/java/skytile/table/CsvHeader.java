@@ -1,0 +1,85 @@
+package skytile.table;
+
+import de.siegmar.fastcsv.reader.CommentStrategy;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
+import skytile.world.BadInput;
+
+/**
+ * The line of a text table that names its columns. It is known by the names that the reader wants,
+ * which also settles the separator, and what is a title above the table.
+ */
+record CsvHeader(char separator, long line, List<String> names) {
+  /** The header is within so many bytes of the start. */
+  static final int MAX_OFFSET_BYTES = 128 << 10;
+
+  private static final int MAX_FIELD_CHARS = 1 << 20;
+  private static final String SEPARATORS = ",;\t| ";
+
+  /** Every table here has a position, so a header names at least two wanted columns. */
+  private static final int ENOUGH_NAMES = 2;
+
+  /**
+   * Finds the first line that names enough wanted columns, or else the last comment that does, as
+   * NumPy writes it. Failing both, the likeliest line is returned for the caller to find wanting.
+   */
+  static CsvHeader find(MemorySegment bytes, ToIntFunction<List<String>> wantedNames) {
+    MemorySegment start = bytes.asSlice(0, Math.min(bytes.byteSize(), MAX_OFFSET_BYTES));
+    List<CsvHeader> comments = new ArrayList<>();
+    List<CsvHeader> others = new ArrayList<>();
+    for (char separator : SEPARATORS.toCharArray()) {
+      try {
+        for (CsvRecord record : dialect(separator).ofCsvRecord(new SegmentStream(start))) {
+          CsvHeader candidate = of(separator, record);
+          if (!record.isComment() && wantedNames.applyAsInt(candidate.names) >= ENOUGH_NAMES) {
+            return candidate;
+          }
+          (record.isComment() ? comments : others).add(candidate);
+        }
+      } catch (CsvParseException notThisSeparator) {
+        continue;
+      }
+    }
+    return comments.stream()
+        .filter(comment -> wantedNames.applyAsInt(comment.names) >= ENOUGH_NAMES)
+        .max(Comparator.comparingLong(CsvHeader::line))
+        .or(() -> others.stream().max(Comparator.comparingInt(h -> wantedNames.applyAsInt(h.names))))
+        .orElseThrow(() -> new BadInput("there is no header line that names the columns"));
+  }
+
+  static CsvReader.CsvReaderBuilder dialect(char separator) {
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .detectBomHeader(true)
+        .commentStrategy(CommentStrategy.READ)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .allowUnclosedQuote(false)
+        .maxBufferSize(MAX_FIELD_CHARS);
+  }
+
+  private static CsvHeader of(char separator, CsvRecord record) {
+    List<String> fields =
+        record.isComment()
+            ? List.of(record.getField(0).split(Pattern.quote(String.valueOf(separator)), -1))
+            : record.getFields();
+    List<String> names = new ArrayList<>();
+    for (String field : fields) {
+      if (separator != ' ' || !field.isEmpty()) {
+        names.add(field.strip());
+      }
+    }
+    while (!names.isEmpty() && names.getLast().isEmpty()) {
+      names.removeLast();
+    }
+    return new CsvHeader(separator, record.getStartingLineNumber(), names);
+  }
+}

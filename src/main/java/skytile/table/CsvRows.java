@@ -1,0 +1,95 @@
+package skytile.table;
+
+import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.RecordType;
+import java.nio.CharBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the CSV parser's fields straight into a {@link Row}, passing over lines with no data. */
+final class CsvRows extends CsvCallbackHandler<Row> {
+  private final char separator;
+  private final int width;
+  private final long linesToSkip;
+  private final long linesBefore;
+  private final Row row;
+  private long line;
+  private boolean skipping;
+  private int fields;
+  private int lastFilledField;
+  private boolean ambiguousComment;
+
+  CsvRows(CsvHeader header, long linesToSkip, Row row) {
+    separator = header.separator();
+    width = header.names().size();
+    this.linesToSkip = linesToSkip;
+    linesBefore = row.line();
+    this.row = row;
+  }
+
+  @Override
+  protected RecordType getRecordType() {
+    return RecordType.DATA;
+  }
+
+  @Override
+  protected int getFieldCount() {
+    return width;
+  }
+
+  @Override
+  protected void beginRecord(long line) {
+    skipping = line <= linesToSkip;
+    fields = 0;
+    lastFilledField = 0;
+    ambiguousComment = false;
+    this.line = line;
+  }
+
+  @Override
+  protected void addField(char[] chars, int offset, int length, boolean quoted) {
+    if (skipping || (length == 0 && separator == ' ' && !quoted)) {
+      return;
+    }
+    int slot = row.slotOf(fields++);
+    if (slot != Row.ABSENT) {
+      row.parse(slot, chars, offset, length);
+    }
+    for (int at = offset; at < offset + length; at++) {
+      if (chars[at] > ' ') {
+        lastFilledField = fields;
+        break;
+      }
+    }
+  }
+
+  @Override
+  protected void setComment(char[] chars, int offset, int length) {
+    // A first column that is not read may hold names such as #1, and no detection may vanish.
+    ambiguousComment =
+        !skipping
+            && separator != ' '
+            && row.slotOf(0) == Row.ABSENT
+            && CharBuffer.wrap(chars, offset, length).chars().filter(c -> c == separator).count()
+                == width - 1;
+  }
+
+  @Override
+  protected void setEmpty() {
+    lastFilledField = 0;
+  }
+
+  @Override
+  protected @Nullable Row buildRecord() {
+    row.moveToLine(linesBefore + line);
+    if (ambiguousComment) {
+      return row.complete("it may be a comment or a row; remove it, or quote its first value");
+    }
+    if (lastFilledField == 0) {
+      return null;
+    }
+    if (fields < width || lastFilledField > width) {
+      return row.complete("it has " + fields + " values, and the header names " + width);
+    }
+    return row.complete(null);
+  }
+}

@@ -1,0 +1,77 @@
+package skytile.table;
+
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+import skytile.exposure.Detection;
+import skytile.exposure.RowBatch;
+import skytile.world.BadInput;
+
+/** Reads rows as detections, and remembers where it was when one failed. For one thread. */
+final class DetectionReader {
+  private final Binding binding;
+  private final OptionalInt tableChip;
+  private @Nullable Field reading;
+  private int chip;
+
+  /** The chip is given for a table that holds one chip's rows. */
+  DetectionReader(Binding binding, OptionalInt tableChip) {
+    this.binding = binding;
+    this.tableChip = tableChip;
+  }
+
+  Detection read(Row row) {
+    reading = null;
+    chip = tableChip.orElse(binding.has(Field.CHIP) ? RowBatch.NO_CHIP : 0);
+    row.checkShape();
+    chip = readChip(row);
+    return new Detection(
+        chip,
+        isEmpty(row, Field.SOURCE)
+            ? RowBatch.NO_SOURCE
+            : Detection.checkSource(row.integer(Field.SOURCE.slot)),
+        Detection.checkRa(real(row, Field.RA)),
+        Detection.checkDec(real(row, Field.DEC)),
+        Detection.checkFlux(real(row, Field.FLUX)),
+        Detection.checkFlux(real(row, Field.FLUX_ERR)),
+        readFlags(row));
+  }
+
+  /** The column at which {@link #read} failed, or empty if the fault was the whole row's. */
+  String failedColumn() {
+    return reading == null ? "" : binding.nameOf(reading);
+  }
+
+  /** The chip of the row at which {@link #read} failed. */
+  int failedChip() {
+    return chip;
+  }
+
+  private int readChip(Row row) {
+    if (isEmpty(row, Field.CHIP)) {
+      return tableChip.orElse(0);
+    }
+    int named = Detection.checkChip(row.integer(Field.CHIP.slot));
+    if (named != tableChip.orElse(named)) {
+      throw new BadInput(named + " is not the chip that this table is named for, " + chip);
+    }
+    return named;
+  }
+
+  private int readFlags(Row row) {
+    if (isEmpty(row, Field.FLAGS)) {
+      return 0;
+    }
+    long flags = row.integer(Field.FLAGS.slot);
+    return row.isInt32(Field.FLAGS.slot) ? (int) flags : Detection.checkFlags(flags);
+  }
+
+  private boolean isEmpty(Row row, Field field) {
+    reading = field;
+    return row.isEmpty(field.slot);
+  }
+
+  private double real(Row row, Field field) {
+    reading = field;
+    return binding.real(row, field);
+  }
+}

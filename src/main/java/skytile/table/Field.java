@@ -1,0 +1,46 @@
+package skytile.table;
+
+import java.util.List;
+
+/** What a column of a table of detections can mean, with the other names that it usually has. */
+public enum Field {
+  CHIP(0, "chip", "detector ccd ccdid ccd_id chip_id chipId"),
+  SOURCE(1, "source", ""),
+  RA(2, "ra", "ra_deg raDeg RAJ2000 _RAJ2000 RA_ICRS ALPHA_J2000 coord_ra"),
+  DEC(3, "dec", "decl de dec_deg decDeg DEJ2000 _DEJ2000 DECJ2000 DE_ICRS DELTA_J2000 coord_dec"),
+  FLUX(4, "flux", "psfFlux psf_flux psFlux"),
+  FLUX_ERR(5, "fluxErr", "flux_err flux_error fluxError e_flux psfFluxErr psf_flux_err psFluxErr"),
+  FLAGS(6, "flags", ""),
+  EXPOSURE_ID(7, "exposureId", "exposure_id visit visitId visit_id expid exp_id"),
+  MJD(8, "mjd", "midpointMjdTai midPointTai mjd_tai mjd_mid"),
+  BAND(9, "band", "filter filterName passband");
+
+  /** The fields of a row in a request. The others are the exposure's own. */
+  public static final List<Field> OF_DETECTION =
+      List.of(CHIP, SOURCE, RA, DEC, FLUX, FLUX_ERR, FLAGS);
+
+  /** The field's slot in a {@link Row}. */
+  final int slot;
+
+  private final String label;
+  private final String aliases;
+
+  Field(int slot, String label, String aliases) {
+    this.slot = slot;
+    this.label = label;
+    this.aliases = aliases;
+  }
+
+  public String label() {
+    return label;
+  }
+
+  List<String> aliases() {
+    return aliases.isEmpty() ? List.of() : List.of(aliases.split(" "));
+  }
+
+  /** Whether a table must have this column, having no default. */
+  boolean isRequired() {
+    return this == RA || this == DEC || this == FLUX || this == FLUX_ERR;
+  }
+}

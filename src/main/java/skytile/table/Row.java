@@ -1,0 +1,218 @@
+package skytile.table;
+
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import skytile.exposure.BadRow;
+import skytile.world.BadInput;
+
+/**
+ * A cursor over a table: the wanted cells of one row, each in a numbered <em>slot</em>. Decoders
+ * write it and their visitors read it, so a value means the same in every format.
+ */
+public final class Row {
+  /** As a slot's column: the table has none, and the slot is always empty. */
+  public static final int ABSENT = -1;
+
+  private static final int QUOTED_CHARS = 40;
+  private static final int DIGITS_THAT_FIT = 18;
+  private static final double EXACT_INTEGERS = 0x1p53;
+
+  private enum Kind {
+    EMPTY,
+    INT32,
+    INTEGER,
+    REAL,
+    TEXT
+  }
+
+  private final int[] slotOfColumn;
+  private final Kind[] kinds;
+  private final long[] integers;
+  private final double[] reals;
+  private final String[] texts;
+  private long number;
+  private long line;
+  private @Nullable String defect;
+
+  /** A cursor whose slots show the given columns of the table, each at most once. */
+  public Row(Table table, int... columnOfSlot) {
+    slotOfColumn = new int[table.columns().size()];
+    Arrays.fill(slotOfColumn, ABSENT);
+    for (int slot = 0; slot < columnOfSlot.length; slot++) {
+      if (columnOfSlot[slot] != ABSENT) {
+        slotOfColumn[columnOfSlot[slot]] = slot;
+      }
+    }
+    kinds = new Kind[columnOfSlot.length];
+    Arrays.fill(kinds, Kind.EMPTY);
+    integers = new long[kinds.length];
+    reals = new double[kinds.length];
+    texts = new String[kinds.length];
+  }
+
+  /** How many rows this cursor has shown, the present one included. */
+  public long number() {
+    return number;
+  }
+
+  /** The row's line among those that this cursor has passed; 0 in a format without lines. */
+  public long line() {
+    return line;
+  }
+
+  /** This row, as the place of a fault. */
+  public BadRow fault(String table, String column, String problem) {
+    return new BadRow(table, number, line, column, problem);
+  }
+
+  /** Throws if the row's cells cannot be told apart, as when it has too few. */
+  public void checkShape() {
+    if (defect != null) {
+      throw new BadInput(defect);
+    }
+  }
+
+  public boolean isEmpty(int slot) {
+    return kinds[slot] == Kind.EMPTY;
+  }
+
+  /** Whether the cell is typed as 32 bits, so that its sign may be one of them. */
+  public boolean isInt32(int slot) {
+    return kinds[slot] == Kind.INT32;
+  }
+
+  /** The cell as a number, and NaN if it is empty. */
+  public double real(int slot) {
+    return switch (kinds[slot]) {
+      case REAL -> reals[slot];
+      case INT32, INTEGER -> (double) integers[slot];
+      case EMPTY -> Double.NaN;
+      case TEXT -> throw new BadInput(quote(texts[slot]) + " is not a number");
+    };
+  }
+
+  /** The cell as a whole number, which may be written as 7.0. */
+  public long integer(int slot) {
+    if (kinds[slot] == Kind.INTEGER || kinds[slot] == Kind.INT32) {
+      return integers[slot];
+    }
+    if (kinds[slot] != Kind.REAL || reals[slot] != Math.rint(reals[slot])) {
+      throw new BadInput(quote(text(slot)) + " is not a whole number");
+    }
+    if (Math.abs(reals[slot]) > EXACT_INTEGERS) {
+      throw new BadInput(quote(text(slot)) + " is too large to be read exactly");
+    }
+    return (long) reals[slot];
+  }
+
+  public String text(int slot) {
+    return switch (kinds[slot]) {
+      case TEXT -> texts[slot];
+      case REAL -> Double.toString(reals[slot]);
+      case INT32, INTEGER -> Long.toString(integers[slot]);
+      case EMPTY -> "";
+    };
+  }
+
+  /** A user's text as it is shown in a message: short, and on one line. */
+  static String quote(String text) {
+    String start = text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
+    return "'" + start.replaceAll("\\p{Cc}", "?") + "'";
+  }
+
+  int slotOf(int column) {
+    return column < slotOfColumn.length ? slotOfColumn[column] : ABSENT;
+  }
+
+  void moveToLine(long line) {
+    this.line = line;
+  }
+
+  /** Counts the row, whose cells have all been set unless it has a defect. */
+  Row complete(@Nullable String defect) {
+    this.defect = defect;
+    number++;
+    return this;
+  }
+
+  void setEmpty(int slot) {
+    kinds[slot] = Kind.EMPTY;
+  }
+
+  void setInt32(int slot, int value) {
+    kinds[slot] = Kind.INT32;
+    integers[slot] = value;
+  }
+
+  void setInteger(int slot, long value) {
+    kinds[slot] = Kind.INTEGER;
+    integers[slot] = value;
+  }
+
+  void setReal(int slot, double value) {
+    kinds[slot] = Kind.REAL;
+    reals[slot] = value;
+  }
+
+  void parse(int slot, String text) {
+    parse(slot, text.toCharArray(), 0, text.length());
+  }
+
+  /** Sets the cell from its text. Plain numbers, which are nearly all cells, allocate nothing. */
+  void parse(int slot, char[] chars, int offset, int length) {
+    int end = offset + length;
+    int at = offset;
+    long whole = 0;
+    while (at < end && isDigit(chars[at])) {
+      whole = 10 * whole + chars[at++] - '0';
+    }
+    if (length == 0) {
+      setEmpty(slot);
+    } else if (at == end && length <= DIGITS_THAT_FIT) {
+      setInteger(slot, whole);
+    } else if (at == end || !parseReal(slot, chars, offset, length)) {
+      parseUnusual(slot, new String(chars, offset, length).strip());
+    }
+  }
+
+  private boolean parseReal(int slot, char[] chars, int offset, int length) {
+    // The parser also takes Java's own spellings, such as 1f, which no table means as a number.
+    char last = length == 0 ? ' ' : chars[offset + length - 1];
+    if (!isDigit(last) && last != '.') {
+      return false;
+    }
+    try {
+      setReal(slot, JavaDoubleParser.parseDouble(chars, offset, length));
+      return true;
+    } catch (NumberFormatException notANumber) {
+      return false;
+    }
+  }
+
+  private void parseUnusual(int slot, String text) {
+    switch (text.toLowerCase(Locale.ROOT)) {
+      case "" -> setEmpty(slot);
+      case "nan", "-nan", "+nan" -> setReal(slot, Double.NaN);
+      default -> {
+        if (fitsLong(text)) {
+          setInteger(slot, Long.parseLong(text));
+        } else if (!parseReal(slot, text.toCharArray(), 0, text.length())) {
+          kinds[slot] = Kind.TEXT;
+          texts[slot] = text;
+        }
+      }
+    }
+  }
+
+  private static boolean fitsLong(String text) {
+    return text.chars().allMatch(Row::isDigit)
+        && (text.length() <= DIGITS_THAT_FIT
+            || (text.length() == DIGITS_THAT_FIT + 1 && text.compareTo("" + Long.MAX_VALUE) <= 0));
+  }
+
+  private static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+}
