@@ -141,7 +141,8 @@ public final class Assembly {
     int source = batch.sources[index];
     return "duplicate: an earlier row of chip %s has %s"
         .formatted(
-            chip, source == RowBatch.NO_SOURCE ? "this row's number as source" : "source " + source);
+            chip,
+            source == RowBatch.NO_SOURCE ? "this row's number as source" : "source " + source);
   }
 
   private static int keyOf(long entry) {

@@ -1,5 +1,6 @@
 package skytile.exposure;
 
+import skytile.sky.Position;
 import skytile.world.BadInput;
 
 /**
@@ -23,12 +24,7 @@ public record Detection(
 
   /** Wraps the angle into [0, 360), and keeps every bit of one that is there already. */
   public static double checkRa(double degrees) {
-    if (degrees >= 0 && degrees < 360) {
-      return degrees;
-    }
-    double turned = finite(degrees) % 360;
-    double wrapped = turned < 0 ? turned + 360 : turned;
-    return wrapped == 360 || wrapped == 0 ? 0 : wrapped;
+    return Position.wrapRa(finite(degrees));
   }
 
   public static double checkDec(double degrees) {

@@ -22,7 +22,7 @@ final class PileUp {
         .forEach(
             stripe -> {
               for (int row = stripe.from(); row < stripe.to(); row++) {
-                cells[row] = Healpix.cell(CELL_ORDER, exposure.ra()[row], exposure.dec()[row]);
+                cells[row] = Healpix.index(CELL_ORDER, exposure.ra()[row], exposure.dec()[row]);
               }
             });
     long pairs = pairsAtMost(cells) <= MAX_PAIRS ? 0 : pairs(cells);

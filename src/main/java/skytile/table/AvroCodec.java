@@ -87,7 +87,8 @@ enum AvroCodec {
     try (in) {
       byte[] out = new byte[Math.min(STEP_BYTES, 2 * packedBytes) + 64];
       int size = 0;
-      for (int count; (count = in.read(out, size, Math.min(STEP_BYTES, out.length - size))) >= 0; ) {
+      for (int count;
+          (count = in.read(out, size, Math.min(STEP_BYTES, out.length - size))) >= 0; ) {
         allowance.spend(count);
         size = checkBlockSize((long) size + count);
         if (size == out.length) {

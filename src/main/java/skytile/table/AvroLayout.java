@@ -26,13 +26,15 @@ record AvroLayout(Schema[] fields, List<Column> columns) {
   private static AvroLayout parse(String json) {
     Schema schema;
     try {
-      schema = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false).parse(json);
+      schema =
+          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false).parse(json);
     } catch (RuntimeException | StackOverflowError e) {
       // The parser reports faults with many kinds of exception, and recurses over named types.
       throw new BadInput("the Avro schema cannot be read: " + Row.quote("" + e.getMessage()));
     }
     if (schema.getType() != Schema.Type.RECORD) {
-      throw new BadInput("the Avro file holds values of type " + schema.getType() + ", not records");
+      throw new BadInput(
+          "the Avro file holds values of type " + schema.getType() + ", not records");
     }
     return new AvroLayout(
         schema.getFields().stream().map(Schema.Field::schema).toArray(Schema[]::new),

@@ -138,7 +138,9 @@ final class AvroRecords {
     valuesLeft -= values;
     if (valuesLeft < 0) {
       throw new BadInput(
-          "an Avro block declares more than the limit of " + MAX_VALUES_PER_BYTE + " values a byte");
+          "an Avro block declares more than the limit of "
+              + MAX_VALUES_PER_BYTE
+              + " values a byte");
     }
   }
 }

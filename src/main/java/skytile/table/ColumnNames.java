@@ -44,7 +44,9 @@ final class ColumnNames {
           throw new BadInput(
               "the columns %s and %s could each be %s"
                   .formatted(
-                      Row.quote(columns.get(found).name()), Row.quote(columns.get(at).name()), name));
+                      Row.quote(columns.get(found).name()),
+                      Row.quote(columns.get(at).name()),
+                      name));
         }
         found = at;
       }

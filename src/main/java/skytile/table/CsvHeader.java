@@ -22,7 +22,7 @@ record CsvHeader(char separator, long line, List<String> names) {
   static final int MAX_OFFSET_BYTES = 128 << 10;
 
   private static final int MAX_FIELD_CHARS = 1 << 20;
-  private static final String SEPARATORS = ",;\t| ";
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|', ' ');
 
   /** Every table here has a position, so a header names at least two wanted columns. */
   private static final int ENOUGH_NAMES = 2;
@@ -35,7 +35,7 @@ record CsvHeader(char separator, long line, List<String> names) {
     MemorySegment start = bytes.asSlice(0, Math.min(bytes.byteSize(), MAX_OFFSET_BYTES));
     List<CsvHeader> comments = new ArrayList<>();
     List<CsvHeader> others = new ArrayList<>();
-    for (char separator : SEPARATORS.toCharArray()) {
+    for (char separator : SEPARATORS) {
       try {
         for (CsvRecord record : dialect(separator).ofCsvRecord(new SegmentStream(start))) {
           CsvHeader candidate = of(separator, record);
@@ -44,14 +44,16 @@ record CsvHeader(char separator, long line, List<String> names) {
           }
           (record.isComment() ? comments : others).add(candidate);
         }
-      } catch (CsvParseException notThisSeparator) {
-        continue;
+      } catch (CsvParseException expected) {
+        // Quotes that do not pair up rule this separator out.
       }
     }
     return comments.stream()
         .filter(comment -> wantedNames.applyAsInt(comment.names) >= ENOUGH_NAMES)
         .max(Comparator.comparingLong(CsvHeader::line))
-        .or(() -> others.stream().max(Comparator.comparingInt(h -> wantedNames.applyAsInt(h.names))))
+        .or(
+            () ->
+                others.stream().max(Comparator.comparingInt(h -> wantedNames.applyAsInt(h.names))))
         .orElseThrow(() -> new BadInput("there is no header line that names the columns"));
   }
 

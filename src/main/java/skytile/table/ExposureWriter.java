@@ -68,7 +68,9 @@ public final class ExposureWriter {
   private static byte[] avro(Exposure exposure, int from, int to) {
     ByteArrayOutputStream out = new ByteArrayOutputStream(512 + AVRO_ROW_BYTES * (to - from));
     try (DataFileWriter<Integer> file = new DataFileWriter<>(new RowWriter(exposure))) {
-      int blockBytes = Math.clamp((long) AVRO_ROW_BYTES * (to - from), 64, DataFileConstants.DEFAULT_SYNC_INTERVAL);
+      int blockBytes =
+          Math.clamp(
+              (long) AVRO_ROW_BYTES * (to - from), 64, DataFileConstants.DEFAULT_SYNC_INTERVAL);
       file.setSyncInterval(blockBytes).create(SCHEMA, out, SYNC);
       for (int row = from; row < to; row++) {
         file.append(row);

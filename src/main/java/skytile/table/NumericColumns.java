@@ -27,7 +27,8 @@ public final class NumericColumns {
         new Row(table, names.stream().mapToInt(name -> find(table, name)).toArray()),
         row -> {
           if (row.number() > maxRows) {
-            throw new BadInput.TooLarge("the table has more than the limit of " + maxRows + " rows");
+            throw new BadInput.TooLarge(
+                "the table has more than the limit of " + maxRows + " rows");
           }
           append(row, names, values);
         });
