@@ -27,10 +27,9 @@ final class Connections {
     }
   }
 
-  synchronized void markBusy(Channel channel) {
-    if (idle.remove(channel)) {
-      busy.add(channel);
-    }
+  /** False if the connection has closed. */
+  synchronized boolean markBusy(Channel channel) {
+    return idle.remove(channel) && busy.add(channel);
   }
 
   synchronized void markIdle(Channel channel) {

@@ -1,10 +1,11 @@
 package skytile.http;
 
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
 import skytile.http.Route.Access;
+import skytile.security.Tokens;
 import skytile.world.Unavailable;
 
 /**
@@ -12,65 +13,101 @@ import skytile.world.Unavailable;
  * own platform threads, so that public ones, on virtual threads, can take neither from them.
  */
 final class Dispatcher implements AutoCloseable {
+  /** Where a request's outcome goes. Any thread may call it. */
+  interface Client {
+    /** Whether the request still needs an answer; if so, its connection is no longer idle. */
+    boolean claim();
+
+    /** Sends the answer, and runs the task once it is sent or the connection has closed. */
+    void answer(Response response, Runnable done);
+  }
+
   private static final int UNCOUNTED_ANSWER_BYTES = 32 << 10;
 
   private record Lane(String name, int limit, Semaphore places, ExecutorService threads) {
-    Lane(String name, int limit, Thread.Builder threads) {
-      this(
-          name,
-          limit,
-          new Semaphore(limit),
-          threads instanceof Thread.Builder.OfVirtual
-              ? Executors.newThreadPerTaskExecutor(threads.factory())
-              : Executors.newCachedThreadPool(threads.factory()));
+    Lane(String name, int limit, ExecutorService threads) {
+      this(name, limit, new Semaphore(limit), threads);
     }
   }
 
+  private final Tokens tokens;
   private final Lane open;
   private final Lane guarded;
   private final int maxUnsentBytes;
   private final Semaphore unsentBytes;
 
-  Dispatcher(HttpLimits limits) {
-    open = new Lane("public", limits.publicRequests(), Thread.ofVirtual().name("http-public"));
+  /** Tokens are read from disk, and a wrong one must not take a place. */
+  private final ExecutorService door =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("http-door-", 0).factory());
+
+  Dispatcher(Tokens tokens, HttpLimits limits) {
+    this.tokens = tokens;
+    open =
+        new Lane(
+            "public",
+            limits.publicRequests(),
+            Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("http-public").factory()));
     guarded =
         new Lane(
             "token-bearing",
             limits.tokenRequests(),
-            Thread.ofPlatform().daemon().name("http-token-", 0));
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("http-token-", 0).factory()));
     maxUnsentBytes = limits.unsentBytes();
     unsentBytes = new Semaphore(maxUnsentBytes);
   }
 
-  /**
-   * Starts the handler, or throws {@link Unavailable}.
-   *
-   * @param send gets the answer, and a task to run once it is sent or the connection has closed
-   */
-  void start(Call call, BiConsumer<Response, Runnable> send) {
-    Lane lane = call.route().access() == Access.PUBLIC ? open : guarded;
+  void start(Call call, Client client) {
+    if (call.route().access() == Access.PUBLIC) {
+      enter(open, call, client);
+    } else {
+      door.execute(() -> checkToken(call, client));
+    }
+  }
+
+  private void checkToken(Call call, Client client) {
+    Tokens.Role role =
+        call.route().access() == Access.INGEST ? Tokens.Role.INGEST : Tokens.Role.ADMIN;
+    try {
+      if (!tokens.allows(role, call.header("Authorization").orElse(null))) {
+        throw new HttpError(
+            401,
+            "this route needs 'Authorization: Bearer TOKEN' with a valid " + role + " token",
+            Map.of("WWW-Authenticate", "Bearer"));
+      }
+      enter(guarded, call, client);
+    } catch (RuntimeException refusal) {
+      client.answer(HttpError.of(refusal).response(), () -> {});
+    }
+  }
+
+  private void enter(Lane lane, Call call, Client client) {
     if (!lane.places().tryAcquire()) {
       throw new Unavailable(
           "this node has its limit of %d %s requests in progress; try another node"
               .formatted(lane.limit(), lane.name()));
     }
-    lane.threads()
-        .execute(
-            () -> {
-              Response response = answer(call);
-              int bytes = countedBytes(call, response);
-              if (unsentBytes.tryAcquire(bytes)) {
-                send.accept(
-                    response,
-                    () -> {
-                      unsentBytes.release(bytes);
-                      lane.places().release();
-                    });
-              } else {
-                Unavailable full = new Unavailable("too many large answers wait to be read");
-                send.accept(HttpError.of(full).response(), lane.places()::release);
-              }
-            });
+    if (client.claim()) {
+      lane.threads().execute(() -> run(call, client, lane.places()));
+    } else {
+      lane.places().release();
+    }
+  }
+
+  private void run(Call call, Client client, Semaphore places) {
+    Response response = answer(call);
+    int bytes = countedBytes(call, response);
+    if (unsentBytes.tryAcquire(bytes)) {
+      client.answer(
+          response,
+          () -> {
+            unsentBytes.release(bytes);
+            places.release();
+          });
+    } else {
+      Unavailable full = new Unavailable("too many large answers wait to be read; try again");
+      client.answer(HttpError.of(full).response(), places::release);
+    }
   }
 
   private int countedBytes(Call call, Response response) {
@@ -94,6 +131,7 @@ final class Dispatcher implements AutoCloseable {
 
   @Override
   public void close() {
+    door.shutdownNow();
     open.threads().shutdownNow();
     guarded.threads().shutdownNow();
   }

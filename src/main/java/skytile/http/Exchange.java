@@ -25,7 +25,7 @@ import java.util.Map;
  * the body has ended: the rest of a refused body is read and dropped, because closing on a client
  * that is still sending resets the connection, and it would never see the refusal.
  */
-final class Exchange {
+final class Exchange implements Dispatcher.Client {
   /** After malformed framing nothing says where the request ends, so the client gets this long. */
   private static final Duration LINGER = Duration.ofSeconds(2);
 
@@ -63,8 +63,7 @@ final class Exchange {
         malformed = true;
         throw refusalOf(request.decoderResult().cause());
       }
-      server.dispatcher().start(server.router().route(request, body), this::answer);
-      server.connections().markBusy(context.channel());
+      server.dispatcher().start(server.router().route(request, body), this);
     } catch (RuntimeException refusal) {
       send(HttpError.of(refusal).response(), () -> {});
     }
@@ -106,8 +105,13 @@ final class Exchange {
     connection.advance(context);
   }
 
-  /** Runs on the handler's thread. */
-  private void answer(Response response, Runnable done) {
+  @Override
+  public boolean claim() {
+    return server.connections().markBusy(context.channel());
+  }
+
+  @Override
+  public void answer(Response response, Runnable done) {
     switch (response) {
       case Response.Whole whole -> Connection.onLoop(context, () -> send(whole, done));
       case Response.Streamed streamed -> {
@@ -153,6 +157,12 @@ final class Exchange {
     context.channel().closeFuture().addListener(_ -> done.run());
     body.discard("the request has been answered");
     keepsAlive = false;
+    if (!request.protocolVersion().equals(HTTP_1_1)) {
+      String why = "a stream needs HTTP/1.1, whose chunks tell a cut from an end";
+      send(new HttpError(505, why).response(), () -> {});
+      var _ = context.close();
+      return;
+    }
     HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
     HttpUtil.setTransferEncodingChunked(head, true);
     // Asks a reverse proxy not to hold alerts back.

@@ -45,10 +45,10 @@ public final class HttpServer implements AutoCloseable {
             Runtime.getRuntime().availableProcessors(),
             new DefaultThreadFactory("http-loop"),
             NioIoHandler.newFactory());
-    dispatcher = new Dispatcher(limits);
+    dispatcher = new Dispatcher(tokens, limits);
     Connection.Server shared =
         new Connection.Server(
-            new Router(List.copyOf(routes), tokens),
+            new Router(List.copyOf(routes)),
             dispatcher,
             new Connections(limits.connections()),
             limits);

@@ -78,8 +78,13 @@ public final class Query {
     String signed = text.replace(' ', '+');
     double value = DECIMAL.matcher(signed).matches() ? Double.parseDouble(signed) : Double.NaN;
     if (!(value >= min && value <= max)) {
-      throw new BadInput("%s '%s' is not a number from %s to %s".formatted(name, text, min, max));
+      throw new BadInput(
+          "%s '%s' is not a number from %s to %s".formatted(name, text, plain(min), plain(max)));
     }
     return value;
+  }
+
+  private static String plain(double bound) {
+    return Double.toString(bound).replaceFirst("\\.0$", "");
   }
 }

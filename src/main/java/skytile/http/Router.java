@@ -7,12 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import skytile.http.Route.Access;
-import skytile.security.Tokens;
 import skytile.world.BadInput;
 
-/** Finds a request's route, the first that matches, and checks its token. */
-record Router(List<Route> routes, Tokens tokens) {
+/** Finds a request's route, the first that matches. */
+record Router(List<Route> routes) {
   Call route(HttpRequest request, RequestBody body) {
     // A proxy's client may name the scheme and the host too.
     String target = request.uri().replaceFirst("^(?i)https?://[^/?]*", "");
@@ -28,7 +26,6 @@ record Router(List<Route> routes, Tokens tokens) {
     for (Route route : routes) {
       Optional<String> value = route.match(segments);
       if (value.isPresent() && route.method().equals(method)) {
-        checkToken(route.access(), request.headers().get("Authorization", ""));
         return new Call(route, request, uri, value.get(), body);
       }
       value.ifPresent(_ -> allowed.add(route.method()));
@@ -38,16 +35,5 @@ record Router(List<Route> routes, Tokens tokens) {
     }
     String methods = String.join(", ", allowed);
     throw new HttpError(405, uri.rawPath() + " takes only " + methods, Map.of("Allow", methods));
-  }
-
-  private void checkToken(Access access, String authorization) {
-    Tokens.Role role = access == Access.INGEST ? Tokens.Role.INGEST : Tokens.Role.ADMIN;
-    if (access != Access.PUBLIC && !tokens.allows(role, authorization)) {
-      String kind = access == Access.INGEST ? "ingest" : "admin";
-      throw new HttpError(
-          401,
-          "this route needs 'Authorization: Bearer TOKEN' with a valid " + kind + " token",
-          Map.of("WWW-Authenticate", "Bearer"));
-    }
   }
 }
