@@ -87,7 +87,10 @@ final class AssociationBenchmark {
       for (int cell : IntStream.range(0, cells).toArray()) {
         int corner = (1 << 18) - 1 - slide;
         long first = Healpix.cell(18, 0, corner - cell % side, corner - cell / side) << 22;
-        RANDOM.longs(perCell, first, first + (1 << 22)).mapToObj(Healpix::centre).forEach(positions::add);
+        RANDOM
+            .longs(perCell, first, first + (1 << 22))
+            .mapToObj(Healpix::centre)
+            .forEach(positions::add);
       }
       Collections.shuffle(positions, RANDOM);
       Exposure exposure = Scenes.exposure(positions, _ -> RANDOM.nextDouble(100));
