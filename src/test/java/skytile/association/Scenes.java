@@ -24,7 +24,7 @@ final class Scenes {
     return new Exposure(
         1,
         61000,
-        Band.values()[0],
+        Band.R,
         IntStream.range(0, size).toArray(),
         positions.stream().mapToDouble(Position::raDeg).toArray(),
         positions.stream().mapToDouble(Position::decDeg).toArray(),
