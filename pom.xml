@@ -60,6 +60,15 @@
     <dependency><groupId>org.xerial.snappy</groupId><artifactId>snappy-java</artifactId><version>1.1.10.12</version></dependency>
     <dependency><groupId>org.tukaani</groupId><artifactId>xz</artifactId><version>1.12</version></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-compress</artifactId><version>1.28.0</version></dependency>
+    <dependency>
+      <groupId>uk.ac.starlink</groupId><artifactId>stil</artifactId><version>4.3.5</version>
+      <exclusions>
+        <exclusion><groupId>uk.ac.starlink</groupId><artifactId>jarrow</artifactId></exclusion>
+        <exclusion><groupId>uk.ac.starlink</groupId><artifactId>jcdf</artifactId></exclusion>
+      </exclusions>
+    </dependency>
+    <!-- Apache Parquet, without Hadoop. -->
+    <dependency><groupId>blue.strategic.parquet</groupId><artifactId>parquet-floor</artifactId><version>2.3</version></dependency>
 
     <!-- Filters -->
     <dependency><groupId>com.github.jsqlparser</groupId><artifactId>jsqlparser</artifactId><version>5.4</version></dependency>
