@@ -14,4 +14,19 @@ public interface Scheduler extends Executor {
 
   /** Runs the task on the control thread after the delay. */
   void schedule(Duration delay, Runnable task);
+
+  /** Runs the task on the control thread after each period, for ever. */
+  default void every(Duration period, Runnable task) {
+    schedule(
+        period,
+        () -> {
+          task.run();
+          every(period, task);
+        });
+  }
+
+  /** Whether at least this long has gone by since a reading of {@link #nanoTime}. */
+  default boolean hasPassed(Duration duration, long sinceNanos) {
+    return nanoTime() - sinceNanos >= duration.toNanos();
+  }
 }

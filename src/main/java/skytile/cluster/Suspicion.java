@@ -1,0 +1,79 @@
+package skytile.cluster;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/**
+ * Tells a node that is busy with our request from one that has stopped. A late answer prompts a
+ * ping: a node that misses it is <em>silent</em> until it is heard again, and one that answers
+ * pings but outlasts the caller's patience is <em>slow</em> for a while. Either only changes whom
+ * we ask first, so a wrong guess costs some repeated work. Any thread may use it.
+ */
+final class Suspicion {
+  private static final Duration PROBE = Duration.ofMillis(120);
+  private static final Duration SLOW_FOR = Duration.ofSeconds(10);
+  private static final Duration PING_LIMIT = Duration.ofSeconds(3);
+
+  private final Scheduler loop;
+  private final Peers peers;
+  private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> pinging = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> slowSinceNanos = new ConcurrentHashMap<>();
+
+  Suspicion(Scheduler loop, Peers peers) {
+    this.loop = loop;
+    this.peers = peers;
+  }
+
+  /** Lower for a node that is likelier to answer soon. */
+  int doubt(int node) {
+    if (silent.contains(node)) {
+      ping(node);
+      return 2;
+    }
+    Long since = slowSinceNanos.get(node);
+    return since != null && !loop.hasPassed(SLOW_FOR, since) ? 1 : 0;
+  }
+
+  /** Runs {@code onDoubt} at most once, if the node turns silent or slow before the call ends. */
+  void watch(int node, CompletableFuture<?> call, Duration patience, Runnable onDoubt) {
+    probe(node, call, patience, false, onDoubt);
+  }
+
+  private void probe(
+      int node, CompletableFuture<?> call, Duration left, boolean pinged, Runnable onDoubt) {
+    Futures.unlessDone(
+        loop,
+        PROBE,
+        call,
+        () -> {
+          if (pinged && !peers.heardWithin(node, PROBE.multipliedBy(2))) {
+            silent.add(node);
+            onDoubt.run();
+          } else if (left.isNegative()) {
+            slowSinceNanos.put(node, loop.nanoTime());
+            onDoubt.run();
+          } else {
+            ping(node);
+            probe(node, call, left.minus(PROBE), true, onDoubt);
+          }
+        });
+  }
+
+  private void ping(int node) {
+    if (pinging.add(node)) {
+      Futures.listen(
+          peers.call(node, new Peers.Ping(), PING_LIMIT),
+          _ -> {
+            silent.remove(node);
+            pinging.remove(node);
+          },
+          _ -> loop.schedule(PROBE, () -> pinging.remove(node)));
+    }
+  }
+}
