@@ -1,0 +1,146 @@
+package skytile.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import skytile.node.Address;
+import skytile.node.ClusterFolder;
+import skytile.node.DataFolder;
+import skytile.node.LocalCluster;
+import skytile.node.LocalNode;
+import skytile.node.Settings;
+import skytile.world.BadInput;
+
+@Command(name = "cluster", description = "Set up, start and stop clusters.")
+final class ClusterCommand {
+  private static final int USUAL_NODES = 3;
+  private static final int USUAL_PORT = 7400;
+
+  @Spec private @Nullable CommandSpec spec;
+
+  @Command(
+      description = {
+        "Start a cluster on this machine, or bring one back with its data.",
+        "It returns once exposures are accepted, and the nodes keep running."
+      })
+  void up(
+      @Mixin FolderOption folder,
+      @Option(names = "--nodes", paramLabel = "N", description = "A new cluster has 3 by default.")
+          Optional<Integer> nodes,
+      @Option(
+              names = "--base-port",
+              paramLabel = "PORT",
+              description = "Each node takes 10 ports from here up; 7400 by default.")
+          Optional<Integer> basePort,
+      @Mixin SetOption settings)
+      throws IOException, InterruptedException {
+    if (folder.get().exists()) {
+      List<Settings> known = folder.get().nodes();
+      refuseChange("--nodes", nodes, known.size());
+      refuseChange("--base-port", basePort, known.getFirst().self().port());
+      LocalCluster.change(folder.dir, settings.values);
+    } else {
+      LocalCluster.create(
+          folder.dir, nodes.orElse(USUAL_NODES), basePort.orElse(USUAL_PORT), settings.values);
+    }
+    LocalCluster cluster = folder.local();
+    cluster.start();
+    cluster.nodes().forEach(node -> say(node, "is ready"));
+    out().println("Tokens and addresses: " + cluster.dir().resolve("cluster.json"));
+  }
+
+  @Command(
+      name = "start-node",
+      description = "Start one node again, whatever its data folder now holds.")
+  void startNode(@Parameters(paramLabel = "N", description = "The node's id.") int id, @Mixin FolderOption folder)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = folder.local();
+    say(cluster.node(id), cluster.startNode(id) ? "listens" : "was running already");
+  }
+
+  @Command(description = "Restart the nodes one at a time, while exposures and alerts flow.")
+  void restart(@Mixin FolderOption folder) throws IOException, InterruptedException {
+    LocalCluster cluster = folder.local();
+    for (LocalNode node : cluster.nodes()) {
+      cluster.restartSafely(node.settings().nodeId());
+      say(node, "has restarted, and is ready");
+    }
+  }
+
+  @Command(description = "Stop every node. The data stays.")
+  void down(@Mixin FolderOption folder) throws IOException, InterruptedException {
+    folder.local().down();
+    out().println("All nodes have stopped.");
+  }
+
+  @Command(description = "Write the settings, certificates and tokens for several machines.")
+  void plan(
+      @Mixin FolderOption folder,
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "HOST[:PORT]",
+              description = "Each node's address, as the others reach it. The usual port is 7400.")
+          List<String> hosts,
+      @Mixin SetOption settings)
+      throws IOException {
+    ClusterFolder cluster = folder.get();
+    List<Settings> nodes =
+        cluster.draft(hosts.stream().map(ClusterCommand::address).toList(), settings.values);
+    cluster.create(nodes);
+    for (Settings node : nodes) {
+      out().println("Copy " + node.file().getParent() + " to " + node.self().host());
+    }
+    out()
+        .println(
+            """
+            Then, on each machine:
+              skytile cluster found --settings node.properties    # once, and never again
+              skytile node --settings node.properties
+            Keep %s safe: it can make nodes.\
+            """
+                .formatted(cluster.dir()));
+  }
+
+  @Command(
+      description = {
+        "Let a node of a new cluster begin an empty log. Run it once on each machine.",
+        "Never run it for a node that has lost its disk: such a node just starts, and catches up."
+      })
+  void found(@Mixin SettingsOption settings) throws IOException {
+    DataFolder.allowFounding(settings.read());
+    out().println("At its next start, this node founds the cluster with the others.");
+  }
+
+  static Address address(String text) {
+    try {
+      return Address.parse(text.matches(".*:\\d+") ? text : text + ":" + USUAL_PORT);
+    } catch (IllegalArgumentException e) {
+      throw new BadInput("'" + text + "' is not a node's address, such as sky1.example.org:7400");
+    }
+  }
+
+  private static void refuseChange(String option, Optional<Integer> given, int founded) {
+    if (given.isPresent() && given.get() != founded) {
+      throw new BadInput(
+          "the cluster in this folder has %s %d, not %d. Leave the option out, or use a new folder."
+              .formatted(option, founded, given.get()));
+    }
+  }
+
+  private void say(LocalNode node, String state) {
+    out().printf("node %d at %s %s%n", node.settings().nodeId(), node.settings().url(), state);
+  }
+
+  private PrintWriter out() {
+    return Objects.requireNonNull(spec).commandLine().getOut();
+  }
+}

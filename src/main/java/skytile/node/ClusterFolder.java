@@ -1,0 +1,185 @@
+package skytile.node;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import skytile.cluster.Charter;
+import skytile.security.Authority;
+import skytile.security.PrivateFiles;
+import skytile.security.Tokens;
+import skytile.world.BadInput;
+
+/**
+ * Everything that sets up a cluster, on one machine or many.
+ *
+ * <pre>
+ * cluster.json            for clients: the nodes' URLs and the tokens
+ * secrets/                the certificate authority and the tokens
+ * node-N/node.properties  with node-N/secrets/, all that one node needs
+ * </pre>
+ */
+public record ClusterFolder(Path dir) {
+  private static final List<Setting<?>> MADE_HERE =
+      List.of(Setting.CLUSTER_ID, Setting.NODE_ID, Setting.NODES, Setting.FOUNDERS);
+
+  public ClusterFolder {
+    dir = dir.toAbsolutePath().normalize();
+  }
+
+  public boolean exists() {
+    return Files.exists(settingsFile(0));
+  }
+
+  /** Each node's settings for a new cluster. Nothing is written yet. */
+  public List<Settings> draft(List<Address> nodes, Map<String, String> chosen) {
+    refuseMadeHere(chosen);
+    Map<String, String> values = new TreeMap<>();
+    if (!nodes.stream().map(Address::host).allMatch(Settings::isLoopback)) {
+      values.put(Setting.LISTEN.key(), "0.0.0.0");
+    }
+    values.putAll(chosen);
+    values.put(Setting.CLUSTER_ID.key(), UUID.randomUUID().toString());
+    values.put(Setting.NODES.key(), join(nodes));
+    values.put(Setting.FOUNDERS.key(), String.valueOf(nodes.size()));
+    values.put(Setting.NODE_ID.key(), "0");
+    // Written out, so that another version's defaults cannot change them.
+    Charter charter = new Settings(settingsFile(0), values).charter();
+    values.put(Setting.TILE_ORDER.key(), String.valueOf(charter.tileOrder()));
+    values.put(Setting.MATCH_RADIUS_ARCSEC.key(), String.valueOf(charter.matchRadiusArcsec()));
+    values.put(Setting.SHARDS.key(), String.valueOf(charter.shards()));
+    values.put(Setting.REPLICAS.key(), String.valueOf(charter.replicas()));
+    return IntStream.range(0, nodes.size()).mapToObj(id -> forNode(id, values)).toList();
+  }
+
+  /** Writes a draft, with new certificates and tokens. */
+  public void create(List<Settings> draft) throws IOException {
+    if (exists() || Files.exists(dir.resolve("cluster.json"))) {
+      throw new BadInput(dir + " already holds a cluster, or what is left of one");
+    }
+    Authority authority = Authority.create(secrets());
+    Tokens.create(secrets());
+    for (Settings node : draft.reversed()) { // node 0 last: its settings mean that all is there
+      equip(node, authority);
+    }
+    describe();
+  }
+
+  public Settings node(int id) throws IOException {
+    if (!exists()) {
+      throw new BadInput(dir + " holds no cluster. Make one with: skytile cluster up --dir " + dir);
+    }
+    if (id < 0 || !Files.exists(settingsFile(id))) {
+      throw new BadInput("the cluster in " + dir + " has no node " + id);
+    }
+    return Settings.read(settingsFile(id));
+  }
+
+  public List<Settings> nodes() throws IOException {
+    List<Settings> nodes = new ArrayList<>(List.of(node(0)));
+    while (Files.exists(settingsFile(nodes.size()))) {
+      nodes.add(node(nodes.size()));
+    }
+    return nodes;
+  }
+
+  /** The settings of the nodes that these changes would alter. Nothing is written yet. */
+  List<Settings> changed(Map<String, String> changes) throws IOException {
+    refuseMadeHere(changes);
+    List<Settings> changed = new ArrayList<>();
+    for (Settings node : nodes()) {
+      Settings next = node.with(changes);
+      for (Setting<?> fixed : Setting.FIXED) {
+        if (!next.find(fixed).equals(node.find(fixed))) {
+          throw new BadInput(
+              "%s was fixed at %s when the cluster in %s was founded. Another value needs a new folder."
+                  .formatted(fixed.key(), node.get(fixed), dir));
+        }
+      }
+      if (!Setting.all().stream().allMatch(each -> next.find(each).equals(node.find(each)))) {
+        changed.add(next);
+      }
+    }
+    return changed;
+  }
+
+  public Tokens tokens() {
+    return new Tokens(secrets());
+  }
+
+  /** Gives every node in this folder these tokens. */
+  public void replaceTokens(Tokens.Role role, List<String> tokens) throws IOException {
+    for (Settings node : nodes()) {
+      secretsOf(node).replace(role, tokens);
+    }
+    tokens().replace(role, tokens);
+    describe();
+  }
+
+  /** Writes cluster.json afresh. */
+  void describe() throws IOException {
+    List<Settings> nodes = nodes();
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("ingestToken", tokens().current(Tokens.Role.INGEST));
+    json.put("adminToken", tokens().current(Tokens.Role.ADMIN));
+    if (nodes.getFirst().usesHttps()) {
+      json.put("ca", nodes.getFirst().httpsIdentity().ca().toString());
+    }
+    ArrayNode list = json.putArray("nodes");
+    for (Settings node : nodes) {
+      list.addObject()
+          .put("id", node.nodeId())
+          .put("url", node.url().toString())
+          .put("dataDir", node.path(Setting.DATA_DIR).toString())
+          .put("pidFile", NodeMain.pidFile(node).toString());
+    }
+    PrivateFiles.write(dir.resolve("cluster.json"), json.toPrettyString() + "\n");
+  }
+
+  private void equip(Settings node, Authority authority) throws IOException {
+    authority.issue(node.nodeId(), List.of(node.self().host()), node.file().resolveSibling("secrets"));
+    for (Tokens.Role role : Tokens.Role.values()) {
+      secretsOf(node).replace(role, tokens().all(role));
+    }
+    node.write();
+  }
+
+  private static Tokens secretsOf(Settings node) {
+    return new Tokens(node.file().resolveSibling("secrets"));
+  }
+
+  private Settings forNode(int id, Map<String, String> shared) {
+    Map<String, String> values = new TreeMap<>(shared);
+    values.put(Setting.NODE_ID.key(), String.valueOf(id));
+    return new Settings(settingsFile(id), values);
+  }
+
+  private static void refuseMadeHere(Map<String, String> chosen) {
+    for (Setting<?> setting : MADE_HERE) {
+      if (chosen.containsKey(setting.key())) {
+        throw new BadInput(setting.key() + " is written for you, and cannot be given with --set");
+      }
+    }
+  }
+
+  private static String join(List<Address> nodes) {
+    return nodes.stream().map(Address::toString).collect(Collectors.joining(","));
+  }
+
+  private Path secrets() {
+    return dir.resolve("secrets");
+  }
+
+  private Path settingsFile(int id) {
+    return dir.resolve("node-" + id).resolve("node.properties");
+  }
+}

@@ -1,0 +1,55 @@
+package skytile.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import skytile.world.BadInput;
+
+/**
+ * A file that a process keeps locked for as long as it lives. Unlike a bare pid, the lock cannot be
+ * mistaken for a later process with the same number, or for one that is dead but not yet reaped.
+ */
+final class HeldFile {
+  private static final int ATTEMPTS = 20;
+  private static final Duration PAUSE = Duration.ofMillis(50);
+
+  private HeldFile() {}
+
+  /** The lock lasts while the channel is open. It waits a moment, as {@link #isHeld} locks too. */
+  static FileChannel hold(Path file, String whenTaken) throws IOException {
+    FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      if (tryLock(channel, false)) {
+        return channel;
+      }
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
+    channel.close();
+    throw new BadInput(whenTaken);
+  }
+
+  /** Never ask this of a file that this process holds: closing any handle drops a POSIX lock. */
+  static synchronized boolean isHeld(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      return !tryLock(channel, true);
+    } catch (NoSuchFileException absent) {
+      return false;
+    }
+  }
+
+  private static boolean tryLock(FileChannel channel, boolean shared) throws IOException {
+    try {
+      return channel.tryLock(0, Long.MAX_VALUE, shared) != null;
+    } catch (OverlappingFileLockException heldHere) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package skytile.node;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import skytile.security.Tokens;
+import skytile.world.BadInput;
+import skytile.world.Unavailable;
+
+/** A cluster of real processes on this machine. Closing it stops them, and keeps their data. */
+public final class LocalCluster implements AutoCloseable {
+  static final String HOST = "127.0.0.1";
+
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  /** How long the nodes that are started here live, unless they are stopped. */
+  public enum Lifetime {
+    /** They end a few seconds after this JVM does, however it ends. */
+    THIS_PROCESS,
+    UNLIMITED
+  }
+
+  private final ClusterFolder folder;
+  private final List<LocalNode> nodes;
+  private final List<String> javaOptions;
+
+  private LocalCluster(ClusterFolder folder, Lifetime lifetime) throws IOException {
+    this.folder = folder;
+    this.nodes = folder.nodes().stream().map(LocalNode::new).toList();
+    this.javaOptions =
+        List.of(
+            switch (lifetime) {
+              case THIS_PROCESS -> "-D" + NodeMain.OWNER + "=" + ProcessHandle.current().pid();
+              case UNLIMITED -> "-D" + NodeMain.DETACH + "=true";
+            });
+  }
+
+  /** Founds a cluster whose nodes end with this JVM, and returns once it accepts exposures. */
+  public static LocalCluster up(Path dir, int nodes, int basePort, Map<String, String> settings)
+      throws IOException, InterruptedException {
+    create(dir, nodes, basePort, settings);
+    LocalCluster cluster = open(dir, Lifetime.THIS_PROCESS);
+    cluster.start();
+    return cluster;
+  }
+
+  /** Writes a new cluster's folder, and starts nothing. */
+  public static void create(Path dir, int nodes, int basePort, Map<String, String> settings)
+      throws IOException {
+    if (nodes < 1 || nodes > Setting.MAX_NODES) {
+      throw new BadInput("a cluster has 1 to %d nodes, not %d".formatted(Setting.MAX_NODES, nodes));
+    }
+    int maxBasePort = (1 << 16) - nodes * Ports.A_NODE;
+    if (basePort < 1 || basePort > maxBasePort) {
+      throw new BadInput("the base port must be 1 to %d, not %d".formatted(maxBasePort, basePort));
+    }
+    ClusterFolder folder = new ClusterFolder(dir);
+    List<Address> addresses =
+        IntStream.range(0, nodes)
+            .mapToObj(id -> new Address(HOST, basePort + id * Ports.A_NODE))
+            .toList();
+    List<Settings> draft = folder.draft(addresses, settings);
+    draft.forEach(Ports::requireFree);
+    folder.create(draft);
+    for (Settings node : draft) {
+      DataFolder.allowFounding(node);
+    }
+  }
+
+  /** Changes settings of the stopped cluster in a folder. Giving the same values again is fine. */
+  public static void change(Path dir, Map<String, String> settings) throws IOException {
+    List<Settings> changed = new ClusterFolder(dir).changed(settings);
+    for (Settings node : changed) {
+      if (new LocalNode(node).process().isPresent()) {
+        throw new BadInput(
+            "node %d runs with other settings. First run: skytile cluster down --dir %s"
+                .formatted(node.nodeId(), dir));
+      }
+    }
+    for (Settings node : changed) {
+      node.write();
+    }
+  }
+
+  /** The cluster in this folder, whether or not it runs. */
+  public static LocalCluster open(Path dir, Lifetime lifetime) throws IOException {
+    return new LocalCluster(new ClusterFolder(dir), lifetime);
+  }
+
+  /** Starts the nodes that do not run, and returns once all are ready. On failure it stops them. */
+  public void start() throws IOException, InterruptedException {
+    folder.describe();
+    List<LocalNode> started = new ArrayList<>();
+    try {
+      for (LocalNode node : nodes) {
+        if (spawnUnlessRunning(node)) {
+          started.add(node);
+        }
+      }
+      await(nodes, Health.READY);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      stop(started);
+      throw e;
+    }
+  }
+
+  /** Returns once the node listens: false if it was running already. */
+  public boolean startNode(int id) throws IOException, InterruptedException {
+    boolean started = spawnUnlessRunning(node(id));
+    await(List.of(node(id)), Health.LIVE);
+    return started;
+  }
+
+  /** Returns once the node has warmed up, been let in and caught up. */
+  public void awaitReady(int id) throws IOException, InterruptedException {
+    await(List.of(node(id)), Health.READY);
+  }
+
+  /** Restarts one node, but only once all the others are ready to carry on without it. */
+  public void restartSafely(int id) throws IOException, InterruptedException {
+    List<LocalNode> others = nodes.stream().filter(other -> !other.equals(node(id))).toList();
+    for (LocalNode other : others) {
+      if (other.process().isEmpty()) {
+        throw new BadInput(
+            "node %d is down, so node %d cannot be spared. First run: skytile cluster up --dir %s"
+                .formatted(other.settings().nodeId(), id, dir()));
+      }
+    }
+    await(others, Health.READY);
+    node(id).stop();
+    startNode(id);
+    awaitReady(id);
+  }
+
+  public void down() throws IOException, InterruptedException {
+    stop(nodes);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      down();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  public Path dir() {
+    return folder.dir();
+  }
+
+  public List<LocalNode> nodes() {
+    return nodes;
+  }
+
+  public LocalNode node(int id) {
+    if (id < 0 || id >= nodes.size()) {
+      throw new BadInput("there is no node %d: ids go from 0 to %d".formatted(id, nodes.size() - 1));
+    }
+    return nodes.get(id);
+  }
+
+  public List<URI> urls() {
+    return nodes.stream().map(node -> node.settings().url()).toList();
+  }
+
+  public String ingestToken() {
+    return folder.tokens().current(Tokens.Role.INGEST);
+  }
+
+  public String adminToken() {
+    return folder.tokens().current(Tokens.Role.ADMIN);
+  }
+
+  private boolean spawnUnlessRunning(LocalNode node) throws IOException, InterruptedException {
+    if (node.isSettled()) {
+      return false;
+    }
+    Ports.requireFree(node.settings());
+    node.spawn(javaOptions);
+    return true;
+  }
+
+  private static void await(List<LocalNode> some, String route)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    for (LocalNode node : some) {
+      for (Optional<String> why = node.probe(route); why.isPresent(); why = node.probe(route)) {
+        for (LocalNode each : some) {
+          each.requireAlive();
+        }
+        if (System.nanoTime() - deadline > 0) {
+          throw new Unavailable(
+              "gave up on node %d after %d s: %s. Its log is %s"
+                  .formatted(node.settings().nodeId(), PATIENCE.toSeconds(), why.get(), node.logFile()));
+        }
+        Thread.sleep(POLL);
+      }
+    }
+  }
+
+  private static void stop(List<LocalNode> some) throws IOException, InterruptedException {
+    for (LocalNode node : some) {
+      node.signalStop();
+    }
+    for (LocalNode node : some) {
+      node.stop();
+    }
+  }
+}

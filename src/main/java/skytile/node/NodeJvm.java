@@ -1,0 +1,47 @@
+package skytile.node;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The command line of a node's JVM, which holds the node to its memory setting. */
+public final class NodeJvm {
+  private NodeJvm() {}
+
+  /** Turns this process into the node. */
+  public static void become(Settings settings) {
+    Posix.become(command(settings, List.of()));
+  }
+
+  static List<String> command(Settings settings, List<String> options) {
+    int memoryMib = settings.get(Setting.MEMORY_MIB);
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                // The last eighth is for code, thread stacks and the collector.
+                "-Xmx" + memoryMib / 2 + "m",
+                "-Xms" + memoryMib / 8 + "m",
+                "-XX:MaxDirectMemorySize=" + memoryMib * 3 / 8 + "m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseG1GC",
+                "-XX:+PerfDisableSharedMem", // or a busy disk could stall a collection
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Djdk.nio.maxCachedBufferSize=1048576", // or each thread keeps its largest read
+                "-Dlogback.configurationFile=logback-node.xml"));
+    command.addAll(options);
+    command.addAll(settings.get(Setting.JAVA_OPTIONS));
+    command.addAll(List.of("-cp", classPath(), NodeMain.class.getName(), settings.file().toString()));
+    return command;
+  }
+
+  private static String classPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,74 @@
+package skytile.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.world.BadInput;
+
+/** A node's process. Its one argument is the settings file. */
+public final class NodeMain {
+  /** The system property that makes a node outlive its terminal. */
+  static final String DETACH = "skytile.detach";
+
+  /** The system property with the pid of a process that this node must not outlive. */
+  static final String OWNER = "skytile.owner";
+
+  private static final int EXIT_BUG = 70;
+  private static final int EXIT_BAD_SETTINGS = 78;
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+
+  private NodeMain() {}
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler((_, bug) -> halt(bug));
+    if (Boolean.getBoolean(DETACH)) {
+      Posix.detach();
+    }
+    Optional.ofNullable(Long.getLong(OWNER)).ifPresent(NodeMain::endWith);
+    try {
+      run(Settings.read(Path.of(args[0])));
+    } catch (BadInput mistake) {
+      System.err.println("skytile: " + mistake.getMessage());
+      System.exit(EXIT_BAD_SETTINGS);
+    }
+  }
+
+  static Path pidFile(Settings settings) {
+    return settings.path(Setting.RUN_DIR).resolve("pid");
+  }
+
+  private static void run(Settings settings) throws IOException, InterruptedException {
+    Files.createDirectories(settings.path(Setting.RUN_DIR));
+    FileChannel pid =
+        HeldFile.hold(pidFile(settings), "node " + settings.nodeId() + " is already running");
+    pid.truncate(0).write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(UTF_8)));
+    Node node = new Node(settings, NodeMain::halt);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
+    new CountDownLatch(1).await();
+    Reference.reachabilityFence(pid); // a collected channel would drop its lock
+  }
+
+  private static void endWith(long owner) {
+    Runnable end = () -> Runtime.getRuntime().halt(0);
+    ProcessHandle.of(owner).map(ProcessHandle::onExit).ifPresentOrElse(exit -> { var _ = exit.thenRun(end); }, end);
+  }
+
+  /** State that a bug has touched is not to be trusted, and a restart rebuilds it from the log. */
+  private static void halt(Throwable bug) {
+    try {
+      LOG.error("stopping at once, after a failure that should never happen", bug);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_BUG);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package skytile.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import skytile.world.BadInput;
+
+/** The ports of a cluster on one machine. */
+public final class Ports {
+  static final int A_NODE = 10;
+
+  // Below the ports that the kernel gives to outgoing connections.
+  private static final int LOWEST = 10_000;
+  private static final int HIGHEST = 32_000;
+
+  private Ports() {}
+
+  /** A base port with room for this many nodes, all of whose ports were free a moment ago. */
+  public static int freeBase(int nodes) {
+    int span = nodes * A_NODE;
+    return ThreadLocalRandom.current()
+        .ints(100, LOWEST / A_NODE, (HIGHEST - span) / A_NODE)
+        .map(slot -> slot * A_NODE)
+        .filter(base -> IntStream.range(base, base + span).allMatch(Ports::isFreeOnLoopback))
+        .findFirst()
+        .orElseThrow(() -> new BadInput("found no " + span + " free ports in a row"));
+  }
+
+  static void requireFree(Settings settings) {
+    int first = settings.self().port();
+    for (int port = first; port < first + Address.PORTS_USED; port++) {
+      try {
+        bind(settings.listenAt(port));
+      } catch (IOException e) {
+        throw new BadInput(
+            "node %d cannot listen on %s port %d: %s"
+                .formatted(settings.nodeId(), settings.get(Setting.LISTEN), port, e.getMessage()));
+      }
+    }
+  }
+
+  private static boolean isFreeOnLoopback(int port) {
+    try {
+      bind(new InetSocketAddress(LocalCluster.HOST, port));
+      return true;
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+
+  private static void bind(InetSocketAddress address) throws IOException {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(address);
+    }
+  }
+}

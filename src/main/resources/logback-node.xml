@@ -1,0 +1,16 @@
+<!-- A node logs one JSON object a line, to standard output. -->
+<configuration>
+  <appender name="stdout" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">
+      <withSequenceNumber>false</withSequenceNumber>
+      <withNanoseconds>false</withNanoseconds>
+      <withContext>false</withContext>
+      <withMDC>false</withMDC>
+      <withArguments>false</withArguments>
+      <withMessage>false</withMessage>
+      <withFormattedMessage>true</withFormattedMessage>
+    </encoder>
+  </appender>
+  <logger name="skytile" level="${skytile.log:-INFO}"/>
+  <root level="${skytile.log.libraries:-WARN}"><appender-ref ref="stdout"/></root>
+</configuration>

@@ -1,0 +1,108 @@
+package skytile.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import skytile.client.Client;
+import skytile.client.Endpoints;
+
+/** Real node processes on free ports, and the faults that a test can deal them. */
+public final class TestCluster implements AutoCloseable {
+  private final LocalCluster cluster;
+
+  private TestCluster(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public static TestCluster start(Path dir, int nodes) throws IOException, InterruptedException {
+    return start(dir, nodes, Map.of());
+  }
+
+  /** Returns once exposures are accepted. Nodes skip their warm-up, unless the settings ask. */
+  public static TestCluster start(Path dir, int nodes, Map<String, String> settings)
+      throws IOException, InterruptedException {
+    Map<String, String> all = new HashMap<>(Map.of(Setting.WARM_UP.key(), "false"));
+    all.putAll(settings);
+    return new TestCluster(LocalCluster.up(dir, nodes, Ports.freeBase(nodes), all));
+  }
+
+  /** For URLs, tokens, {@code start()} of all that are down, and {@code awaitReady(id)}. */
+  public LocalCluster local() {
+    return cluster;
+  }
+
+  public Endpoints endpoints() {
+    return Endpoints.ofDirectory(cluster.dir());
+  }
+
+  /** A new client of all the nodes, for the caller to close. */
+  public Client client() {
+    return new Client(endpoints());
+  }
+
+  public Path dataDir(int id) {
+    return cluster.node(id).settings().path(Setting.DATA_DIR);
+  }
+
+  public void kill(int id) throws IOException, InterruptedException {
+    cluster.node(id).kill();
+  }
+
+  public void pause(int id) throws IOException, InterruptedException {
+    signal("STOP", id);
+  }
+
+  public void resume(int id) throws IOException, InterruptedException {
+    signal("CONT", id);
+  }
+
+  /** Kills the node if it runs, and returns once it listens again. */
+  public void restart(int id) throws IOException, InterruptedException {
+    kill(id);
+    cluster.startNode(id);
+  }
+
+  /** Kills the node if it runs, and deletes its data. */
+  public void wipe(int id) throws IOException, InterruptedException {
+    kill(id);
+    delete(dataDir(id));
+  }
+
+  /** Kills the node if it runs, and makes it take its next start for one after a reboot. */
+  public void reboot(int id) throws IOException, InterruptedException {
+    kill(id);
+    delete(cluster.node(id).settings().path(Setting.RUN_DIR).resolve("marks"));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      for (LocalNode node : cluster.nodes()) {
+        node.kill();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (Stream<Path> all = Files.walk(folder)) {
+        for (Path each : all.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(each);
+        }
+      }
+    }
+  }
+
+  private void signal(String name, int id) throws IOException, InterruptedException {
+    long pid = cluster.node(id).process().orElseThrow().pid();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor()).isZero();
+  }
+}
