@@ -61,7 +61,9 @@ final class ClusterCommand {
   @Command(
       name = "start-node",
       description = "Start one node again, whatever its data folder now holds.")
-  void startNode(@Parameters(paramLabel = "N", description = "The node's id.") int id, @Mixin FolderOption folder)
+  void startNode(
+      @Parameters(paramLabel = "N", description = "The node's id.") int id,
+      @Mixin FolderOption folder)
       throws IOException, InterruptedException {
     LocalCluster cluster = folder.local();
     say(cluster.node(id), cluster.startNode(id) ? "listens" : "was running already");

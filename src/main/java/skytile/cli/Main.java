@@ -27,6 +27,9 @@ import skytile.world.Unavailable;
     sortOptions = false,
     scope = ScopeType.INHERIT,
     subcommands = {
+      ClusterCommand.class,
+      NodeCommand.class,
+      TokenCommand.class,
       HelpCommand.class,
     })
 public final class Main {

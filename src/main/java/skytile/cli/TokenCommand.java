@@ -45,6 +45,7 @@ final class TokenCommand {
     Objects.requireNonNull(spec)
         .commandLine()
         .getOut()
-        .printf("%s%nNodes on other machines need a copy of node-N/secrets/%s.token.%n", outcome, role);
+        .printf(
+            "%s%nNodes on other machines need a copy of node-N/secrets/%s.token.%n", outcome, role);
   }
 }

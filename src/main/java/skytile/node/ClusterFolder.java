@@ -146,7 +146,8 @@ public record ClusterFolder(Path dir) {
   }
 
   private void equip(Settings node, Authority authority) throws IOException {
-    authority.issue(node.nodeId(), List.of(node.self().host()), node.file().resolveSibling("secrets"));
+    authority.issue(
+        node.nodeId(), List.of(node.self().host()), node.file().resolveSibling("secrets"));
     for (Tokens.Role role : Tokens.Role.values()) {
       secretsOf(node).replace(role, tokens().all(role));
     }

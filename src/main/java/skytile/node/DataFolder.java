@@ -34,7 +34,8 @@ public final class DataFolder implements AutoCloseable {
     Path root = settings.path(Setting.DATA_DIR);
     Files.createDirectories(root);
     DataFolder folder =
-        new DataFolder(root, HeldFile.hold(root.resolve("lock"), root + " is in use by a running node"));
+        new DataFolder(
+            root, HeldFile.hold(root.resolve("lock"), root + " is in use by a running node"));
     try {
       folder.claim(settings.get(Setting.CLUSTER_ID).toString(), String.valueOf(settings.nodeId()));
       return folder;
@@ -61,7 +62,8 @@ public final class DataFolder implements AutoCloseable {
   public static void allowFounding(Settings settings) throws IOException {
     try (DataFolder folder = open(settings)) {
       if (Files.exists(folder.log())) {
-        throw new BadInput(folder.root + " already holds a log, and a cluster is founded only once");
+        throw new BadInput(
+            folder.root + " already holds a log, and a cluster is founded only once");
       }
       PrivateFiles.write(folder.ticket(), "");
     }

@@ -162,7 +162,8 @@ public final class LocalCluster implements AutoCloseable {
 
   public LocalNode node(int id) {
     if (id < 0 || id >= nodes.size()) {
-      throw new BadInput("there is no node %d: ids go from 0 to %d".formatted(id, nodes.size() - 1));
+      throw new BadInput(
+          "there is no node %d: ids go from 0 to %d".formatted(id, nodes.size() - 1));
     }
     return nodes.get(id);
   }
@@ -199,7 +200,8 @@ public final class LocalCluster implements AutoCloseable {
         if (System.nanoTime() - deadline > 0) {
           throw new Unavailable(
               "gave up on node %d after %d s: %s. Its log is %s"
-                  .formatted(node.settings().nodeId(), PATIENCE.toSeconds(), why.get(), node.logFile()));
+                  .formatted(
+                      node.settings().nodeId(), PATIENCE.toSeconds(), why.get(), node.logFile()));
         }
         Thread.sleep(POLL);
       }

@@ -98,7 +98,10 @@ public final class LocalNode {
         throw new BadInput(
             "node %d ended with status %d. From %s:%n%s"
                 .formatted(
-                    settings.nodeId(), child.exitValue(), logFile(), new String(log.readAllBytes(), UTF_8).strip()));
+                    settings.nodeId(),
+                    child.exitValue(),
+                    logFile(),
+                    new String(log.readAllBytes(), UTF_8).strip()));
       }
     }
   }

@@ -35,7 +35,8 @@ public final class NodeJvm {
                 "-Dlogback.configurationFile=logback-node.xml"));
     command.addAll(options);
     command.addAll(settings.get(Setting.JAVA_OPTIONS));
-    command.addAll(List.of("-cp", classPath(), NodeMain.class.getName(), settings.file().toString()));
+    command.addAll(
+        List.of("-cp", classPath(), NodeMain.class.getName(), settings.file().toString()));
     return command;
   }
 

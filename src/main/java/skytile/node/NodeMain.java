@@ -3,7 +3,6 @@ package skytile.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -49,18 +48,33 @@ public final class NodeMain {
 
   private static void run(Settings settings) throws IOException, InterruptedException {
     Files.createDirectories(settings.path(Setting.RUN_DIR));
-    FileChannel pid =
-        HeldFile.hold(pidFile(settings), "node " + settings.nodeId() + " is already running");
-    pid.truncate(0).write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(UTF_8)));
-    Node node = new Node(settings, NodeMain::halt);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
-    new CountDownLatch(1).await();
-    Reference.reachabilityFence(pid); // a collected channel would drop its lock
+    String taken = "node " + settings.nodeId() + " is already running";
+    try (FileChannel pid = HeldFile.hold(pidFile(settings), taken)) {
+      pid.truncate(0)
+          .write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(UTF_8)));
+      Node node = new Node(settings, NodeMain::halt);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+      new CountDownLatch(1).await();
+    }
+  }
+
+  private static void stop(Node node) {
+    try {
+      node.stop();
+    } catch (IOException e) {
+      LOG.warn("did not stop cleanly", e);
+    }
   }
 
   private static void endWith(long owner) {
     Runnable end = () -> Runtime.getRuntime().halt(0);
-    ProcessHandle.of(owner).map(ProcessHandle::onExit).ifPresentOrElse(exit -> { var _ = exit.thenRun(end); }, end);
+    ProcessHandle.of(owner)
+        .map(ProcessHandle::onExit)
+        .ifPresentOrElse(
+            exit -> {
+              var _ = exit.thenRun(end);
+            },
+            end);
   }
 
   /** State that a bug has touched is not to be trusted, and a restart rebuilds it from the log. */

@@ -1,6 +1,7 @@
 package skytile.node;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
@@ -43,7 +44,7 @@ public final class Ports {
 
   private static boolean isFreeOnLoopback(int port) {
     try {
-      bind(new InetSocketAddress(LocalCluster.HOST, port));
+      bind(new InetSocketAddress(InetAddress.ofLiteral(LocalCluster.HOST), port));
       return true;
     } catch (IOException inUse) {
       return false;

@@ -25,7 +25,8 @@ final class Posix {
       for (int i = 0; i < command.size(); i++) {
         words.setAtIndex(ADDRESS, i, arena.allocateFrom(command.get(i)));
       }
-      call("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS), words.get(ADDRESS, 0), words);
+      call(
+          "execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS), words.get(ADDRESS, 0), words);
     }
     throw new IllegalStateException("cannot run " + command.getFirst());
   }

@@ -68,7 +68,14 @@ public record Setting<T>(
   /** What cannot change once a cluster is founded. */
   static final List<Setting<?>> FIXED =
       List.of(
-          CLUSTER_ID, FOUNDERS, ZONES, STREAM_ONLY_NODES, TILE_ORDER, MATCH_RADIUS_ARCSEC, SHARDS, REPLICAS);
+          CLUSTER_ID,
+          FOUNDERS,
+          ZONES,
+          STREAM_ONLY_NODES,
+          TILE_ORDER,
+          MATCH_RADIUS_ARCSEC,
+          SHARDS,
+          REPLICAS);
 
   static List<Setting<?>> all() {
     return List.copyOf(ALL);
@@ -121,7 +128,10 @@ public record Setting<T>(
   }
 
   private static List<String> split(String text, String separator) {
-    return Arrays.stream(text.split(separator)).map(String::strip).filter(s -> !s.isEmpty()).toList();
+    return Arrays.stream(text.split(separator))
+        .map(String::strip)
+        .filter(s -> !s.isEmpty())
+        .toList();
   }
 
   private static <T extends Comparable<T>> T within(T value, T min, T max) {

@@ -176,13 +176,15 @@ public final class Settings {
     require(tileOwners() > 0, "stream-only-nodes leaves no node to hold tiles");
     require(
         charter().replicas() <= tileOwners(),
-        "replicas is %d, but only %d nodes hold tiles".formatted(charter().replicas(), tileOwners()));
+        "replicas is %d, but only %d nodes hold tiles"
+            .formatted(charter().replicas(), tileOwners()));
     require(
         find(Setting.HTTPS_KEY).isPresent() == find(Setting.HTTPS_CERTIFICATE).isPresent(),
         "https-certificate and https-key must be set together");
     require(
         !isLoopback(get(Setting.LISTEN)) || isLoopback(own.host()),
-        "nothing could reach %s, because listen is a loopback address. Set listen=0.0.0.0".formatted(own));
+        "nothing could reach %s, because listen is a loopback address. Set listen=0.0.0.0"
+            .formatted(own));
     require(
         !path(Setting.RUN_DIR).startsWith(path(Setting.DATA_DIR)),
         "run-dir must be outside data-dir: it is how a node notices that its data was replaced");

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
   final Inbox inbox = new Inbox(this);
   private @Nullable Channel secured;
   private boolean sendIsDue;
-  private String endReason = "the connection was closed";
+  private @Nullable String endReason;
 
   Connection(EventLoop loop) {
     this.loop = loop;
@@ -127,11 +128,11 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
   @Override
   public final void channelInactive(ChannelHandlerContext context) {
     secured = null;
-    ended(endReason);
+    ended(Objects.requireNonNullElse(endReason, "the connection was closed"));
   }
 
   private void end(ChannelHandlerContext context, String reason) {
-    endReason = reason;
+    endReason = Objects.requireNonNullElse(endReason, reason); // the first cause is the true one
     var _ = context.close();
   }
 }

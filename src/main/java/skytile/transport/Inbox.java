@@ -55,7 +55,8 @@ final class Inbox {
 
   /** Forgets what has come of this call. */
   void drop(long call) {
-    if (unfinished.remove(call) != null && frame != null && frame.call() == call) {
+    unfinished.remove(call);
+    if (frame != null && frame.call() == call) {
       target = null;
     }
   }

@@ -103,6 +103,7 @@ public final class TestCluster implements AutoCloseable {
 
   private void signal(String name, int id) throws IOException, InterruptedException {
     long pid = cluster.node(id).process().orElseThrow().pid();
-    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor())
+        .isZero();
   }
 }
