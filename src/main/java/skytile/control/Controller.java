@@ -1,0 +1,142 @@
+package skytile.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Peers;
+import skytile.exposure.ExposureRecord;
+import skytile.feed.Heartbeat;
+import skytile.feed.Questions;
+import skytile.feed.Report;
+import skytile.feed.Status;
+import skytile.ledger.Command;
+import skytile.ledger.Marks;
+import skytile.ledger.Recorder;
+import skytile.ledger.Register;
+import skytile.log.ReplicatedLog;
+import skytile.wire.Wire;
+import skytile.world.Futures;
+import skytile.world.World;
+
+/** Answers heartbeats, and runs a {@link Reign} for as long as this node leads. */
+public final class Controller {
+  /** What the first leader of a new log writes into it: the map, and what was loaded offline. */
+  public record Founding(ClusterMap map, List<ExposureRecord> loaded) {}
+
+  private static final Duration TICK = Duration.ofMillis(250);
+
+  /** A subscriber may hold an exposure a moment before the log records it as published. */
+  private static final Duration WAIT_FOR_PUBLISHED = Duration.ofMillis(500);
+
+  private final int self;
+  private final World world;
+  private final Recorder recorder;
+  private final ReplicatedLog log;
+  private final Heartbeat heartbeat;
+  private final Supplier<Founding> founding;
+  private final Duration deadAfter;
+  private final Waits waits = new Waits();
+  private Optional<Reign> reign = Optional.empty();
+  private long foundingTerm;
+
+  /**
+   * Prepares to lead.
+   *
+   * @param deadAfter a node that is silent this long has its shards and its vote moved to others
+   */
+  public Controller(
+      World world,
+      Peers peers,
+      Recorder recorder,
+      ReplicatedLog log,
+      Heartbeat heartbeat,
+      Supplier<Founding> founding,
+      Duration deadAfter) {
+    this.self = peers.self();
+    this.world = world;
+    this.recorder = recorder;
+    this.log = log;
+    this.heartbeat = heartbeat;
+    this.founding = founding;
+    this.deadAfter = deadAfter;
+    recorder.onChange(this::changed);
+    peers.handleOnLoop(Report.class, report -> completedFuture(answer(report)));
+    peers.handleOnLoop(Questions.GetStatus.class, _ -> recorder.whenCurrent(this::status));
+    peers.handleOnLoop(
+        Questions.GetMap.class,
+        _ -> recorder.whenCurrent(() -> completedFuture(recorder.ledger().map().orElseThrow())));
+    peers.handleOnLoop(Questions.GetWaits.class, _ -> completedFuture(waits.recent()));
+  }
+
+  public void start() {
+    world
+        .loop()
+        .every(
+            TICK,
+            () -> {
+              found();
+              reign.ifPresent(Reign::tick);
+            });
+  }
+
+  private void changed() {
+    waits.observe(
+        recorder.ledger(),
+        recorder.ledger().lastSaved() >= heartbeat.marks().lastSaved()
+            && heartbeat.map().isPresent(),
+        world.loop().nanoTime());
+    reign = reign.filter(current -> current.term() == recorder.term());
+    if (reign.isEmpty() && recorder.leads()) {
+      reign = Optional.of(new Reign(self, world, recorder, log, deadAfter));
+    }
+  }
+
+  /** Starting a log is guarded where voters join it: a leader of an empty one is the first. */
+  private void found() {
+    if (recorder.term() != 0
+        && recorder.term() != foundingTerm
+        && recorder.ledger().map().isEmpty()) {
+      foundingTerm = recorder.term();
+      Founding first = founding.get();
+      byte[] loaded = Wire.encode(Register.Rows.class, new Register.Rows(first.loaded()));
+      Futures.listen(
+          world.loop(),
+          recorder.record(new Command.Found(first.map()), loaded),
+          _ -> foundingTerm = 0,
+          _ -> foundingTerm = 0);
+    }
+  }
+
+  private Report.Bulletin answer(Report report) {
+    Optional<ClusterMap> newer =
+        Stream.concat(recorder.ledger().map().stream(), heartbeat.map().stream())
+            .max(Comparator.comparingLong(ClusterMap::version))
+            .filter(map -> map.version() > report.mapVersion());
+    reign.ifPresent(current -> current.hear(report));
+    return reign
+        .map(
+            current ->
+                new Report.Bulletin(
+                    current.term(), newer, recorder.ledger().marks(), current.syncThrough()))
+        .orElseGet(() -> new Report.Bulletin(0, newer, Marks.NONE, 0));
+  }
+
+  private CompletableFuture<Status> status() {
+    long decided = recorder.ledger().lastDecided();
+    return recorder
+        .watch()
+        .until(() -> recorder.ledger().lastPublished() >= decided, WAIT_FOR_PUBLISHED)
+        .thenCompose(
+            _ ->
+                reign
+                    .map(current -> completedFuture(current.status()))
+                    .orElseGet(Recorder::notLeading));
+  }
+}

@@ -1,0 +1,84 @@
+package skytile.control;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Member;
+import skytile.cluster.Peers;
+import skytile.feed.Questions;
+import skytile.ledger.Command;
+import skytile.ledger.Recorder;
+import skytile.world.BadInput;
+import skytile.world.Futures;
+
+/** The leader's side of an operator's changes to who is in the cluster. */
+public final class Membership {
+  private final Recorder recorder;
+
+  public Membership(Recorder recorder, Peers peers) {
+    this.recorder = recorder;
+    peers.handleOnLoop(
+        Questions.PutMember.class, request -> change(map -> with(map, request.member())));
+    peers.handleOnLoop(
+        Questions.DropMember.class, request -> change(map -> without(map, request.node())));
+  }
+
+  private static List<Member> with(ClusterMap map, Member member) {
+    for (Member other : others(map, member.id())) {
+      if (other.host().equals(member.host()) && other.port() == member.port()) {
+        throw new BadInput(
+            "node %d already has the address %s:%d"
+                .formatted(other.id(), other.host(), other.port()));
+      }
+    }
+    List<Member> members =
+        Stream.concat(others(map, member.id()).stream(), Stream.of(member))
+            .sorted(Comparator.comparingInt(Member::id))
+            .toList();
+    long holders = members.stream().filter(Member::holdsTiles).count();
+    if (holders < map.charter().replicas()
+        && holders < map.members().stream().filter(Member::holdsTiles).count()) {
+      throw new BadInput(
+          "%d nodes cannot hold %d replicas of each tile; add a node first"
+              .formatted(holders, map.charter().replicas()));
+    }
+    return members;
+  }
+
+  private static List<Member> without(ClusterMap map, int node) {
+    if (map.voters().contains(node) || !map.shardsOf(node).isEmpty()) {
+      throw new BadInput(
+          "node " + node + " still has shards or a vote; they must move to other nodes first");
+    }
+    return others(map, node);
+  }
+
+  private static List<Member> others(ClusterMap map, int node) {
+    return map.members().stream().filter(member -> member.id() != node).toList();
+  }
+
+  private CompletableFuture<Boolean> change(Function<ClusterMap, List<Member>> edit) {
+    return recorder.whenCurrent(
+        () -> {
+          ClusterMap map = map();
+          List<Member> members = edit.apply(map);
+          return recorder
+              .record(
+                  new Command.Remap(
+                      new ClusterMap(
+                          map.version() + 1, map.charter(), members, map.voters(), map.replicas())))
+              .thenCompose(
+                  _ ->
+                      map().members().equals(members)
+                          ? CompletableFuture.completedFuture(true)
+                          : Futures.unavailable("the map changed meanwhile"));
+        });
+  }
+
+  private ClusterMap map() {
+    return recorder.ledger().map().orElseThrow();
+  }
+}

@@ -1,0 +1,140 @@
+package skytile.control;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Member;
+import skytile.feed.Report;
+import skytile.feed.Status;
+import skytile.ledger.Command;
+import skytile.ledger.Ledger;
+import skytile.ledger.Recorder;
+import skytile.log.ReplicatedLog;
+import skytile.world.Futures;
+import skytile.world.World;
+
+/** A leader's duties in one term. The control thread owns it. */
+final class Reign {
+  private enum Duty {
+    PUBLISH,
+    TRIM,
+    REMAP,
+    SET_VOTERS,
+    HAND_OVER
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Reign.class);
+  private static final Duration HAND_OVER_AFTER = Duration.ofSeconds(5);
+
+  private final int self;
+  private final long term;
+  private final World world;
+  private final Recorder recorder;
+  private final ReplicatedLog log;
+  private final Roll roll;
+  private final Rebalancer rebalancer;
+  private final Set<Duty> underWay = new HashSet<>();
+  private List<Member> votersOfLog = List.of();
+
+  Reign(int self, World world, Recorder recorder, ReplicatedLog log, Duration deadAfter) {
+    this.self = self;
+    this.term = recorder.term();
+    this.world = world;
+    this.recorder = recorder;
+    this.log = log;
+    this.roll = new Roll(world.loop());
+    this.rebalancer = new Rebalancer(roll, deadAfter);
+  }
+
+  long term() {
+    return term;
+  }
+
+  long syncThrough() {
+    return rebalancer.syncThrough();
+  }
+
+  void hear(Report report) {
+    roll.add(report);
+    publish();
+  }
+
+  Status status() {
+    ClusterMap map = map();
+    return new Status(
+        recorder.ledger().marks(), self, roll.nodes(map), Status.Tiles.of(map, roll::serves));
+  }
+
+  void tick() {
+    ClusterMap map = map();
+    recorder
+        .trimmable(roll.syncedEverywhere(map))
+        .ifPresent(through -> start(Duty.TRIM, () -> recorder.record(new Command.Trim(through))));
+    // The map says who should vote, so a change that a deposed leader began is finished here.
+    List<Member> voters =
+        map.members().stream().filter(member -> map.voters().contains(member.id())).toList();
+    if (!voters.equals(votersOfLog)) {
+      start(
+          Duty.SET_VOTERS,
+          () -> log.setVoters(voters).thenRunAsync(() -> votersOfLog = voters, world.loop()));
+    }
+    if (!underWay.contains(Duty.REMAP)) {
+      rebalancer
+          .step(map, recorder.ledger().lastDecided())
+          .ifPresent(next -> start(Duty.REMAP, () -> recorder.record(new Command.Remap(next))));
+    }
+    if (map.replicas().stream()
+        .anyMatch(
+            nodes -> nodes.stream().allMatch(node -> roll.silentFor(node, HAND_OVER_AFTER)))) {
+      handOver(map);
+    }
+  }
+
+  private void publish() {
+    Ledger ledger = recorder.ledger();
+    if (ledger.lastPublished() < ledger.lastDecided()
+        && !underWay.contains(Duty.PUBLISH)
+        && recorder.term() == term) {
+      long through = Math.min(ledger.lastDecided(), roll.appliedSomewhere(map()));
+      if (through > ledger.lastPublished()) {
+        start(Duty.PUBLISH, () -> recorder.record(new Command.Publish(through)));
+      }
+    }
+  }
+
+  /** Another voter may reach a shard that this one cannot. */
+  private void handOver(ClusterMap map) {
+    List<Integer> others =
+        map.voters().stream().filter(node -> node != self && roll.isReady(node)).toList();
+    if (!others.isEmpty()) {
+      start(Duty.HAND_OVER, () -> log.handOver(others.get(world.random().nextInt(others.size()))));
+    }
+  }
+
+  /** A duty that fails is still due, and so is started again. */
+  private void start(Duty duty, Supplier<CompletableFuture<Void>> work) {
+    if (underWay.add(duty)) {
+      Futures.listen(
+          world.loop(),
+          work.get(),
+          _ -> {
+            underWay.remove(duty);
+            publish();
+          },
+          failure -> {
+            underWay.remove(duty);
+            LOG.info("{} did not finish: {}", duty, failure.getMessage());
+          });
+    }
+  }
+
+  private ClusterMap map() {
+    return recorder.ledger().map().orElseThrow();
+  }
+}

@@ -1,0 +1,101 @@
+package skytile.control;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Member;
+import skytile.feed.Report;
+import skytile.feed.Status;
+import skytile.world.Scheduler;
+
+/** What the nodes have told this leader since it began to lead. The control thread owns it. */
+final class Roll {
+  private record Heard(long nanos, String logWaitingFor, Map<Integer, Report.Replica> replicas) {}
+
+  private static final Duration FRESH = Duration.ofSeconds(2);
+
+  private final Scheduler loop;
+  private final long sinceNanos;
+  private final Map<Integer, Heard> heard = new HashMap<>();
+
+  Roll(Scheduler loop) {
+    this.loop = loop;
+    this.sinceNanos = loop.nanoTime();
+  }
+
+  void add(Report report) {
+    Map<Integer, Report.Replica> replicas = new HashMap<>();
+    report.replicas().forEach(replica -> replicas.put(replica.shard(), replica));
+    heard.put(report.node(), new Heard(loop.nanoTime(), report.logWaitingFor(), replicas));
+  }
+
+  boolean silentFor(int node, Duration duration) {
+    Heard last = heard.get(node);
+    return loop.hasPassed(duration, last == null ? sinceNanos : last.nanos());
+  }
+
+  /** Whether the node has just reported, with its log in order. */
+  boolean isReady(int node) {
+    return fresh(node).filter(last -> last.logWaitingFor().isEmpty()).isPresent();
+  }
+
+  /** What a node has just reported of a shard. */
+  Optional<Report.Replica> replica(int node, int shard) {
+    return fresh(node).map(last -> last.replicas().get(shard));
+  }
+
+  /** The last exposure that every shard has applied on some replica. */
+  long appliedSomewhere(ClusterMap map) {
+    return map.allShards().stream()
+        .mapToLong(shard -> positions(map, shard, Report.Replica::applied).max().orElse(0))
+        .min()
+        .orElse(0);
+  }
+
+  /** The last exposure that every assigned replica has freshly reported as synced. */
+  long syncedEverywhere(ClusterMap map) {
+    return map.allShards().stream()
+        .flatMapToLong(shard -> positions(map, shard, Report.Replica::synced))
+        .min()
+        .orElse(0);
+  }
+
+  List<Status.Node> nodes(ClusterMap map) {
+    return map.members().stream().map(member -> node(map, member)).toList();
+  }
+
+  boolean serves(int node, int shard) {
+    return replica(node, shard).filter(Report.Replica::current).isPresent();
+  }
+
+  private Status.Node node(ClusterMap map, Member member) {
+    int id = member.id();
+    List<Integer> shards = map.shardsOf(id);
+    long behind = shards.stream().filter(shard -> !serves(id, shard)).count();
+    String waitingFor =
+        fresh(id)
+            .map(
+                last ->
+                    last.logWaitingFor().isEmpty() && behind > 0
+                        ? behind + " of its shards are catching up"
+                        : last.logWaitingFor())
+            .orElse("");
+    return new Status.Node(
+        member, map.voters().contains(id), shards.size(), fresh(id).isPresent(), waitingFor);
+  }
+
+  private LongStream positions(ClusterMap map, int shard, ToLongFunction<Report.Replica> position) {
+    return map.replicas().get(shard).stream()
+        .mapToLong(node -> replica(node, shard).map(position::applyAsLong).orElse(0L));
+  }
+
+  private Optional<Heard> fresh(int node) {
+    return Optional.ofNullable(heard.get(node))
+        .filter(last -> !loop.hasPassed(FRESH, last.nanos()));
+  }
+}

@@ -1,0 +1,150 @@
+package skytile.feed;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Member;
+import skytile.cluster.Peers;
+import skytile.ledger.Marks;
+import skytile.log.ReplicatedLog;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/**
+ * Reports to the leader, and so learns who that is, the map and the marks. When the leader goes
+ * quiet it reports to all voters, and then to all nodes, until one answers as the leader. The
+ * control thread owns it, but any thread may read what it has learnt.
+ */
+public final class Heartbeat {
+  static final int NOBODY = -1;
+
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration PERIOD = Duration.ofMillis(200);
+  private static final Duration ASK_VOTERS_AFTER = Duration.ofMillis(400);
+  private static final Duration ASK_EVERYONE_AFTER = Duration.ofSeconds(3);
+  private static final Duration REPLY_LIMIT = Duration.ofSeconds(5);
+
+  private final Scheduler loop;
+  private final Peers peers;
+  private final ReplicatedLog log;
+  private final Set<Integer> awaited = new HashSet<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private Supplier<List<Report.Replica>> replicas = List::of;
+  private boolean hasNews;
+  private long sentNanos;
+  private long term;
+  private long syncThrough;
+  private volatile long answeredNanos;
+  private volatile int leader = NOBODY;
+  private volatile Optional<ClusterMap> map = Optional.empty();
+  private volatile Marks marks = Marks.NONE;
+
+  public Heartbeat(Scheduler loop, Peers peers, ReplicatedLog log) {
+    this.loop = loop;
+    this.peers = peers;
+    this.log = log;
+    this.answeredNanos = loop.nanoTime();
+  }
+
+  public void start(Supplier<List<Report.Replica>> localReplicas) {
+    replicas = localReplicas;
+    loop.every(TICK, this::tick);
+  }
+
+  /** Calls back after each answer. */
+  public void onAnswer(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Reports as soon as the last report is answered. */
+  public void reportSoon() {
+    hasNews = true;
+    if (leader != NOBODY) {
+      send(leader);
+    }
+  }
+
+  /** The newest committed map that this node has seen. */
+  public Optional<ClusterMap> map() {
+    return map;
+  }
+
+  public long syncThrough() {
+    return syncThrough;
+  }
+
+  /** The marks as the leader last gave them. */
+  public Marks marks() {
+    return marks;
+  }
+
+  /** The last node that answered as the leader. */
+  int leader() {
+    return leader;
+  }
+
+  boolean answeredWithin(Duration duration) {
+    return leader != NOBODY && !loop.hasPassed(duration, answeredNanos);
+  }
+
+  String logWaitingFor() {
+    return log.waitingFor();
+  }
+
+  private void tick() {
+    boolean due = loop.hasPassed(PERIOD, sentNanos);
+    if (answeredWithin(ASK_VOTERS_AFTER)) {
+      if (due) {
+        send(leader);
+      }
+    } else if (answeredWithin(ASK_EVERYONE_AFTER) && map.isPresent()) {
+      map.get().voters().forEach(this::send);
+    } else if (due) {
+      peers.known().stream().map(Member::id).forEach(this::send);
+    }
+  }
+
+  private void send(int node) {
+    if (!awaited.add(node)) {
+      return;
+    }
+    hasNews = false;
+    sentNanos = loop.nanoTime();
+    Report report = new Report(peers.self(), mapVersion(), log.waitingFor(), replicas.get());
+    Futures.listen(
+        loop,
+        peers.call(node, report, REPLY_LIMIT),
+        bulletin -> answered(node, bulletin),
+        _ -> awaited.remove(node));
+  }
+
+  private void answered(int node, Report.Bulletin bulletin) {
+    awaited.remove(node);
+    bulletin.map().filter(next -> next.version() > mapVersion()).ifPresent(this::adopt);
+    if (bulletin.term() != 0 && (bulletin.term() >= term || !answeredWithin(ASK_EVERYONE_AFTER))) {
+      term = bulletin.term();
+      marks = bulletin.marks();
+      syncThrough = bulletin.syncThrough();
+      answeredNanos = loop.nanoTime();
+      leader = node;
+    }
+    listeners.forEach(Runnable::run);
+    if (hasNews) {
+      reportSoon();
+    }
+  }
+
+  private void adopt(ClusterMap next) {
+    peers.learn(next.members());
+    map = Optional.of(next);
+  }
+
+  private long mapVersion() {
+    return map.map(ClusterMap::version).orElse(0L);
+  }
+}

@@ -1,0 +1,98 @@
+package skytile.feed;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.ledger.Recorder;
+import skytile.world.BadInput;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/** Calls the leader, and calls again when it refuses or another takes its place. */
+final class LeaderCalls {
+  private static final Duration PAUSE = Duration.ofMillis(50);
+
+  private final Scheduler loop;
+  private final Peers peers;
+  private final Set<Call<?>> open = new LinkedHashSet<>();
+  private int leader = Heartbeat.NOBODY;
+
+  LeaderCalls(Scheduler loop, Peers peers, Heartbeat heartbeat) {
+    this.loop = loop;
+    this.peers = peers;
+    heartbeat.onAnswer(
+        () -> {
+          if (heartbeat.leader() != leader) {
+            leader = heartbeat.leader();
+            List.copyOf(open).forEach(Call::send);
+          }
+        });
+  }
+
+  /** Any thread may call. The future completes on any thread. */
+  <R> CompletableFuture<R> call(Request<R> request, Duration limit) {
+    Call<R> call = new Call<>(request, limit);
+    loop.execute(
+        () -> {
+          open.add(call);
+          call.send();
+          Futures.whenDone(call.result, () -> loop.execute(call::close));
+        });
+    return Futures.within(
+        loop,
+        limit,
+        call.result,
+        () -> "no leader with a majority answered in time: " + call.lastRefusal);
+  }
+
+  private final class Call<R> {
+    private final Request<R> request;
+    private final Duration limit;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private CompletableFuture<R> attempt = Recorder.notLeading();
+    private String lastRefusal = "none was heard";
+
+    Call(Request<R> request, Duration limit) {
+      this.request = request;
+      this.limit = limit;
+    }
+
+    void send() {
+      if (leader == Heartbeat.NOBODY || result.isDone()) {
+        return;
+      }
+      CompletableFuture<R> earlier = attempt;
+      CompletableFuture<R> sent = peers.call(leader, request, limit);
+      attempt = sent;
+      earlier.cancel(false);
+      Futures.listen(sent, result::complete, failure -> loop.execute(() -> failed(sent, failure)));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Only the newest attempt's failure counts.
+    private void failed(CompletableFuture<R> sent, Throwable failure) {
+      if (failure instanceof BadInput) {
+        result.completeExceptionally(failure);
+      } else if (sent == attempt) {
+        lastRefusal = String.valueOf(failure.getMessage());
+        Futures.unlessDone(
+            loop,
+            PAUSE,
+            result,
+            () -> {
+              if (sent == attempt) {
+                send();
+              }
+            });
+      }
+    }
+
+    void close() {
+      open.remove(this);
+      attempt.cancel(false);
+    }
+  }
+}

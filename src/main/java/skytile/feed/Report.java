@@ -1,0 +1,33 @@
+package skytile.feed;
+
+import java.util.List;
+import java.util.Optional;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Request;
+import skytile.ledger.Marks;
+
+/**
+ * A node's heartbeat to the leader.
+ *
+ * @param mapVersion the version of the map that it follows; 0 for none
+ * @param logWaitingFor what its log waits for, or empty
+ */
+public record Report(int node, long mapVersion, String logWaitingFor, List<Replica> replicas)
+    implements Request<Report.Bulletin> {
+  /**
+   * One of its shards.
+   *
+   * @param synced 0 while the replica is damaged, since its disk then vouches for nothing
+   * @param current whether it has caught up, and is whole
+   */
+  public record Replica(int shard, long applied, long synced, boolean current) {}
+
+  /**
+   * The answer.
+   *
+   * @param term the term in which the answering node leads, or 0, and then only the map counts
+   * @param map the map, if it is newer than the reporter's
+   * @param syncThrough replicas should sync this exposure soon, because a move waits for that
+   */
+  public record Bulletin(long term, Optional<ClusterMap> map, Marks marks, long syncThrough) {}
+}

@@ -1,0 +1,103 @@
+package skytile.ledger;
+
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.exposure.ExposureRecord;
+import skytile.world.Futures;
+
+/**
+ * The leader's side of saving. Applying the command decides admission; this only keeps what would
+ * be refused out of the log, and lets an exposure follow one that is not committed yet, so that a
+ * run of small ones does not pay a commit each.
+ */
+public final class Admissions {
+  /** Asks the leader to save an exposure, given as {@link Payloads#encode} makes it. */
+  public record SaveExposure(
+      ExposureRecord exposure, long previous, boolean jump, byte[] detections)
+      implements Request<Admission> {}
+
+  private static final Duration WAIT_FOR_PREVIOUS = Duration.ofSeconds(2);
+
+  private final Recorder recorder;
+  private final int maxBacklog;
+  private final NavigableMap<Long, ExposureRecord> inFlight = new TreeMap<>();
+
+  public Admissions(Recorder recorder, Peers peers, int maxBacklog) {
+    this.recorder = recorder;
+    this.maxBacklog = maxBacklog;
+    peers.handleOnLoop(SaveExposure.class, this::save);
+  }
+
+  private CompletableFuture<Admission> save(SaveExposure request) {
+    Command.Save save =
+        new Command.Save(request.exposure(), request.previous(), request.jump(), maxBacklog);
+    return recorder
+        .watch()
+        .until(() -> !recorder.leads() || isItsTurn(save), WAIT_FOR_PREVIOUS)
+        .thenCompose(
+            _ -> {
+              if (recorder.leads() && save.refusal(newest(), expectedBacklog()).isEmpty()) {
+                return append(save, request.detections());
+              }
+              return recorder.whenCurrent(
+                  () ->
+                      recorder
+                          .ledger()
+                          .refusal(save)
+                          .map(CompletableFuture::completedFuture)
+                          .orElseGet(() -> append(save, request.detections())));
+            });
+  }
+
+  private boolean isItsTurn(Command.Save save) {
+    long id = save.exposure().id();
+    return id <= recorder.ledger().lastSaved()
+        || (!inFlight.containsKey(id)
+            && save.previous() <= newest().map(ExposureRecord::id).orElse(0L));
+  }
+
+  /** What will be the last saved exposure, if all that are on their way are admitted. */
+  private Optional<ExposureRecord> newest() {
+    return uncommitted().isEmpty()
+        ? recorder.ledger().register().last()
+        : Optional.of(inFlight.lastEntry().getValue());
+  }
+
+  private int expectedBacklog() {
+    return recorder.ledger().marks().backlog() + uncommitted().size();
+  }
+
+  private NavigableMap<Long, ExposureRecord> uncommitted() {
+    return inFlight.tailMap(recorder.ledger().lastSaved(), false);
+  }
+
+  private CompletableFuture<Admission> append(Command.Save save, byte[] detections) {
+    long id = save.exposure().id();
+    if (inFlight.putIfAbsent(id, save.exposure()) != null) {
+      return Futures.unavailable("an earlier request is still saving exposure " + id);
+    }
+    CompletableFuture<Void> recorded = recorder.record(save, detections);
+    recorder.watch().signal();
+    Futures.whenDone(
+        recorded,
+        () -> {
+          inFlight.remove(id);
+          recorder.watch().signal();
+        });
+    return recorded.thenCompose(_ -> verdict(save));
+  }
+
+  private CompletableFuture<Admission> verdict(Command.Save save) {
+    return recorder
+        .ledger()
+        .refusal(save)
+        .map(refusal -> refusal instanceof Admission.AlreadySaved ? new Admission.Saved() : refusal)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> Futures.unavailable("the log did not take the exposure; send it again"));
+  }
+}

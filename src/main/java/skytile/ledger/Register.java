@@ -1,0 +1,70 @@
+package skytile.ledger;
+
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import skytile.exposure.ExposureRecord;
+
+/** Every exposure that was ever saved, by rising id. */
+public final class Register {
+  /** A run of the register, as it is stored and sent. */
+  public record Rows(List<ExposureRecord> exposures) {}
+
+  private final List<ExposureRecord> rows = new ArrayList<>();
+
+  /** The greatest time up to each row, since time may step back between exposures. */
+  private final DoubleArrayList latestMjd = new DoubleArrayList();
+
+  void add(ExposureRecord exposure) {
+    latestMjd.add(
+        rows.isEmpty() ? exposure.mjd() : Math.max(exposure.mjd(), latestMjd.topDouble()));
+    rows.add(exposure);
+  }
+
+  public Optional<ExposureRecord> last() {
+    return rows.isEmpty() ? Optional.empty() : Optional.of(rows.getLast());
+  }
+
+  public Optional<ExposureRecord> find(long id) {
+    return between(id - 1, id, 1).stream().findAny();
+  }
+
+  /** The first exposures past {@code after}, up to {@code through}. */
+  public List<ExposureRecord> between(long after, long through, int limit) {
+    int start = countThrough(after);
+    return page(start, Math.min(limit, Math.max(0, countThrough(through) - start)));
+  }
+
+  /** The exposures from the first one that has reached both this id and this time. */
+  public List<ExposureRecord> from(long id, double mjd, int limit) {
+    return page(first(row -> rows.get(row).id() >= id && latestMjd.getDouble(row) >= mjd), limit);
+  }
+
+  int countThrough(long id) {
+    return first(row -> rows.get(row).id() > id);
+  }
+
+  int size() {
+    return rows.size();
+  }
+
+  private List<ExposureRecord> page(int start, int limit) {
+    return List.copyOf(rows.subList(start, start + Math.min(limit, rows.size() - start)));
+  }
+
+  private int first(IntPredicate reached) {
+    int low = 0;
+    int high = rows.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (reached.test(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,109 @@
+package skytile.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import skytile.cluster.Member;
+import skytile.cluster.Peers;
+import skytile.cluster.Replicas;
+import skytile.control.Controller;
+import skytile.control.Membership;
+import skytile.feed.Heartbeat;
+import skytile.feed.RegisterService;
+import skytile.feed.SliceService;
+import skytile.feed.Survey;
+import skytile.ledger.Admissions;
+import skytile.ledger.Recorder;
+import skytile.log.ReplicatedLog;
+import skytile.resolver.Resolver;
+import skytile.store.Store;
+import skytile.tile.Shards;
+import skytile.tile.TileOwner;
+import skytile.tile.TileSettings;
+import skytile.world.Network;
+import skytile.world.World;
+
+/** One node's logic, wired to a world that is real or simulated. */
+public final class Services {
+  /**
+   * What the logic needs of a node's settings.
+   *
+   * @param seeds this node, and enough others to find the cluster through
+   * @param founding asked for only if this node becomes the first leader of a new log
+   * @param logSlackBytes how much of the log stays after every replica has synced it
+   * @param deadAfter a node that is silent this long has its shards and its vote moved to others
+   */
+  public record Config(
+      int self,
+      List<Member> seeds,
+      Supplier<Controller.Founding> founding,
+      int maxBacklog,
+      long logSlackBytes,
+      Duration deadAfter,
+      TileSettings tiles) {
+    public static final long DEFAULT_LOG_SLACK_BYTES = 256L << 20;
+    public static final Duration DEFAULT_DEAD_AFTER = Duration.ofMinutes(30);
+  }
+
+  private final World world;
+  private final Peers peers;
+  private final Recorder recorder;
+  private final Heartbeat heartbeat;
+  private final Survey survey;
+  private final Replicas replicas;
+  private final TileOwner owner;
+  private final Controller controller;
+
+  public Services(
+      World world,
+      Network network,
+      Store store,
+      Function<Peers, ReplicatedLog> logOf,
+      Config config) {
+    this.world = world;
+    peers = new Peers(config.self(), config.seeds(), world.loop(), network);
+    ReplicatedLog log = logOf.apply(peers);
+    recorder = new Recorder(world, log, config.logSlackBytes());
+    heartbeat = new Heartbeat(world.loop(), peers, log);
+    survey = new Survey(world, peers, heartbeat);
+    replicas = new Replicas(world.loop(), peers, heartbeat::map);
+    new Admissions(recorder, peers, config.maxBacklog());
+    new RegisterService(recorder, peers);
+    new Resolver(world, recorder, replicas);
+    new SliceService(world, recorder, log, peers);
+    owner = new TileOwner(world, peers, replicas, heartbeat, survey, store, config.tiles());
+    controller =
+        new Controller(
+            world, peers, recorder, log, heartbeat, config.founding(), config.deadAfter());
+    new Membership(recorder, peers);
+  }
+
+  public void start() {
+    world
+        .loop()
+        .execute(
+            () -> {
+              owner.start();
+              heartbeat.start(owner.shards()::reports);
+              controller.start();
+            });
+    recorder.start();
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  public Survey survey() {
+    return survey;
+  }
+
+  public Replicas replicas() {
+    return replicas;
+  }
+
+  public Shards shards() {
+    return owner.shards();
+  }
+}

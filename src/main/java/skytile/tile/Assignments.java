@@ -1,0 +1,119 @@
+package skytile.tile;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.cluster.ClusterMap;
+import skytile.feed.Survey;
+import skytile.store.ShardStore;
+import skytile.store.Store;
+import skytile.world.Futures;
+import skytile.world.World;
+
+/** Opens the shards that the map gives this node, and deletes those that it has taken away. */
+final class Assignments {
+  private static final Logger LOG = LoggerFactory.getLogger(Assignments.class);
+  private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
+
+  private final int self;
+  private final World world;
+  private final Survey survey;
+  private final Store store;
+  private final Shards shards;
+  private List<Integer> assigned = List.of();
+  private long mapVersion;
+  private boolean sweeping;
+
+  Assignments(int self, World world, Survey survey, Store store, Shards shards) {
+    this.self = self;
+    this.world = world;
+    this.survey = survey;
+    this.store = store;
+    this.shards = shards;
+  }
+
+  void start(List<Integer> onDisk) {
+    onDisk.forEach(this::open);
+    world.loop().every(SWEEP_PERIOD, this::sweep);
+  }
+
+  void follow(ClusterMap map) {
+    if (map.version() != mapVersion) {
+      mapVersion = map.version();
+      assigned = map.shardsOf(self);
+      openMissing();
+    }
+  }
+
+  private void openMissing() {
+    assigned.stream().filter(shard -> !shards.holds(shard)).forEach(this::open);
+  }
+
+  private void open(int shard) {
+    Replica replica = shards.add(shard);
+    Futures.listen(
+        world.loop(),
+        CompletableFuture.supplyAsync(() -> store.open(shard), world.workers()),
+        opened -> {
+          replica.store = Optional.of(opened);
+          replica.busy = false;
+          shards.changed();
+        },
+        failure -> {
+          replica.busy = false;
+          shards.damaged(replica, failure);
+        });
+  }
+
+  /** This node's map may be an old one, so only a quorum read can condemn its data. */
+  private void sweep() {
+    if (sweeping
+        || mapVersion == 0
+        || shards.all().stream().allMatch(replica -> assigned.contains(replica.shard))) {
+      return;
+    }
+    sweeping = true;
+    Futures.listen(
+        world.loop(),
+        survey.freshMap(),
+        fresh -> {
+          sweeping = false;
+          if (fresh.version() == mapVersion) {
+            shards.all().stream()
+                .filter(
+                    replica ->
+                        !assigned.contains(replica.shard) && !replica.busy && !replica.copying)
+                .forEach(this::delete);
+          }
+        },
+        _ -> sweeping = false);
+  }
+
+  private void delete(Replica replica) {
+    Optional<ShardStore> open = replica.store;
+    replica.store = Optional.empty();
+    replica.current = false;
+    replica.busy = true;
+    Runnable forget =
+        () -> {
+          shards.remove(replica);
+          openMissing();
+        };
+    Futures.listen(
+        world.loop(),
+        CompletableFuture.runAsync(
+            () -> {
+              open.ifPresent(ShardStore::close);
+              store.delete(replica.shard);
+            },
+            world.background()),
+        _ -> forget.run(),
+        failure -> {
+          LOG.warn("shard {} has moved away, but its files remain", replica.shard, failure);
+          forget.run();
+        });
+  }
+}

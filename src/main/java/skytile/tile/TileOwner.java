@@ -1,0 +1,52 @@
+package skytile.tile;
+
+import java.util.List;
+import skytile.cluster.Peers;
+import skytile.cluster.Replicas;
+import skytile.feed.Heartbeat;
+import skytile.feed.Survey;
+import skytile.store.Store;
+import skytile.world.World;
+
+/** A node's part as an owner of tiles: it keeps its replicas up with the log, whole and served. */
+public final class TileOwner {
+  private final Shards shards;
+  private final Assignments assignments;
+  private final Upkeep upkeep;
+  private final List<Integer> onDisk;
+
+  public TileOwner(
+      World world,
+      Peers peers,
+      Replicas replicas,
+      Heartbeat heartbeat,
+      Survey survey,
+      Store store,
+      TileSettings settings) {
+    shards = new Shards(world.loop());
+    assignments = new Assignments(peers.self(), world, survey, store, shards);
+    upkeep = new Upkeep(world, shards, settings, heartbeat::syncThrough);
+    onDisk = store.shards();
+    Follower follower =
+        new Follower(world, survey.decided(), replicas, shards, 3 * settings.flushBytes());
+    Repairs repairs = new Repairs(world, survey.decided(), replicas, store, shards);
+    heartbeat.onAnswer(() -> heartbeat.map().ifPresent(assignments::follow));
+    survey.decided().onAdvance(repairs::advance);
+    survey.decided().onAdvance(follower::advance);
+    shards.onChange(repairs::advance);
+    shards.onChange(follower::advance);
+    shards.onChange(heartbeat::reportSoon);
+    AnchorService.serve(world, peers, shards);
+    ShardPages.serve(world, peers, shards);
+  }
+
+  /** For the control thread. */
+  public void start() {
+    assignments.start(onDisk);
+    upkeep.start();
+  }
+
+  public Shards shards() {
+    return shards;
+  }
+}

@@ -1,0 +1,145 @@
+package skytile.tile;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.store.ShardStore;
+import skytile.world.Futures;
+import skytile.world.Unavailable;
+import skytile.world.World;
+
+/** Flushes, merges and scrubs this node's replicas in the background, one shard at a time each. */
+final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
+
+  private final World world;
+  private final Shards shards;
+  private final TileSettings settings;
+  private final LongSupplier syncThrough;
+  private long flushedNanos;
+  private boolean mergeMayBeDue = true;
+  private int scrubTurn;
+
+  Upkeep(World world, Shards shards, TileSettings settings, LongSupplier syncThrough) {
+    this.world = world;
+    this.shards = shards;
+    this.settings = settings;
+    this.syncThrough = syncThrough;
+  }
+
+  void start() {
+    flushedNanos = world.loop().nanoTime();
+    long scrubBytes = settings.scrubBytesPerSecond() * TICK.toMillis() / 1000;
+    Chore flush = new Chore("flush", this::toFlush, ShardStore::flush, () -> mergeMayBeDue = true);
+    Chore merge = new Chore("merge", this::toMerge, Upkeep::mergeAll, () -> {});
+    Chore scrub = new Chore("scrub", this::toScrub, store -> store.scrub(scrubBytes), () -> {});
+    world.loop().every(TICK, () -> List.of(flush, merge, scrub).forEach(Chore::begin));
+  }
+
+  private List<Replica> toFlush() {
+    if (world.loop().hasPassed(settings.flushPeriod(), flushedNanos)
+        || shards.all().stream().mapToLong(Replica::unflushedBytes).sum()
+            >= settings.flushBytes()) {
+      flushedNanos = world.loop().nanoTime();
+      return shards.all().stream().filter(replica -> replica.applied() > replica.synced()).toList();
+    }
+    long wanted = syncThrough.getAsLong();
+    return shards.all().stream()
+        .filter(replica -> replica.synced() < wanted && replica.applied() >= wanted)
+        .toList();
+  }
+
+  private List<Replica> toMerge() {
+    List<Replica> due =
+        mergeMayBeDue
+            ? shards.all().stream().filter(replica -> !replica.damaged).toList()
+            : List.of();
+    mergeMayBeDue = false;
+    return due;
+  }
+
+  private List<Replica> toScrub() {
+    List<Replica> whole = shards.all().stream().filter(replica -> !replica.damaged).toList();
+    return whole.isEmpty() ? whole : List.of(whole.get(Math.floorMod(scrubTurn++, whole.size())));
+  }
+
+  private static void mergeAll(ShardStore store) {
+    boolean merged;
+    do {
+      merged = store.merge();
+    } while (merged);
+  }
+
+  /** One kind of work, done in rounds over the replicas that are due. */
+  private final class Chore {
+    private final String name;
+    private final Supplier<List<Replica>> due;
+    private final Consumer<ShardStore> work;
+    private final Runnable afterEach;
+    private final Deque<Replica> queue = new ArrayDeque<>();
+    private boolean running;
+
+    Chore(String name, Supplier<List<Replica>> due, Consumer<ShardStore> work, Runnable afterEach) {
+      this.name = name;
+      this.due = due;
+      this.work = work;
+      this.afterEach = afterEach;
+    }
+
+    void begin() {
+      if (!running) {
+        queue.addAll(due.get());
+        next();
+      }
+    }
+
+    private void next() {
+      Replica replica = queue.poll();
+      running = replica != null;
+      if (replica == null) {
+        return;
+      }
+      Futures.listen(
+          world.loop(),
+          CompletableFuture.runAsync(
+              () -> replica.store.ifPresent(store -> run(replica, store)), world.background()),
+          _ -> {
+            afterEach.run();
+            shards.changed();
+            next();
+          },
+          failure -> {
+            if (failure instanceof Unavailable) {
+              next();
+            } else {
+              LOG.warn(
+                  "the {} of shard {} failed, and will be tried again: {}",
+                  name,
+                  replica.shard,
+                  failure.toString());
+              queue.add(replica);
+              world.loop().schedule(PAUSE_AFTER_FAILURE, this::next);
+            }
+          });
+    }
+
+    private void run(Replica replica, ShardStore store) {
+      shards.checked(
+          replica,
+          store,
+          _ -> {
+            work.accept(store);
+            return true;
+          });
+    }
+  }
+}
