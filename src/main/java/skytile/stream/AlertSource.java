@@ -1,0 +1,143 @@
+package skytile.stream;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import skytile.alert.Alerts;
+import skytile.alert.Recipe;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.exposure.Ids;
+import skytile.store.LightCurves;
+import skytile.store.ShardStore;
+import skytile.store.Visit;
+import skytile.tile.Shards;
+import skytile.world.Futures;
+import skytile.world.World;
+
+/**
+ * A tile owner's side of streaming: it lists and builds its shards' alerts. A request names all
+ * that it needs, so any replica gives the same alerts, and none keeps anything for a stream.
+ */
+public final class AlertSource {
+  /** Lists each shard's alerts in a range of exposures, once it has applied the last of them. */
+  public record ListAlerts(List<Integer> shards, long first, long last, Share share, boolean live)
+      implements Request<List<Rows>> {}
+
+  public record BuildAlerts(List<Order> orders, int recipe, boolean history, boolean live)
+      implements Request<List<Built>> {}
+
+  /** Asks which object an alert went to, if it is in these shards. */
+  public record FindAlert(List<Integer> shards, long alertId) implements Request<Optional<Long>> {}
+
+  public record Order(int shard, Rows rows) {}
+
+  public record Built(int shard, Alerts alerts) {}
+
+  private final World world;
+  private final Shards shards;
+
+  public AlertSource(World world, Peers peers, Shards shards) {
+    this.world = world;
+    this.shards = shards;
+    peers.handle(ListAlerts.class, this::list);
+    peers.handle(BuildAlerts.class, this::build);
+    peers.handle(FindAlert.class, this::find);
+  }
+
+  private CompletableFuture<List<Rows>> list(ListAlerts request) {
+    Executor on = executor(request.live());
+    return Futures.all(
+        request.shards().stream()
+            .map(shard -> shards.read(shard, request.last(), on, store -> list(store, request)))
+            .toList());
+  }
+
+  private static Rows list(ShardStore store, ListAlerts request) {
+    LongArrayList objects = new LongArrayList();
+    LongArrayList alerts = new LongArrayList();
+    for (Visit visit : store.visits(request.first(), request.last(), Integer.MAX_VALUE)) {
+      for (int row = 0; row < visit.size(); row++) {
+        if (request.share().holds(visit.objectIds()[row])) {
+          objects.add(visit.objectIds()[row]);
+          alerts.add(Ids.alertId(visit.exposureId(), visit.keys()[row]));
+        }
+      }
+    }
+    long[] objectIds = objects.toLongArray();
+    long[] distinct = risingStrictly(objectIds);
+    int[] lengths = store.lightCurveBytes(distinct);
+    int[] curveBytes = new int[objectIds.length];
+    for (int row = 0, object = -1; row < objectIds.length; row++) {
+      boolean isNext = object + 1 < distinct.length && distinct[object + 1] == objectIds[row];
+      object = isNext ? object + 1 : Arrays.binarySearch(distinct, objectIds[row]);
+      curveBytes[row] = lengths[object];
+    }
+    return new Rows(objectIds, alerts.toLongArray(), curveBytes);
+  }
+
+  private CompletableFuture<List<Built>> build(BuildAlerts request) {
+    return Futures.all(request.orders().stream().map(order -> build(order, request)).toList());
+  }
+
+  private CompletableFuture<Built> build(Order order, BuildAlerts request) {
+    Rows rows = order.rows();
+    Recipe recipe = Recipe.of(request.recipe());
+    return shards.read(
+        order.shard(),
+        rows.exposureId(rows.size() - 1),
+        executor(request.live()),
+        store -> {
+          LightCurves read = store.lightCurves(risingStrictly(rows.objectIds()));
+          Recipe.Curves curves = new Recipe.Curves(read.objectIds(), read.bytes(), read.ends());
+          return new Built(
+              order.shard(),
+              recipe.build(rows.objectIds(), rows.alertIds(), curves, request.history()));
+        });
+  }
+
+  private CompletableFuture<Optional<Long>> find(FindAlert request) {
+    long exposureId = Ids.exposureOf(request.alertId());
+    return Futures.all(
+            request.shards().stream()
+                .map(
+                    shard ->
+                        shards.read(
+                            shard,
+                            exposureId,
+                            world.workers(),
+                            store -> objectOf(store, exposureId, Ids.keyOf(request.alertId()))))
+                .toList())
+        .thenApply(found -> found.stream().flatMap(Optional::stream).findAny());
+  }
+
+  private static Optional<Long> objectOf(ShardStore store, long exposureId, int key) {
+    for (Visit visit : store.visits(exposureId, exposureId, Integer.MAX_VALUE)) {
+      for (int row = 0; row < visit.size(); row++) {
+        if (visit.keys()[row] == key) {
+          return Optional.of(visit.objectIds()[row]);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Executor executor(boolean live) {
+    return live ? world.workers() : world.background();
+  }
+
+  private static long[] risingStrictly(long[] ids) {
+    long[] sorted = ids.clone();
+    Arrays.sort(sorted);
+    int count = 0;
+    for (long id : sorted) {
+      if (count == 0 || sorted[count - 1] != id) {
+        sorted[count++] = id;
+      }
+    }
+    return Arrays.copyOf(sorted, count);
+  }
+}

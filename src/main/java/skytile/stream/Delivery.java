@@ -1,0 +1,84 @@
+package skytile.stream;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import skytile.exposure.ExposureRecord;
+import skytile.feed.Survey;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+import skytile.world.Unavailable;
+
+/** Takes one subscription through the decided exposures, span by span, on its executor. */
+final class Delivery {
+  private static final Duration RETRY = Duration.ofMillis(200);
+
+  private final Scheduler loop;
+  private final Survey survey;
+  private final Subscription subscription;
+  private final Subscriber subscriber;
+  private final Steps steps;
+  private final Itinerary itinerary;
+  private final Reader reader;
+
+  Delivery(Streams streams, Subscription subscription, Subscriber subscriber, Executor executor) {
+    this.loop = streams.loop();
+    this.survey = streams.survey();
+    this.subscription = subscription;
+    this.subscriber = subscriber;
+    steps = new Steps(subscription, subscriber, executor);
+    itinerary = new Itinerary(subscription.start());
+    reader = new Reader(loop, subscription, steps);
+  }
+
+  void begin() {
+    steps.run(this::next);
+    subscription.everyHeartbeat(() -> steps.run(subscriber::heartbeat));
+  }
+
+  private void next() {
+    Optional<Span> span = itinerary.take();
+    if (span.isPresent()) {
+      if (survey.lastStatus().filter(s -> span.get().last() >= s.lastPublished()).isPresent()) {
+        subscription.caughtUp();
+      }
+      new Sending(subscription, subscriber, steps, reader, span.get(), itinerary.peek(), this::next)
+          .begin();
+    } else if (itinerary.isClosed()) {
+      subscription.close();
+      subscriber.ended();
+    } else if (!survey.inTouch()) {
+      throw new Unavailable("this node has lost touch with the cluster");
+    } else if (itinerary.isAtEndTime()) {
+      steps.await(survey.exposures(itinerary.nextId(), 0, 1), this::goOnIfSaved);
+    } else {
+      poll();
+    }
+  }
+
+  private void goOnIfSaved(List<ExposureRecord> saved) {
+    if (saved.isEmpty()) {
+      itinerary.close();
+      next();
+    } else {
+      poll();
+    }
+  }
+
+  private void poll() {
+    Futures.listen(
+        survey.awaitDecided(itinerary.nextId()),
+        decided ->
+            steps.run(
+                () -> {
+                  if (decided.isEmpty()) {
+                    subscription.caughtUp();
+                  }
+                  itinerary.add(decided);
+                  next();
+                }),
+        _ -> loop.schedule(RETRY, () -> steps.run(this::next)));
+  }
+}

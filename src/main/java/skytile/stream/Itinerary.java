@@ -1,0 +1,96 @@
+package skytile.stream;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import skytile.exposure.ExposureRecord;
+
+/** Turns decided exposures into the spans that one subscription sends, and knows when it ends. */
+final class Itinerary {
+  /** A larger exposure has a span to itself, which every subscriber then shares. */
+  private static final int SMALL_DETECTIONS = 1000;
+
+  private static final int SPAN_DETECTIONS = 16_000;
+
+  private final Start start;
+  private final Deque<Span> spans = new ArrayDeque<>();
+  private final List<ExposureRecord> small = new ArrayList<>();
+  private int smallDetections;
+  private long nextId;
+  private boolean begun;
+  private boolean atEndTime;
+  private boolean closed;
+
+  Itinerary(Start start) {
+    this.start = start;
+    nextId = Math.min(start.from(), start.until());
+  }
+
+  /** The first exposure that it has not been told of. */
+  long nextId() {
+    return nextId;
+  }
+
+  void add(List<ExposureRecord> decided) {
+    for (int i = 0; i < decided.size() && !closed; i++) {
+      ExposureRecord exposure = decided.get(i);
+      nextId = exposure.id() + 1;
+      boolean isPast = exposure.id() > start.until() || exposure.mjd() > start.untilMjd();
+      begun |= exposure.id() >= start.from() && exposure.mjd() >= start.fromMjd();
+      closed = isPast || exposure.id() == start.until();
+      atEndTime = exposure.mjd() == start.untilMjd();
+      if (begun && !isPast) {
+        send(exposure);
+      } else if (closed || atEndTime) {
+        cut();
+        spans.add(Span.awaiting(exposure.id(), exposure.recipe()));
+      }
+    }
+    cut();
+  }
+
+  Optional<Span> peek() {
+    return Optional.ofNullable(spans.peek());
+  }
+
+  Optional<Span> take() {
+    return Optional.ofNullable(spans.poll());
+  }
+
+  /** Whether no span will be added. */
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Whether it goes on only if more exposures of the same time are saved already. */
+  boolean isAtEndTime() {
+    return atEndTime;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void send(ExposureRecord exposure) {
+    boolean isLarge = exposure.detections() > SMALL_DETECTIONS;
+    if (isLarge || (!small.isEmpty() && small.getFirst().recipe() != exposure.recipe())) {
+      cut();
+    }
+    small.add(exposure);
+    smallDetections += exposure.detections();
+    if (isLarge || smallDetections >= SPAN_DETECTIONS) {
+      cut();
+    }
+  }
+
+  private void cut() {
+    if (!small.isEmpty()) {
+      List<Long> ids = small.stream().map(ExposureRecord::id).toList();
+      spans.add(new Span(ids, ids.getFirst(), ids.getLast(), small.getFirst().recipe()));
+      small.clear();
+      smallDetections = 0;
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package skytile.stream;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The caches and threads that one class of subscribers shares. Live subscribers have one lane and
+ * those who are behind have another, so the second can take nothing from the first.
+ */
+final class Lane {
+  private record PlanKey(long first, long last, Share share, boolean history) {}
+
+  private final Owners owners;
+  private final Executor executor;
+  private final StreamLimits.Budget budget;
+  private final int windowBytes;
+  private final @Nullable Lane faster;
+  private final SharedCache<PlanKey, Plan> plans;
+  private final SharedCache<Batch, Window> windows;
+  private final Gate listings;
+  private final Gate fetches;
+  private final Gate renders;
+
+  /**
+   * Makes a lane.
+   *
+   * @param faster the live lane, whose windows this one may read; null for the live lane itself
+   */
+  Lane(
+      Owners owners,
+      Executor executor,
+      StreamLimits.Budget budget,
+      int windowBytes,
+      @Nullable Lane faster) {
+    this.owners = owners;
+    this.executor = executor;
+    this.budget = budget;
+    this.windowBytes = windowBytes;
+    this.faster = faster;
+    plans = new SharedCache<>(budget.planCacheBytes(), Plan::heapBytes, _ -> {});
+    windows = new SharedCache<>(budget.windowCacheBytes(), Window::weight, Window::free);
+    listings = new Gate(Math.max(1, budget.fetches() / 4), executor);
+    fetches = new Gate(budget.fetches(), executor);
+    renders = new Gate(budget.renders(), executor);
+  }
+
+  /** How many windows one subscriber may ask for ahead of itself. */
+  int maxReadAhead() {
+    return budget.fetches();
+  }
+
+  CompletableFuture<Plan> plan(Span span, Share share, boolean history) {
+    return plans.get(
+        new PlanKey(span.first(), span.last(), share, history),
+        () ->
+            listings.run(
+                () ->
+                    owners
+                        .list(span, share, faster == null)
+                        .thenApplyAsync(
+                            lists -> Plan.merge(lists, planBuilder(span, history)), executor)));
+  }
+
+  Plan.Builder planBuilder(Span span, boolean history) {
+    return new Plan.Builder(span.recipe(), history, windowBytes);
+  }
+
+  SharedCache<Batch, Window>.Lease window(Batch batch) {
+    return faster == null
+        ? load(batch)
+        : faster.windows.leaseIfPresent(batch).orElseGet(() -> load(batch));
+  }
+
+  <T> CompletableFuture<T> render(Supplier<T> work) {
+    return renders.run(() -> CompletableFuture.completedFuture(work.get()));
+  }
+
+  private SharedCache<Batch, Window>.Lease load(Batch batch) {
+    return windows.lease(
+        batch, () -> fetches.run(() -> owners.fetch(batch, faster == null, executor)));
+  }
+}

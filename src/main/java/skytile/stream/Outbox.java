@@ -1,0 +1,112 @@
+package skytile.stream;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.world.Futures;
+
+/**
+ * One connection's blocks that are being rendered or sent, in order, on its executor. It has room
+ * for a small allowance of its own. While its reader waits for rendering, it may borrow from a
+ * reserve that the node shares, so that one stream can use many cores.
+ */
+final class Outbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
+  private static final int OWN_BYTES = 256 << 10;
+  private static final int MOST_BYTES = 12 << 20;
+
+  private record Item(CompletableFuture<ByteBuf> bytes, long weight) {}
+
+  private final Outlet outlet;
+  private final AtomicLong spare;
+  private final Queue<Item> items = new ArrayDeque<>();
+  private CompletableFuture<?> room = CompletableFuture.completedFuture(null);
+  private long held;
+  private long unsent;
+  private boolean ending;
+
+  /**
+   * Makes an outbox.
+   *
+   * @param spare the bytes that are left in the node's reserve
+   */
+  Outbox(Outlet outlet, AtomicLong spare) {
+    this.outlet = outlet;
+    this.spare = spare;
+  }
+
+  CompletableFuture<?> room() {
+    return room;
+  }
+
+  void add(ByteBuf bytes) {
+    add(new Item(CompletableFuture.completedFuture(bytes), bytes.capacity()));
+  }
+
+  /** Adds a block that is being rendered, and will take about this much memory. */
+  void add(CompletableFuture<byte[]> rendered, long weight) {
+    CompletableFuture<ByteBuf> bytes = rendered.thenApply(Unpooled::wrappedBuffer);
+    add(new Item(bytes, weight));
+    Futures.whenDone(bytes, () -> outlet.executor().execute(this::send));
+  }
+
+  void end() {
+    ending = true;
+    send();
+  }
+
+  private void add(Item item) {
+    items.add(item);
+    hold(item.weight());
+    send();
+  }
+
+  private void send() {
+    while (!items.isEmpty() && items.element().bytes().isDone()) {
+      Item item = items.remove();
+      if (item.bytes().isCompletedExceptionally()) {
+        LOG.error("rendering a block failed", item.bytes().exceptionNow());
+        outlet.abort();
+        hold(-item.weight());
+        continue;
+      }
+      unsent += item.weight();
+      Futures.whenDone(
+          outlet.write(List.of(item.bytes().resultNow())),
+          () -> outlet.executor().execute(() -> sent(item.weight())));
+    }
+    if (ending && items.isEmpty()) {
+      ending = false;
+      outlet.end();
+    }
+    checkRoom();
+  }
+
+  private void sent(long weight) {
+    unsent -= weight;
+    hold(-weight);
+    checkRoom();
+  }
+
+  private void hold(long more) {
+    long borrowed = Math.max(0, held + more - OWN_BYTES) - Math.max(0, held - OWN_BYTES);
+    held += more;
+    if (borrowed != 0) {
+      spare.addAndGet(-borrowed);
+    }
+  }
+
+  private void checkRoom() {
+    if (held < OWN_BYTES || (unsent < OWN_BYTES && held < MOST_BYTES && spare.get() > 0)) {
+      room.complete(null);
+    } else if (room.isDone()) {
+      room = new CompletableFuture<>();
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package skytile.stream;
+
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import skytile.exposure.Ids;
+import skytile.filter.Filter;
+
+/**
+ * Sends one span to one subscriber. While the subscriber has no room, this holds only a position:
+ * the plan and the windows stay in the lane's caches, and are fetched again if they have left.
+ */
+final class Sending {
+  private final Subscription subscription;
+  private final Subscriber subscriber;
+  private final Steps steps;
+  private final Reader reader;
+  private final Span span;
+  private final Runnable whenSent;
+  private Optional<Span> following;
+  private int position = -1;
+  private int completed;
+  private @Nullable Batch filtered;
+  private BitSet passing = new BitSet();
+
+  Sending(
+      Subscription subscription,
+      Subscriber subscriber,
+      Steps steps,
+      Reader reader,
+      Span span,
+      Optional<Span> following,
+      Runnable whenSent) {
+    this.subscription = subscription;
+    this.subscriber = subscriber;
+    this.steps = steps;
+    this.reader = reader;
+    this.span = span;
+    this.following = following;
+    this.whenSent = whenSent;
+  }
+
+  void begin() {
+    reader.restart();
+    resume();
+  }
+
+  private void resume() {
+    steps.await(subscriber.room(), _ -> steps.await(planOf(span), this::send));
+  }
+
+  private CompletableFuture<Plan> planOf(Span wanted) {
+    Selection selection = subscription.selection();
+    return subscription.lane().plan(wanted, selection.share(), selection.history());
+  }
+
+  private void send(Plan plan) {
+    if (position < 0) {
+      position =
+          subscription
+              .start()
+              .after()
+              .filter(mark -> Ids.exposureOf(mark.alertId()) >= span.first())
+              .map(mark -> plan.positionAfter(mark.objectId(), mark.alertId()))
+              .orElse(0);
+      following.ifPresent(this::planOf);
+    }
+    if (position == plan.size()) {
+      finish();
+      return;
+    }
+    int index = plan.indexOf(position);
+    reader.read(
+        plan,
+        index,
+        window -> {
+          int start = plan.startOf(index);
+          position = start + offer(plan.batch(index), window, position - start);
+          if (subscriber.room().isDone()) {
+            send(plan);
+          } else {
+            resume();
+          }
+        });
+    if (following.isPresent() && reader.hasAskedForAll(plan)) {
+      // If this fails, so will the span's own turn, which reports it.
+      CompletableFuture<Optional<Plan>> next =
+          planOf(following.get()).handle((value, _) -> Optional.ofNullable(value));
+      steps.await(next, ready -> ready.ifPresent(reader::askForStart));
+      following = Optional.empty();
+    }
+  }
+
+  /** Offers a window's rows while there is room, and returns the row that it got to. */
+  private int offer(Batch batch, Window window, int firstRow) {
+    Rows rows = batch.rows();
+    Optional<Filter> filter = subscription.selection().filter();
+    if (!batch.equals(filtered)) {
+      filtered = batch;
+      passing = filter.map(f -> f.select(window.columns())).orElseGet(() -> all(rows.size()));
+    }
+    int row = firstRow;
+    while (row < rows.size() && subscriber.room().isDone()) {
+      long exposureId = span.exposureIds().get(completed);
+      int end = rows.endOfExposure(row, exposureId);
+      int from = passing.nextSetBit(row);
+      if (end == row) {
+        subscriber.completed(exposureId);
+        completed++;
+      } else if (from < 0 || from >= end) {
+        row = end;
+      } else {
+        row = subscriber.take(window, from, Math.min(end, passing.nextClearBit(from)));
+      }
+    }
+    return row;
+  }
+
+  private void finish() {
+    while (completed < span.exposureIds().size() && subscriber.room().isDone()) {
+      subscriber.completed(span.exposureIds().get(completed++));
+    }
+    if (completed < span.exposureIds().size()) {
+      steps.await(subscriber.room(), _ -> finish());
+    } else {
+      whenSent.run();
+    }
+  }
+
+  private static BitSet all(int size) {
+    BitSet bits = new BitSet(size);
+    bits.set(0, size);
+    return bits;
+  }
+}

@@ -1,0 +1,21 @@
+package skytile.stream;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import skytile.world.BadInput;
+
+/** One of some disjoint parts of the stream. An object's part follows from its id alone. */
+public record Share(int index, int count) {
+  public static final int MAX_COUNT = 1024;
+  public static final Share WHOLE = new Share(0, 1);
+
+  public Share {
+    if (index < 0 || index >= count || count > MAX_COUNT) {
+      throw new BadInput(
+          "part %d/%d is not I/N with 0 <= I < N <= %d".formatted(index, count, MAX_COUNT));
+    }
+  }
+
+  boolean holds(long objectId) {
+    return (HashCommon.murmurHash3(objectId) >>> 32) * count >>> 32 == index;
+  }
+}

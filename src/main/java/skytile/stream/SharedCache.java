@@ -1,0 +1,104 @@
+package skytile.stream;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import skytile.world.Futures;
+
+/**
+ * Loads each value once for all who want it, and keeps the most recently used up to a weight. A
+ * value is never freed under a lease, and a failed load is forgotten. Any thread may use it.
+ */
+final class SharedCache<K, V> {
+  private final long maxWeight;
+  private final ToLongFunction<V> weigh;
+  private final Consumer<V> free;
+  private final LinkedHashMap<K, Lease> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private long weight;
+
+  SharedCache(long maxWeight, ToLongFunction<V> weigh, Consumer<V> free) {
+    this.maxWeight = maxWeight;
+    this.weigh = weigh;
+    this.free = free;
+  }
+
+  /** A hold on a value. Each that is given out is released once. */
+  final class Lease {
+    private final CompletableFuture<V> value = new CompletableFuture<>();
+    private @Nullable V loaded;
+    private int holders;
+
+    CompletableFuture<V> value() {
+      return value;
+    }
+
+    void release() {
+      synchronized (SharedCache.this) {
+        holders--;
+        evict();
+      }
+    }
+  }
+
+  Lease lease(K key, Supplier<CompletableFuture<V>> load) {
+    Lease entry;
+    synchronized (this) {
+      Optional<Lease> present = leaseIfPresent(key);
+      if (present.isPresent()) {
+        return present.get();
+      }
+      entry = new Lease();
+      entry.holders = 1;
+      entries.put(key, entry);
+    }
+    Futures.listen(
+        Futures.attempt(load),
+        value -> {
+          synchronized (this) {
+            entry.loaded = value;
+            weight += weigh.applyAsLong(value);
+            evict();
+          }
+          entry.value.complete(value);
+        },
+        failure -> {
+          synchronized (this) {
+            entries.remove(key);
+          }
+          entry.value.completeExceptionally(failure);
+        });
+    return entry;
+  }
+
+  synchronized Optional<Lease> leaseIfPresent(K key) {
+    Lease entry = entries.get(key);
+    if (entry != null) {
+      entry.holders++;
+    }
+    return Optional.ofNullable(entry);
+  }
+
+  /** For values that need no freeing, or to load one ahead of its use. */
+  CompletableFuture<V> get(K key, Supplier<CompletableFuture<V>> load) {
+    Lease lease = lease(key, load);
+    lease.release();
+    return lease.value;
+  }
+
+  private void evict() {
+    for (Iterator<Lease> oldest = entries.values().iterator();
+        weight > maxWeight && oldest.hasNext(); ) {
+      Lease entry = oldest.next();
+      if (entry.holders == 0 && entry.loaded != null) {
+        oldest.remove();
+        weight -= weigh.applyAsLong(entry.loaded);
+        free.accept(entry.loaded);
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package skytile.stream;
+
+/**
+ * What one node's streams may cost.
+ *
+ * @param streams open at once; past it, a refusal
+ * @param replays streams that began far back and have not caught up; past it, a refusal
+ * @param filterBytes of heap for all watchlists and regions; past it, a refusal
+ * @param windowBytes how many bytes of alerts are fetched together
+ * @param live for subscribers that keep up
+ * @param replay for the others
+ */
+public record StreamLimits(
+    int streams, int replays, long filterBytes, int windowBytes, Budget live, Budget replay) {
+  public static final StreamLimits DEFAULT =
+      new StreamLimits(
+          1024,
+          64,
+          256 << 20,
+          2 << 20,
+          new Budget(
+              960 << 20, 96 << 20, 32, Math.max(1, Runtime.getRuntime().availableProcessors() / 2)),
+          new Budget(128 << 20, 64 << 20, 8, 2));
+
+  /**
+   * One lane's resources. At a cache's bound the least recently used entry goes; at the others,
+   * work waits.
+   *
+   * @param windowCacheBytes outside the heap
+   * @param planCacheBytes of heap
+   * @param fetches windows on their way at once
+   * @param renders blocks being compressed or turned into JSON at once
+   */
+  public record Budget(long windowCacheBytes, long planCacheBytes, int fetches, int renders) {}
+}

@@ -1,0 +1,98 @@
+package skytile.stream;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import skytile.cluster.Replicas;
+import skytile.exposure.ExposureRecord;
+import skytile.feed.Survey;
+import skytile.world.Scheduler;
+import skytile.world.World;
+
+/**
+ * A node's stream server. It asks the tile owners which alerts an exposure has, cuts that list into
+ * windows, fetches them ahead of its subscribers, and serves all of them from the same bytes. Any
+ * thread may use it.
+ */
+public final class Streams {
+  /** Chunks of 16 MiB in a few arenas, and no cache for each thread, which would hoard windows. */
+  private static final ByteBufAllocator POOL =
+      new PooledByteBufAllocator(true, 0, 4, 8192, 11, 0, 0, false);
+
+  /** What all connections together may hold beyond their own allowances. */
+  private static final long SPARE_BYTES = 128 << 20;
+
+  private final World world;
+  private final Survey survey;
+  private final Owners owners;
+  private final Places places;
+  private final Lane live;
+  private final Lane replay;
+  private final AtomicLong spare = new AtomicLong(SPARE_BYTES);
+
+  public Streams(World world, Survey survey, Replicas replicas, StreamLimits limits) {
+    this.world = world;
+    this.survey = survey;
+    owners = new Owners(replicas, survey::map, POOL);
+    places = new Places(limits);
+    live = new Lane(owners, world.workers(), limits.live(), limits.windowBytes(), null);
+    replay = new Lane(owners, world.background(), limits.replay(), limits.windowBytes(), live);
+  }
+
+  /**
+   * Finds where a stream starts and takes a place for it. Fails with {@link Start.NoSuchAlert}, or
+   * with {@code Unavailable} without a majority or past a limit.
+   */
+  public CompletableFuture<Subscription> open(Selection selection) {
+    return Start.resolve(selection.bounds(), survey, owners)
+        .thenApply(
+            start -> new Subscription(this, selection, start, places.enter(selection, start)));
+  }
+
+  /** An alert of a decided exposure, in the bytes that the stream has; empty if there is none. */
+  public CompletableFuture<Optional<byte[]>> alert(ExposureRecord exposure, long alertId) {
+    return owners
+        .objectOf(alertId)
+        .thenCompose(
+            object ->
+                object.isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : build(exposure, object.get(), alertId).thenApply(Optional::of));
+  }
+
+  public int openStreams() {
+    return places.streams();
+  }
+
+  private CompletableFuture<byte[]> build(ExposureRecord exposure, long objectId, long alertId) {
+    Rows one = new Rows(new long[] {objectId}, new long[] {alertId}, new int[1]);
+    return owners
+        .fetch(new Batch(one, exposure.recipe(), true), true, world.workers())
+        .thenApply(
+            window -> {
+              try {
+                return window.bytes(0);
+              } finally {
+                window.free();
+              }
+            });
+  }
+
+  Scheduler loop() {
+    return world.loop();
+  }
+
+  Survey survey() {
+    return survey;
+  }
+
+  AtomicLong spare() {
+    return spare;
+  }
+
+  Lane lane(boolean isLive) {
+    return isLive ? live : replay;
+  }
+}

@@ -1,0 +1,100 @@
+package skytile.stream;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import skytile.world.Scheduler;
+import java.util.function.Supplier;
+import skytile.world.Futures;
+
+/** A stream that is open, and holds its place in the node's limits until it is closed. */
+public final class Subscription {
+  /** A subscriber that has not reached the newest exposure for this long changes lane. */
+  private static final Duration LIVE_FOR = Duration.ofSeconds(60);
+
+  private static final Duration HEARTBEAT = Duration.ofSeconds(10);
+
+  private final Streams streams;
+  private final Selection selection;
+  private final Start start;
+  private final Places.Place place;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private volatile long caughtUpNanos;
+
+  Subscription(Streams streams, Selection selection, Start start, Places.Place place) {
+    this.streams = streams;
+    this.selection = selection;
+    this.start = start;
+    this.place = place;
+    boolean isCurrent = start.from() >= start.lastPublished();
+    caughtUpNanos = streams.loop().nanoTime() - (isCurrent ? 0 : LIVE_FOR.toNanos());
+    Futures.whenDone(closed, place::leave);
+  }
+
+  public Selection selection() {
+    return selection;
+  }
+
+  public Start start() {
+    return start;
+  }
+
+  /**
+   * Starts to send. Called once.
+   *
+   * @param executor runs one task at a time; the subscriber is called and filters are run on it
+   */
+  public void deliverTo(Subscriber subscriber, Executor executor) {
+    new Delivery(streams, this, subscriber, executor).begin();
+  }
+
+  /** Stops the stream. Any thread may call it, and more than once. */
+  public void close() {
+    closed.complete(null);
+  }
+
+  boolean isClosed() {
+    return closed.isDone();
+  }
+
+  /** Runs the task on the control thread every ten seconds, until the stream is closed. */
+  void everyHeartbeat(Runnable task) {
+    // The timer lets go of a closed stream at once, and so of its watchlist.
+    AtomicReference<Optional<Runnable>> held = new AtomicReference<>(Optional.of(task));
+    Futures.whenDone(closed, () -> held.set(Optional.empty()));
+    beat(streams.loop(), held);
+  }
+
+  private static void beat(Scheduler loop, AtomicReference<Optional<Runnable>> held) {
+    loop.schedule(
+        HEARTBEAT,
+        () ->
+            held.get()
+                .ifPresent(
+                    task -> {
+                      task.run();
+                      beat(loop, held);
+                    }));
+  }
+
+  void caughtUp() {
+    caughtUpNanos = streams.loop().nanoTime();
+    place.caughtUp();
+  }
+
+  Lane lane() {
+    return streams.lane(!streams.loop().hasPassed(LIVE_FOR, caughtUpNanos));
+  }
+
+  AtomicLong spare() {
+    return streams.spare();
+  }
+
+  /** Runs work that is too heavy for the subscriber's own executor. */
+  <T> CompletableFuture<T> render(Supplier<T> work) {
+    return lane().render(work);
+  }
+}
