@@ -6,7 +6,10 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
+import java.util.concurrent.Executor;
+import skytile.stream.Outlet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 
@@ -14,7 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
  * The body of a streamed response. Any thread may call it, and calls take effect in the order in
  * which they were made. Futures complete on an event loop, so what follows them must be light.
  */
-public final class ChunkedBody {
+public final class ChunkedBody implements Outlet {
   private final ChannelHandlerContext socket;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
@@ -31,6 +34,7 @@ public final class ChunkedBody {
    *
    * @return true once the socket has taken all of it; false if the connection is closed
    */
+  @Override
   public CompletableFuture<Boolean> write(List<ByteBuf> buffers) {
     CompletableFuture<Boolean> sent = new CompletableFuture<>();
     Runnable discard =
@@ -57,11 +61,13 @@ public final class ChunkedBody {
   }
 
   /** Ends cleanly, after all that was written. */
+  @Override
   public void end() {
     inOrder(() -> flush("0\r\n\r\n").addListener(ChannelFutureListener.CLOSE), () -> {});
   }
 
   /** Closes without the last chunk, so that the client sees a cut. Queued writes are dropped. */
+  @Override
   public void abort() {
     inOrder(
         () -> {
@@ -71,8 +77,19 @@ public final class ChunkedBody {
   }
 
   /** Completes when the connection has closed, for whatever reason. */
+  @Override
   public CompletableFuture<Void> closed() {
     return closed;
+  }
+
+  @Override
+  public Executor executor() {
+    return socket.executor();
+  }
+
+  @Override
+  public ByteBufAllocator allocator() {
+    return socket.alloc();
   }
 
   private ChannelFuture flush(String framing) {

@@ -98,7 +98,7 @@ final class Sending {
     Optional<Filter> filter = subscription.selection().filter();
     if (!batch.equals(filtered)) {
       filtered = batch;
-      passing = filter.map(f -> f.select(window.columns())).orElseGet(() -> all(rows.size()));
+      passing = filter.map(f -> f.passing(window.columns())).orElseGet(() -> all(rows.size()));
     }
     int row = firstRow;
     while (row < rows.size() && subscriber.room().isDone()) {
