@@ -12,15 +12,19 @@ package skytile.stream;
  */
 public record StreamLimits(
     int streams, int replays, long filterBytes, int windowBytes, Budget live, Budget replay) {
-  public static final StreamLimits DEFAULT =
-      new StreamLimits(
-          1024,
-          64,
-          256 << 20,
-          2 << 20,
-          new Budget(
-              960 << 20, 96 << 20, 32, Math.max(1, Runtime.getRuntime().availableProcessors() / 2)),
-          new Budget(128 << 20, 64 << 20, 8, 2));
+
+  /** For a node with this much heap, and three quarters as much memory beside it. */
+  public static StreamLimits forHeap(long heapBytes) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    long unit = heapBytes / 32;
+    return new StreamLimits(
+        1024,
+        64,
+        4 * unit,
+        2 << 20,
+        new Budget(13 * unit, 2 * unit, 32, Math.max(1, cores / 2)),
+        new Budget(2 * unit, unit, 8, 2));
+  }
 
   /**
    * One lane's resources. At a cache's bound the least recently used entry goes; at the others,

@@ -9,8 +9,8 @@ import skytile.alert.Alerts;
 
 /** A batch's Avro alerts, end to end outside the heap, which all subscribers read. */
 public final class Window {
-  /** Ids and columns take about 250 bytes of heap a row, which is scarcer than the pool. */
-  private static final int ROW_WEIGHT = 500;
+  /** Four times the heap that a row's ids and columns take, since the heap is the scarcer. */
+  private static final long ROW_WEIGHT = 1000;
 
   private final Batch batch;
   private final ByteBuf memory;
@@ -92,7 +92,7 @@ public final class Window {
 
   /** What it counts for in a cache, so that a bound on that bounds both the pool and the heap. */
   long weight() {
-    return 4096 + Math.max(memory.capacity(), 2L * headLengths.length * ROW_WEIGHT);
+    return 4096 + Math.max(memory.capacity(), headLengths.length * ROW_WEIGHT);
   }
 
   void free() {
