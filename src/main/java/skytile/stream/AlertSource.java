@@ -20,7 +20,7 @@ import skytile.world.World;
 
 /**
  * A tile owner's side of streaming: it lists and builds its shards' alerts. A request names all
- * that it needs, so any replica gives the same alerts, and none keeps anything for a stream.
+ * that it needs, so any replica gives the same alerts.
  */
 public final class AlertSource {
   /** Lists each shard's alerts in a range of exposures, once it has applied the last of them. */
@@ -37,8 +37,17 @@ public final class AlertSource {
 
   public record Built(int shard, Alerts alerts) {}
 
+  private static final long LIGHT_CACHE_BYTES = 32 << 20;
+
   private final World world;
   private final Shards shards;
+
+  /** Every stream server asks for the same light alerts, which cost as much to build as whole ones. */
+  private final SharedCache<Batch, Built> light =
+      new SharedCache<>(
+          LIGHT_CACHE_BYTES,
+          built -> 512L + (Recipe.MAX_HEAD_BYTES + 32L) * built.alerts().size(),
+          _ -> {});
 
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
@@ -84,6 +93,12 @@ public final class AlertSource {
   }
 
   private CompletableFuture<Built> build(Order order, BuildAlerts request) {
+    return request.live() && !request.history()
+        ? light.get(new Batch(order.rows(), request.recipe(), false), () -> read(order, request))
+        : read(order, request);
+  }
+
+  private CompletableFuture<Built> read(Order order, BuildAlerts request) {
     Rows rows = order.rows();
     Recipe recipe = Recipe.of(request.recipe());
     return shards.read(

@@ -1,5 +1,7 @@
 package skytile.stream;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import skytile.filter.Filter;
 import skytile.world.Unavailable;
 
@@ -8,8 +10,10 @@ final class Places {
   /** An hour of exposures, so that subscribers who merely reconnect are never refused as replays. */
   private static final int REPLAY_EXPOSURES = 120;
 
+  private static final double USUAL_FILTER_SHARE = 0.01;
+
   private final StreamLimits limits;
-  private int streams;
+  private final Set<Place> open = new LinkedHashSet<>();
   private int replays;
   private long filterBytes;
 
@@ -18,21 +22,27 @@ final class Places {
   }
 
   synchronized int streams() {
-    return streams;
+    return open.size();
+  }
+
+  /** How many times over a part's alerts are wanted with their histories, replays aside. */
+  synchronized double demand(Share share) {
+    double sum = 0;
+    for (Place place : open) {
+      sum += place.history && !place.isReplay && place.share.equals(share) ? place.wanted : 0;
+    }
+    return sum;
   }
 
   /** Gives a place, or throws {@link Unavailable}. */
   synchronized Place enter(Selection selection, Start start) {
-    Place place =
-        new Place(
-            selection.filter().map(Filter::memoryBytes).orElse(0L),
-            start.from() < start.lastPublished() - REPLAY_EXPOSURES);
-    refuseIf(streams == limits.streams(), limits.streams() + " open streams");
+    Place place = new Place(selection, start.from() < start.lastPublished() - REPLAY_EXPOSURES);
+    refuseIf(open.size() == limits.streams(), limits.streams() + " open streams");
     refuseIf(place.isReplay && replays == limits.replays(), limits.replays() + " replays");
     refuseIf(
         filterBytes + place.bytes > limits.filterBytes(),
         limits.filterBytes() + " bytes of watchlists and regions");
-    streams++;
+    open.add(place);
     replays += place.isReplay ? 1 : 0;
     filterBytes += place.bytes;
     return place;
@@ -46,11 +56,26 @@ final class Places {
 
   final class Place {
     private final long bytes;
+    private final Share share;
+    private final boolean history;
     private boolean isReplay;
+    private volatile double wanted;
 
-    private Place(long bytes, boolean isReplay) {
-      this.bytes = bytes;
+    private Place(Selection selection, boolean isReplay) {
+      bytes = selection.filter().map(Filter::memoryBytes).orElse(0L);
+      share = selection.share();
+      history = selection.history();
+      wanted = selection.filter().isPresent() ? USUAL_FILTER_SHARE : 1;
       this.isReplay = isReplay;
+    }
+
+    /** The share of its part's alerts that the stream is thought to take. */
+    double wanted() {
+      return wanted;
+    }
+
+    void want(double fraction) {
+      wanted = fraction;
     }
 
     void caughtUp() {
@@ -64,7 +89,7 @@ final class Places {
     void leave() {
       synchronized (Places.this) {
         caughtUp();
-        streams--;
+        open.remove(this);
         filterBytes -= bytes;
       }
     }

@@ -19,6 +19,8 @@ final class Sending {
   private final Span span;
   private final Runnable whenSent;
   private Optional<Span> following;
+  private boolean isPicking;
+  private Optional<Plan> picked = Optional.empty();
   private int position = -1;
   private int completed;
   private @Nullable Batch filtered;
@@ -43,16 +45,41 @@ final class Sending {
 
   void begin() {
     reader.restart();
-    resume();
+    isPicking = subscription.shouldPick();
+    if (isPicking) {
+      steps.await(subscriber.room(), _ -> steps.await(planOf(span), this::pick));
+    } else {
+      resume();
+    }
+  }
+
+  private void pick(Plan light) {
+    following.ifPresent(this::planOf);
+    following = Optional.empty();
+    new Picking(
+            subscription.selection().filter().orElseThrow(),
+            reader,
+            light,
+            subscription.lane().planBuilder(span, true),
+            plan -> {
+              picked = plan;
+              isPicking = plan.isPresent();
+              plan.ifPresent(own -> subscription.count(light.size(), own.size()));
+              reader.restart();
+              resume();
+            })
+        .pickFrom(0);
   }
 
   private void resume() {
-    steps.await(subscriber.room(), _ -> steps.await(planOf(span), this::send));
+    steps.await(
+        subscriber.room(),
+        _ -> picked.ifPresentOrElse(this::send, () -> steps.await(planOf(span), this::send)));
   }
 
   private CompletableFuture<Plan> planOf(Span wanted) {
     Selection selection = subscription.selection();
-    return subscription.lane().plan(wanted, selection.share(), selection.history());
+    return subscription.lane().plan(wanted, selection.share(), selection.history() && !isPicking);
   }
 
   private void send(Plan plan) {
@@ -95,10 +122,11 @@ final class Sending {
   /** Offers a window's rows while there is room, and returns the row that it got to. */
   private int offer(Batch batch, Window window, int firstRow) {
     Rows rows = batch.rows();
-    Optional<Filter> filter = subscription.selection().filter();
+    Optional<Filter> filter = isPicking ? Optional.empty() : subscription.selection().filter();
     if (!batch.equals(filtered)) {
       filtered = batch;
       passing = filter.map(f -> f.passing(window.columns())).orElseGet(() -> all(rows.size()));
+      filter.ifPresent(_ -> subscription.count(rows.size(), passing.cardinality()));
     }
     int row = firstRow;
     while (row < rows.size() && subscriber.room().isDone()) {

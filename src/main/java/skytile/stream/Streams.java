@@ -92,6 +92,10 @@ public final class Streams {
     return spare;
   }
 
+  Places places() {
+    return places;
+  }
+
   Lane lane(boolean isLive) {
     return isLive ? live : replay;
   }

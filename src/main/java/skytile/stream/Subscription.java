@@ -17,6 +17,12 @@ public final class Subscription {
 
   private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
+  /** The share of the stream that is wanted in all, above which fetching all of it is cheaper. */
+  private static final double PICK_BELOW = 0.25;
+
+  /** About how many of the latest alerts the estimate of a filter's share rests on. */
+  private static final double MEMORY_ALERTS = 20_000;
+
   private final Streams streams;
   private final Selection selection;
   private final Start start;
@@ -80,13 +86,33 @@ public final class Subscription {
                     }));
   }
 
+  /**
+   * Whether to fetch only the alerts that pass the filter. That pays unless the subscribers that
+   * would share this one's windows want much of the stream between them.
+   */
+  boolean shouldPick() {
+    if (selection.filter().isEmpty() || !selection.history()) {
+      return false;
+    }
+    return (isLive() ? streams.places().demand(selection.share()) : place.wanted()) < PICK_BELOW;
+  }
+
+  /** Notes how many alerts the filter saw and passed. */
+  void count(int seen, int passed) {
+    place.want(place.wanted() + (passed - place.wanted() * seen) / (seen + MEMORY_ALERTS));
+  }
+
   void caughtUp() {
     caughtUpNanos = streams.loop().nanoTime();
     place.caughtUp();
   }
 
   Lane lane() {
-    return streams.lane(!streams.loop().hasPassed(LIVE_FOR, caughtUpNanos));
+    return streams.lane(isLive());
+  }
+
+  private boolean isLive() {
+    return !streams.loop().hasPassed(LIVE_FOR, caughtUpNanos);
   }
 
   AtomicLong spare() {
