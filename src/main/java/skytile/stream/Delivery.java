@@ -13,9 +13,6 @@ import skytile.world.Unavailable;
 
 /** Takes one subscription through the decided exposures, span by span, on its executor. */
 final class Delivery {
-  private static final Duration RETRY = Duration.ofMillis(200);
-
-  private final Scheduler loop;
   private final Survey survey;
   private final Subscription subscription;
   private final Subscriber subscriber;
@@ -24,13 +21,12 @@ final class Delivery {
   private final Reader reader;
 
   Delivery(Streams streams, Subscription subscription, Subscriber subscriber, Executor executor) {
-    this.loop = streams.loop();
     this.survey = streams.survey();
     this.subscription = subscription;
     this.subscriber = subscriber;
     steps = new Steps(subscription, subscriber, executor);
     itinerary = new Itinerary(subscription.start());
-    reader = new Reader(loop, subscription, steps);
+    reader = new Reader(streams.loop(), subscription, steps);
   }
 
   void begin() {
@@ -41,7 +37,7 @@ final class Delivery {
   private void next() {
     Optional<Span> span = itinerary.take();
     if (span.isPresent()) {
-      if (survey.lastStatus().filter(s -> span.get().last() >= s.lastPublished()).isPresent()) {
+      if (span.get().last() >= survey.lastMarks().lastPublished()) {
         subscription.caughtUp();
       }
       new Sending(subscription, subscriber, steps, reader, span.get(), itinerary.peek(), this::next)
@@ -68,17 +64,14 @@ final class Delivery {
   }
 
   private void poll() {
-    Futures.listen(
+    steps.await(
         survey.awaitDecided(itinerary.nextId()),
-        decided ->
-            steps.run(
-                () -> {
-                  if (decided.isEmpty()) {
-                    subscription.caughtUp();
-                  }
-                  itinerary.add(decided);
-                  next();
-                }),
-        _ -> loop.schedule(RETRY, () -> steps.run(this::next)));
+        decided -> {
+          if (decided.isEmpty() && itinerary.nextId() > survey.lastMarks().lastPublished()) {
+            subscription.caughtUp();
+          }
+          itinerary.add(decided);
+          next();
+        });
   }
 }

@@ -56,7 +56,7 @@ final class Lane {
         new PlanKey(span.first(), span.last(), share, history),
         () ->
             listings.run(
-                () ->
+1,                () ->
                     owners
                         .list(span, share, faster == null)
                         .thenApplyAsync(
@@ -73,12 +73,12 @@ final class Lane {
         : faster.windows.leaseIfPresent(batch).orElseGet(() -> load(batch));
   }
 
-  <T> CompletableFuture<T> render(Supplier<T> work) {
-    return renders.run(() -> CompletableFuture.completedFuture(work.get()));
+  <T> CompletableFuture<T> render(int bytes, Supplier<T> work) {
+    return renders.run(bytes / windowBytes, () -> CompletableFuture.completedFuture(work.get()));
   }
 
   private SharedCache<Batch, Window>.Lease load(Batch batch) {
     return windows.lease(
-        batch, () -> fetches.run(() -> owners.fetch(batch, faster == null, executor)));
+        batch, () -> fetches.run(batch.history() ? batch.rows().totalCurveBytes() / windowBytes : 1, () -> owners.fetch(batch, faster == null, executor)));
   }
 }

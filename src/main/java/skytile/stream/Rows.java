@@ -20,6 +20,10 @@ public record Rows(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return Ids.exposureOf(alertIds[row]);
   }
 
+  long totalCurveBytes() {
+    return Arrays.stream(curveBytes).asLongStream().sum();
+  }
+
   /** Where the rows of this exposure and earlier ones end, looking from a row on. */
   int endOfExposure(int from, long exposureId) {
     int end = exposureId(size() - 1) <= exposureId ? size() : from;

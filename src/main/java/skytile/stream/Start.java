@@ -7,7 +7,8 @@ import skytile.alert.Recipe;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.feed.Survey;
-import skytile.ledger.Status;
+import skytile.feed.Status;
+import skytile.ledger.Marks;
 import skytile.world.BadInput;
 
 /**
@@ -41,19 +42,20 @@ public record Start(
   static CompletableFuture<Start> resolve(Selection.Bounds bounds, Survey survey, Owners owners) {
     return survey
         .status()
+        .thenApply(Status::marks)
         .thenCompose(
-            status ->
-                mark(bounds, status, owners)
-                    .thenCompose(after -> resolve(bounds, survey, status, after)));
+            marks ->
+                mark(bounds, marks, owners)
+                    .thenCompose(after -> resolve(bounds, survey, marks, after)));
   }
 
   private static CompletableFuture<Optional<Mark>> mark(
-      Selection.Bounds bounds, Status status, Owners owners) {
+      Selection.Bounds bounds, Marks marks, Owners owners) {
     if (bounds.after().isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long alertId = bounds.after().get();
-    if (Ids.exposureOf(alertId) > status.lastDecided()) {
+    if (Ids.exposureOf(alertId) > marks.lastDecided()) {
       throw new NoSuchAlert(alertId);
     }
     return owners
@@ -64,20 +66,20 @@ public record Start(
   }
 
   private static CompletableFuture<Start> resolve(
-      Selection.Bounds bounds, Survey survey, Status status, Optional<Mark> after) {
+      Selection.Bounds bounds, Survey survey, Marks marks, Optional<Mark> after) {
     boolean isLive = bounds.from().isEmpty() && bounds.fromMjd().isEmpty() && after.isEmpty();
     long least =
         Math.max(
-            isLive ? status.lastPublished() + 1 : Math.max(1, bounds.from().orElse(1L)),
+            isLive ? marks.lastPublished() + 1 : Math.max(1, bounds.from().orElse(1L)),
             bounds.after().map(Ids::exposureOf).orElse(1L));
     double fromMjd = bounds.fromMjd().orElse(0.0);
     return survey
         .exposures(least, fromMjd, 1)
         .thenCombine(
-            until(bounds, survey, status, least),
+            until(bounds, survey, marks, least),
             (first, until) -> {
               long byTime =
-                  first.isEmpty() ? Math.max(least, status.lastSaved() + 1) : first.getFirst().id();
+                  first.isEmpty() ? Math.max(least, marks.lastSaved() + 1) : first.getFirst().id();
               return new Start(
                   bounds.fromMjd().isPresent() ? byTime : least,
                   fromMjd,
@@ -85,17 +87,17 @@ public record Start(
                   until,
                   bounds.untilMjd(),
                   first.isEmpty() ? Recipe.CURRENT : first.getFirst().recipe(),
-                  status.lastPublished());
+                  marks.lastPublished());
             });
   }
 
   /** A stream that starts after every saved exposure must not wait for a time that has passed. */
   private static CompletableFuture<Long> until(
-      Selection.Bounds bounds, Survey survey, Status status, long from) {
-    boolean mayStartLater = from > status.lastSaved() || bounds.fromMjd().isPresent();
+      Selection.Bounds bounds, Survey survey, Marks marks, long from) {
+    boolean mayStartLater = from > marks.lastSaved() || bounds.fromMjd().isPresent();
     CompletableFuture<List<ExposureRecord>> passed =
         mayStartLater && Double.isFinite(bounds.untilMjd())
-            ? survey.exposures(status.lastSaved(), bounds.untilMjd(), 1)
+            ? survey.exposures(marks.lastSaved(), bounds.untilMjd(), 1)
             : CompletableFuture.completedFuture(List.of());
     return passed.thenApply(
         found -> Math.min(bounds.until(), found.isEmpty() ? Long.MAX_VALUE : found.getFirst().id()));

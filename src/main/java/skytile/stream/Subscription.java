@@ -120,7 +120,7 @@ public final class Subscription {
   }
 
   /** Runs work that is too heavy for the subscriber's own executor. */
-  <T> CompletableFuture<T> render(Supplier<T> work) {
-    return lane().render(work);
+  <T> CompletableFuture<T> render(int bytes, Supplier<T> work) {
+    return lane().render(bytes, work);
   }
 }
