@@ -12,6 +12,7 @@ import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.ledger.Admission;
 import skytile.ledger.Admissions;
+import skytile.ledger.Marks;
 import skytile.ledger.Payloads;
 import skytile.world.Futures;
 import skytile.world.World;
@@ -79,6 +80,11 @@ public final class Survey {
         nodes,
         map.map(known -> Status.Tiles.of(known, (node, _) -> peers.heardWithin(node, CONNECTED)))
             .orElse(new Status.Tiles(0, 0, 0)));
+  }
+
+  /** The marks as last heard. */
+  public Marks lastMarks() {
+    return heartbeat.marks();
   }
 
   /** False after some time without a leader, when subscribers would do better on another node. */

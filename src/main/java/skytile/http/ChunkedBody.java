@@ -1,17 +1,17 @@
 package skytile.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.ReferenceCountUtil;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
-import java.util.concurrent.Executor;
-import skytile.stream.Outlet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import skytile.stream.Outlet;
 
 /**
  * The body of a streamed response. Any thread may call it, and calls take effect in the order in

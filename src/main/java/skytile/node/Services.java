@@ -18,6 +18,9 @@ import skytile.ledger.Recorder;
 import skytile.log.ReplicatedLog;
 import skytile.resolver.Resolver;
 import skytile.store.Store;
+import skytile.stream.AlertSource;
+import skytile.stream.StreamLimits;
+import skytile.stream.Streams;
 import skytile.tile.Shards;
 import skytile.tile.TileOwner;
 import skytile.tile.TileSettings;
@@ -41,7 +44,8 @@ public final class Services {
       int maxBacklog,
       long logSlackBytes,
       Duration deadAfter,
-      TileSettings tiles) {
+      TileSettings tiles,
+      StreamLimits streams) {
     public static final long DEFAULT_LOG_SLACK_BYTES = 256L << 20;
     public static final Duration DEFAULT_DEAD_AFTER = Duration.ofMinutes(30);
   }
@@ -54,6 +58,7 @@ public final class Services {
   private final Replicas replicas;
   private final TileOwner owner;
   private final Controller controller;
+  private final Streams streams;
 
   public Services(
       World world,
@@ -77,6 +82,8 @@ public final class Services {
         new Controller(
             world, peers, recorder, log, heartbeat, config.founding(), config.deadAfter());
     new Membership(recorder, peers);
+    new AlertSource(world, peers, owner.shards());
+    streams = new Streams(world, survey, replicas, config.streams());
   }
 
   public void start() {
@@ -101,6 +108,10 @@ public final class Services {
 
   public Replicas replicas() {
     return replicas;
+  }
+
+  public Streams streams() {
+    return streams;
   }
 
   public Shards shards() {

@@ -42,7 +42,9 @@ public final class AlertSource {
   private final World world;
   private final Shards shards;
 
-  /** Every stream server asks for the same light alerts, which cost as much to build as whole ones. */
+  /**
+   * Every stream server asks for the same light alerts, which cost as much to build as whole ones.
+   */
   private final SharedCache<Batch, Built> light =
       new SharedCache<>(
           LIGHT_CACHE_BYTES,

@@ -148,7 +148,9 @@ public final class BlockWriter implements Subscriber {
       outbox.add(full.setBytes(start, opening).readerIndex(start).writeBytes(CLOSING));
     } else {
       byte[] raw = full.array();
-      outbox.add(subscription.render(bytes, () -> format.block(alerts, raw, bytes)), (long) format.growth() * bytes);
+      outbox.add(
+          subscription.render(bytes, () -> format.block(alerts, raw, bytes)),
+          (long) format.growth() * bytes);
     }
   }
 

@@ -1,14 +1,10 @@
 package skytile.stream;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import skytile.exposure.ExposureRecord;
 import skytile.feed.Survey;
-import skytile.world.Futures;
-import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 
 /** Takes one subscription through the decided exposures, span by span, on its executor. */

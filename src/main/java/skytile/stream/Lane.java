@@ -56,7 +56,8 @@ final class Lane {
         new PlanKey(span.first(), span.last(), share, history),
         () ->
             listings.run(
-1,                () ->
+                1,
+                () ->
                     owners
                         .list(span, share, faster == null)
                         .thenApplyAsync(
@@ -79,6 +80,10 @@ final class Lane {
 
   private SharedCache<Batch, Window>.Lease load(Batch batch) {
     return windows.lease(
-        batch, () -> fetches.run(batch.history() ? batch.rows().totalCurveBytes() / windowBytes : 1, () -> owners.fetch(batch, faster == null, executor)));
+        batch,
+        () ->
+            fetches.run(
+                batch.history() ? batch.rows().totalCurveBytes() / windowBytes : 1,
+                () -> owners.fetch(batch, faster == null, executor)));
   }
 }

@@ -1,13 +1,15 @@
 package skytile.stream;
 
-import java.util.Set;
 import java.util.LinkedHashSet;
+import java.util.Set;
 import skytile.filter.Filter;
 import skytile.world.Unavailable;
 
 /** Counts a node's open streams against its limits. Any thread may use it. */
 final class Places {
-  /** An hour of exposures, so that subscribers who merely reconnect are never refused as replays. */
+  /**
+   * An hour of exposures, so that subscribers who merely reconnect are never refused as replays.
+   */
   private static final int REPLAY_EXPOSURES = 120;
 
   private static final double USUAL_FILTER_SHARE = 0.01;

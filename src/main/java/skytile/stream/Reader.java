@@ -6,8 +6,8 @@ import skytile.world.Scheduler;
 
 /**
  * Gets one subscription its windows, and asks for later ones ahead of it. It reads further ahead
- * when the subscriber had to wait, and less far when the subscriber is slow, so that a slow one does
- * not fill the cache with windows that will be gone before it gets to them.
+ * when the subscriber had to wait, and less far when the subscriber is slow, so that a slow one
+ * does not fill the cache with windows that will be gone before it gets to them.
  */
 final class Reader {
   /** A subscriber that spends this long on a window needs few ahead of it. */

@@ -68,7 +68,8 @@ public record Rows(long[] objectIds, long[] alertIds, int[] curveBytes) {
 
     /** Gives the rows so far, and starts again. */
     Rows take() {
-      Rows rows = new Rows(objectIds.toLongArray(), alertIds.toLongArray(), curveBytes.toIntArray());
+      Rows rows =
+          new Rows(objectIds.toLongArray(), alertIds.toLongArray(), curveBytes.toIntArray());
       objectIds.clear();
       alertIds.clear();
       curveBytes.clear();

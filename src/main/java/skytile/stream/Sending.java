@@ -54,7 +54,7 @@ final class Sending {
   }
 
   private void pick(Plan light) {
-    following.ifPresent(this::planOf);
+    planAhead();
     following = Optional.empty();
     new Picking(
             subscription.selection().filter().orElseThrow(),
@@ -82,6 +82,12 @@ final class Sending {
     return subscription.lane().plan(wanted, selection.share(), selection.history() && !isPicking);
   }
 
+  private void planAhead() {
+    if (following.isPresent()) {
+      var _ = planOf(following.get());
+    }
+  }
+
   private void send(Plan plan) {
     if (position < 0) {
       position =
@@ -91,7 +97,7 @@ final class Sending {
               .filter(mark -> Ids.exposureOf(mark.alertId()) >= span.first())
               .map(mark -> plan.positionAfter(mark.objectId(), mark.alertId()))
               .orElse(0);
-      following.ifPresent(this::planOf);
+      planAhead();
     }
     if (position == plan.size()) {
       finish();

@@ -16,6 +16,6 @@ public record Share(int index, int count) {
   }
 
   boolean holds(long objectId) {
-    return (HashCommon.murmurHash3(objectId) >>> 32) * count >>> 32 == index;
+    return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(objectId), count) == index;
   }
 }

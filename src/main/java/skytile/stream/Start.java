@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import skytile.alert.Recipe;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
-import skytile.feed.Survey;
 import skytile.feed.Status;
+import skytile.feed.Survey;
 import skytile.ledger.Marks;
 import skytile.world.BadInput;
 
@@ -100,6 +100,7 @@ public record Start(
             ? survey.exposures(marks.lastSaved(), bounds.untilMjd(), 1)
             : CompletableFuture.completedFuture(List.of());
     return passed.thenApply(
-        found -> Math.min(bounds.until(), found.isEmpty() ? Long.MAX_VALUE : found.getFirst().id()));
+        found ->
+            Math.min(bounds.until(), found.isEmpty() ? Long.MAX_VALUE : found.getFirst().id()));
   }
 }

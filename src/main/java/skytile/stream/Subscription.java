@@ -3,12 +3,11 @@ package skytile.stream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import skytile.world.Scheduler;
 import java.util.function.Supplier;
 import skytile.world.Futures;
+import skytile.world.Scheduler;
 
 /** A stream that is open, and holds its place in the node's limits until it is closed. */
 public final class Subscription {
@@ -69,21 +68,21 @@ public final class Subscription {
   /** Runs the task on the control thread every ten seconds, until the stream is closed. */
   void everyHeartbeat(Runnable task) {
     // The timer lets go of a closed stream at once, and so of its watchlist.
-    AtomicReference<Optional<Runnable>> held = new AtomicReference<>(Optional.of(task));
-    Futures.whenDone(closed, () -> held.set(Optional.empty()));
+    AtomicReference<Runnable> held = new AtomicReference<>(task);
+    Futures.whenDone(closed, () -> held.set(null));
     beat(streams.loop(), held);
   }
 
-  private static void beat(Scheduler loop, AtomicReference<Optional<Runnable>> held) {
+  private static void beat(Scheduler loop, AtomicReference<Runnable> held) {
     loop.schedule(
         HEARTBEAT,
-        () ->
-            held.get()
-                .ifPresent(
-                    task -> {
-                      task.run();
-                      beat(loop, held);
-                    }));
+        () -> {
+          Runnable task = held.get();
+          if (task != null) {
+            task.run();
+            beat(loop, held);
+          }
+        });
   }
 
   /**
