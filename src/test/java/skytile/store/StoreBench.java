@@ -41,12 +41,15 @@ public final class StoreBench {
     if (!Files.exists(bench.folder)) {
       bench.age(Integer.parseInt(args[2]));
     }
-    for (int round = 0; round < 4; round++) {
+    for (int round = 0; round < 4 && !bench.shards.isEmpty(); round++) {
+      bench.read("as written", -10 - round);
+    }
+    for (int round = 0; round < 3; round++) {
       bench.evict();
       bench.open();
       bench.read("cold", -2 * round);
-      bench.read("warm", -2 * round);
-      bench.read("warm", -2 * round - 1);
+      bench.read("second read", -2 * round);
+      bench.read("third read", -2 * round);
     }
     bench.shards.forEach(ShardStore::close);
   }
