@@ -45,7 +45,9 @@ public final class RocksStore implements Store, AutoCloseable {
             .setMaxWriteBufferNumber(4)
             .setMaxBackgroundJobs(6)
             .setTableFormatConfig(
-                new BlockBasedTableConfig().setBlockSize(16 << 10).setBlockCache(new LRUCache(256 << 20)));
+                new BlockBasedTableConfig()
+                    .setBlockSize(16 << 10)
+                    .setBlockCache(new LRUCache(256 << 20)));
     db = call(() -> RocksDB.open(options, folder.toString()));
   }
 
@@ -67,7 +69,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public List<Integer> shards() {
-    return IntStream.range(0, 4096).filter(s -> db.keyExists(key(s, POSITION, 0, 0))).boxed().toList();
+    return IntStream.range(0, 4096)
+        .filter(s -> db.keyExists(key(s, POSITION, 0, 0)))
+        .boxed()
+        .toList();
   }
 
   @Override
@@ -87,7 +92,8 @@ public final class RocksStore implements Store, AutoCloseable {
 
       @Override
       public void addVisit(Visit visit) {
-        fresh.write(new Batch(new LightCurves(new long[0], new byte[0], new int[0]), List.of(visit), 0), 0);
+        fresh.write(
+            new Batch(new LightCurves(new long[0], new byte[0], new int[0]), List.of(visit), 0), 0);
       }
 
       @Override
@@ -211,7 +217,9 @@ public final class RocksStore implements Store, AutoCloseable {
     private List<Batch> indexes(RocksIterator cursor, long tile) {
       List<Batch> blobs = new ArrayList<>();
       cursor.seek(key(shard, INDEX, tile, 0));
-      for (; cursor.isValid() && Arrays.equals(cursor.key(), key(shard, INDEX, tile, blobs.size())); cursor.next()) {
+      for (;
+          cursor.isValid() && Arrays.equals(cursor.key(), key(shard, INDEX, tile, blobs.size()));
+          cursor.next()) {
         ByteBuffer index = ByteBuffer.wrap(cursor.value());
         long[] ids = new long[index.remaining() / 12];
         int[] ends = new int[ids.length];
@@ -227,7 +235,11 @@ public final class RocksStore implements Store, AutoCloseable {
       for (int blob = first; blob < indexes.size(); blob++) {
         byte[] key = key(shard, HISTORY, tile, blob);
         LightCurves index = indexes.get(blob).curves();
-        blobs.add(new Batch(new LightCurves(index.objectIds(), call(() -> db.get(key)), index.ends()), List.of(), 0));
+        blobs.add(
+            new Batch(
+                new LightCurves(index.objectIds(), call(() -> db.get(key)), index.ends()),
+                List.of(),
+                0));
       }
       return blobs;
     }
@@ -257,12 +269,19 @@ public final class RocksStore implements Store, AutoCloseable {
             while (end < ranges.length && ranges[end] >>> TILE_BITS <= tile) {
               end += 2;
             }
-            found.add(new Layers(indexes(cursor, tile)).anchors(Arrays.copyOfRange(ranges, range, end), limit));
+            found.add(
+                new Layers(indexes(cursor, tile))
+                    .anchors(Arrays.copyOfRange(ranges, range, end), limit));
             nextTile = tile + 1;
           }
         }
       }
-      return found.stream().flatMapToLong(Arrays::stream).sorted().distinct().limit(limit).toArray();
+      return found.stream()
+          .flatMapToLong(Arrays::stream)
+          .sorted()
+          .distinct()
+          .limit(limit)
+          .toArray();
     }
 
     /** RocksDB has no way to ask for bytes without copying them. */
@@ -300,7 +319,11 @@ public final class RocksStore implements Store, AutoCloseable {
         byte[] end = key(shard, VISIT, last, 0);
         long taken = 0;
         cursor.seek(key(shard, VISIT, first, 0));
-        for (; taken < detections && cursor.isValid() && Arrays.compareUnsigned(cursor.key(), end) <= 0; cursor.next()) {
+        for (;
+            taken < detections
+                && cursor.isValid()
+                && Arrays.compareUnsigned(cursor.key(), end) <= 0;
+            cursor.next()) {
           take.accept(cursor);
           taken += stored.getLast().size();
         }

@@ -60,6 +60,10 @@ final class Run implements Layer {
     return label;
   }
 
+  long number() {
+    return label.number();
+  }
+
   long bytes() {
     return label.bytes();
   }
@@ -98,7 +102,7 @@ final class Run implements Layer {
   }
 
   void prefetch(Extents pieces) {
-    file.input().prefetch(pieces);
+    file.prefetch(pieces);
   }
 
   @Override

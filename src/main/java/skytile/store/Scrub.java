@@ -1,5 +1,6 @@
 package skytile.store;
 
+import java.util.Comparator;
 import java.util.List;
 
 /** A place in the endless check of a shard's runs, which it takes in order of their numbers. */
@@ -7,30 +8,32 @@ final class Scrub {
   /** What reading any value is counted as at least: its entry in the index. */
   private static final int ENTRY_BYTES = 16;
 
+  /** Runs that are written during a round wait for the next, so that each round ends. */
+  private long lastOfRound;
+
   private long runNumber;
   private int table;
   private long nextKey;
 
   /** Checks about this many bytes, and stops early at the end of a round. */
   synchronized void advance(List<Run> runs, long bytes) {
+    List<Run> sorted = runs.stream().sorted(Comparator.comparingLong(Run::number)).toList();
+    if (runNumber == 0 && !sorted.isEmpty()) {
+      lastOfRound = sorted.getLast().number();
+    }
     long left = bytes;
-    while (left > 0) {
-      Run next = null;
-      for (Run run : runs) {
-        long number = run.label().number();
-        if (number >= runNumber && (next == null || number < next.label().number())) {
-          next = run;
+    for (Run run : sorted) {
+      if (run.number() > runNumber && run.number() <= lastOfRound) {
+        moveTo(run.number());
+      }
+      while (run.number() == runNumber) {
+        left = check(run.cursor(table), left);
+        if (left <= 0) {
+          return;
         }
       }
-      if (next == null) {
-        moveTo(0);
-        return;
-      }
-      if (next.label().number() != runNumber) {
-        moveTo(next.label().number());
-      }
-      left = check(next.cursor(table), left);
     }
+    moveTo(0);
   }
 
   private long check(TableCursor cursor, long bytes) {

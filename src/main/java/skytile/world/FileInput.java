@@ -15,7 +15,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** Reads a real file, taking extents that lie close together in one system call. */
+/**
+ * Reads a real file, taking extents that lie close together in one system call. It does not read
+ * through a mapping, because a thread in a page fault holds up the collector, and with it the whole
+ * node, for as long as a slow disk takes.
+ */
 final class FileInput implements Disk.Input {
   /** Copying this much from the page cache costs about as much as a system call. */
   private static final int READ_GAP_BYTES = 4096;
@@ -38,17 +42,16 @@ final class FileInput implements Disk.Input {
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BUFFER_BYTES));
 
   private final FileChannel channel;
-  private final Arena arena = Arena.ofShared();
-  private final MemorySegment mapping;
+  private final long size;
 
   FileInput(Path file) throws IOException {
     channel = FileChannel.open(file);
-    mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+    size = channel.size();
   }
 
   @Override
   public long size() {
-    return mapping.byteSize();
+    return size;
   }
 
   @Override
@@ -83,8 +86,18 @@ final class FileInput implements Disk.Input {
         });
   }
 
+  /** Java can give advice on a file only through a mapping, which is never touched. */
   @Override
   public void prefetch(Extents extents) {
+    if (extents.size() > 0) {
+      try (Arena arena = Arena.ofConfined()) {
+        FolderDisk.run(
+            () -> advise(channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena), extents));
+      }
+    }
+  }
+
+  private static void advise(MemorySegment mapping, Extents extents) {
     for (int first = 0; first < extents.size(); ) {
       int last = extents.lastNear(first, PREFETCH_GAP_BYTES, Long.MAX_VALUE);
       long end = extents.end(last);
@@ -105,7 +118,6 @@ final class FileInput implements Disk.Input {
 
   @Override
   public void close() {
-    arena.close();
     FolderDisk.run(channel::close);
   }
 }

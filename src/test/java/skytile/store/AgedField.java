@@ -23,7 +23,8 @@ final class AgedField {
         LongStream.range(FIRST_TILE, FIRST_TILE + TILES)
             .map(tile -> tile << TILE_BITS)
             .filter(first -> CHARTER.shardOf(first) == shard)
-            .flatMap(first -> random.longs(objectsInField / TILES, first, first + (1L << TILE_BITS)))
+            .flatMap(
+                first -> random.longs(objectsInField / TILES, first, first + (1L << TILE_BITS)))
             .sorted()
             .distinct()
             .toArray();

@@ -23,6 +23,7 @@ public final class SimulatedDisk implements Disk {
   private long capacityBytes = Long.MAX_VALUE;
   private long changesUntilFailure = Long.MAX_VALUE;
   private long writtenBytes;
+  private long readBytes;
   private int openFiles;
   private int boot;
 
@@ -115,6 +116,10 @@ public final class SimulatedDisk implements Disk {
 
   public synchronized long writtenBytes() {
     return writtenBytes;
+  }
+
+  public synchronized long readBytes() {
+    return readBytes;
   }
 
   public synchronized int openFiles() {
@@ -270,6 +275,7 @@ public final class SimulatedDisk implements Disk {
         checkOpen();
         for (int extent = 0; extent < extents.size(); extent++) {
           failIf(extents.end(extent) > file.size, "the file ends early");
+          readBytes += extents.length(extent);
           int from = (int) extents.position(extent);
           System.arraycopy(file.bytes, from, into, extents.target(extent), extents.length(extent));
         }

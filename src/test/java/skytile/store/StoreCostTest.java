@@ -1,0 +1,80 @@
+package skytile.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import skytile.world.SimulatedDisk;
+
+/** Costs that can be counted rather than timed. */
+class StoreCostTest {
+  private final SimulatedDisk disk = new SimulatedDisk(1);
+  private final ShardStore shard = new SegmentStore(disk).open(0);
+
+  @Test
+  void twoThousandVisitsKeepTheSizeTheRewritingAndTheFilesBounded() {
+    long detections = new AgedField(0, 30_000).age(shard, 2000);
+    assertThat(disk.usedBytes()).isLessThan(64 * detections);
+    assertThat(disk.writtenBytes()).isLessThan(20 * AgedField.RECORD_BYTES * detections);
+    assertThat(disk.openFiles()).isLessThanOrEqualTo(8);
+  }
+
+  @Test
+  void readingAFieldCostsTheSameInACatalogAHundredTimesLarger() {
+    assertThat(bytesToReadAField(2_000_000)).isLessThan(bytesToReadAField(20_000) * 11 / 10);
+  }
+
+  private long bytesToReadAField(int catalog) {
+    Store store = new SegmentStore(disk);
+    try (Store.Replacement replacement = store.replace(catalog)) {
+      int[] ends = new int[catalog];
+      Arrays.setAll(ends, object -> object + 1);
+      long[] ids = LongStream.range(0, catalog).toArray();
+      replacement.addLightCurves(new LightCurves(ids, new byte[catalog], ends));
+      replacement.commit(1).close();
+    }
+    long before = disk.readBytes();
+    try (ShardStore opened = store.open(catalog)) {
+      long[] field = opened.anchors(new long[] {10_000, 13_000}, Integer.MAX_VALUE);
+      assertThat(opened.lightCurves(field).bytes()).hasSize(3000);
+    }
+    return disk.readBytes() - before;
+  }
+
+  @Test
+  void thousandsOfTinySlicesMakeAFewLayers() {
+    ModelShard model = new ModelShard(new SplittableRandom(1), 50);
+    List<Batch> batches = new ArrayList<>();
+    for (int slice = 0; slice < 14_000; slice++) {
+      Batch.push(batches, 0, Batch.of(model.next(1)));
+      assertThat(batches.size()).isLessThan(16);
+    }
+    assertThat(new Layers(batches).lightCurves(model.allIds()).bytes())
+        .isEqualTo(model.lightCurves(model.allIds()).bytes());
+  }
+
+  @Test
+  void aFlushOfANewPositionWritesOnlyTheManifest() {
+    shard.append(List.of(), 9);
+    shard.flush();
+    shard.flush();
+    assertThat(disk.writtenBytes()).isEqualTo(20);
+  }
+
+  @Test
+  void aMergeLeavesANearlyFullDiskAlone() {
+    AgedField field = new AgedField(0, 30_000);
+    for (int exposure = 1; exposure <= 2; exposure++) {
+      shard.append(List.of(field.slice(exposure)), exposure);
+      shard.flush();
+    }
+    disk.fillUp(shard.diskBytes());
+    assertThat(shard.merge()).isFalse();
+    disk.heal();
+    assertThat(shard.merge()).isTrue();
+  }
+}
