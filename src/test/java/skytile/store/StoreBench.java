@@ -27,7 +27,6 @@ public final class StoreBench {
   private final List<AgedField> fields;
   private final int perCall;
   private List<ShardStore> shards = List.of();
-  private Runnable closer = () -> {};
 
   private StoreBench(Path folder, int objects, int perCall) {
     this.folder = folder;
@@ -55,11 +54,7 @@ public final class StoreBench {
   }
 
   private void open() {
-    Store store =
-        Boolean.getBoolean("rocks")
-            ? new RocksStore(folder, false)
-            : new SegmentStore(new UnsyncedDisk(new FolderDisk(folder)));
-    closer = store instanceof RocksStore rocks ? rocks::close : () -> {};
+    Store store = new SegmentStore(new UnsyncedDisk(new FolderDisk(folder)));
     shards = IntStream.range(0, SHARDS).mapToObj(store::open).toList();
   }
 
@@ -77,7 +72,6 @@ public final class StoreBench {
 
   private void evict() throws Exception {
     shards.forEach(ShardStore::close);
-    closer.run();
     String script = "sync \"$@\"; for f; do dd if=\"$f\" iflag=nocache count=0 status=none; done";
     try (Stream<Path> files = Files.list(folder)) {
       List<String> command =
