@@ -23,7 +23,10 @@ final class Scrub {
     }
     long left = bytes;
     for (Run run : sorted) {
-      if (run.number() > runNumber && run.number() <= lastOfRound) {
+      if (run.number() > lastOfRound) {
+        break;
+      }
+      if (run.number() > runNumber) {
         moveTo(run.number());
       }
       while (run.number() == runNumber) {

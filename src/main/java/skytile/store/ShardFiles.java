@@ -65,8 +65,10 @@ final class ShardFiles {
     return disk.freeBytes();
   }
 
-  /** Learns which files are there. */
+  /** Learns which files are there, and would still be after a power cut. */
   synchronized void survey() {
+    // A failure or a crash may have come between renaming a manifest and syncing the folder.
+    disk.syncFolder();
     onDisk.clear();
     hasManifest = false;
     for (MatchResult name : parse(disk)) {
@@ -80,15 +82,12 @@ final class ShardFiles {
     }
   }
 
-  /** Reads the manifest, and makes sure that it would survive a power cut. */
   synchronized Manifest recover() {
     survey();
     Optional<Manifest> manifest = readManifest();
     if (manifest.isEmpty() && !onDisk.isEmpty()) {
       throw new CorruptData(manifestName + " is missing");
     }
-    // The last process may have died between renaming a manifest and syncing the folder.
-    disk.syncFolder();
     return manifest.orElse(Manifest.EMPTY);
   }
 
@@ -161,7 +160,6 @@ final class ShardFiles {
     onDisk.stream().sorted().forEach(number -> disk.delete(runName(number)));
     disk.syncFolder();
     disk.delete(manifestName);
-    disk.syncFolder();
     survey();
   }
 

@@ -43,6 +43,8 @@ final class FileInput implements Disk.Input {
 
   private final FileChannel channel;
   private final long size;
+  private MemorySegment mapping = MemorySegment.NULL;
+  private Runnable unmap = () -> {};
 
   FileInput(Path file) throws IOException {
     channel = FileChannel.open(file);
@@ -87,22 +89,24 @@ final class FileInput implements Disk.Input {
   }
 
   /** Java can give advice on a file only through a mapping, which is never touched. */
-  @Override
-  public void prefetch(Extents extents) {
-    if (extents.size() > 0) {
-      try (Arena arena = Arena.ofConfined()) {
-        FolderDisk.run(
-            () -> advise(channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena), extents));
-      }
+  @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the file.
+  private synchronized MemorySegment mapping() {
+    if (mapping.byteSize() == 0) {
+      Arena arena = Arena.ofShared();
+      FolderDisk.run(() -> mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena));
+      unmap = arena::close;
     }
+    return mapping;
   }
 
-  private static void advise(MemorySegment mapping, Extents extents) {
+  @Override
+  public void prefetch(Extents extents) {
     for (int first = 0; first < extents.size(); ) {
       int last = extents.lastNear(first, PREFETCH_GAP_BYTES, Long.MAX_VALUE);
       long end = extents.end(last);
+      MemorySegment file = mapping();
       for (long at = extents.position(first) & -PAGE_BYTES; at < end; at += ADVICE_BYTES) {
-        advise(mapping.asSlice(at, Math.min(ADVICE_BYTES, end - at)));
+        advise(file.asSlice(at, Math.min(ADVICE_BYTES, end - at)));
       }
       first = last + 1;
     }
@@ -117,7 +121,8 @@ final class FileInput implements Disk.Input {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    unmap.run();
     FolderDisk.run(channel::close);
   }
 }

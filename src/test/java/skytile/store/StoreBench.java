@@ -40,10 +40,10 @@ public final class StoreBench {
     if (!Files.exists(bench.folder)) {
       bench.age(Integer.parseInt(args[2]));
     }
-    for (int round = 0; round < 4 && !bench.shards.isEmpty(); round++) {
+    for (long round = 0; round < 4 && !bench.shards.isEmpty(); round++) {
       bench.read("as written", -10 - round);
     }
-    for (int round = 0; round < 3; round++) {
+    for (long round = 0; round < 3; round++) {
       bench.evict();
       bench.open();
       bench.read("cold", -2 * round);

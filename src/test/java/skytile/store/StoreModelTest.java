@@ -22,6 +22,11 @@ class StoreModelTest {
     }
   }
 
+  @Test
+  void aFirstManifestThatWasRenamedButNotSyncedIsNotReliedOn() {
+    new Life(16_527).live();
+  }
+
   private static final class Life {
     private final SplittableRandom random;
     private final SimulatedDisk disk;

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,7 +61,7 @@ class StoreOnFilesTest {
   private static void repeat(Runnable job, AtomicBoolean done) {
     while (!done.get()) {
       job.run();
-      Thread.yield();
+      LockSupport.parkNanos(100_000);
     }
   }
 
