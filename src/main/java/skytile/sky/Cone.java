@@ -22,10 +22,7 @@ public final class Cone {
     }
     this.centre = centre;
     this.radians = Vector.radians(Math.min(radiusArcsec, WHOLE_SKY_ARCSEC));
-    this.chordSquared =
-        radiusArcsec >= WHOLE_SKY_ARCSEC
-            ? Double.POSITIVE_INFINITY
-            : Vector.chordSquaredOf(radiusArcsec);
+    this.chordSquared = Vector.chordSquaredOf(radiusArcsec);
   }
 
   public boolean contains(Vector direction) {

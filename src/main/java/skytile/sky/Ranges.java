@@ -20,8 +20,12 @@ public final class Ranges {
 
   /** Whether ranges that {@link #append} built hold an id. */
   public static boolean contains(long[] ranges, long id) {
+    return boundsUpTo(ranges, id) % 2 == 1;
+  }
+
+  /** How many starts and ends are at or below an id. That is odd within a range. */
+  public static int boundsUpTo(long[] ranges, long id) {
     int found = Arrays.binarySearch(ranges, id);
-    int boundsUpToId = found >= 0 ? found + 1 : -found - 1;
-    return boundsUpToId % 2 == 1;
+    return found >= 0 ? found + 1 : -found - 1;
   }
 }

@@ -23,8 +23,13 @@ public record Vector(double x, double y, double z) {
 
   /** (2 sin(r/2))²: what {@link #chordSquared(Vector)} gives for directions this far apart. */
   public static double chordSquaredOf(double arcsec) {
-    double chord = 2 * StrictMath.sin(radians(arcsec) / 2);
+    double chord = chordOf(arcsec);
     return chord * chord;
+  }
+
+  /** 2 sin(r/2). From half a turn on it is longer than any chord, however that was rounded. */
+  public static double chordOf(double arcsec) {
+    return arcsec >= Cone.WHOLE_SKY_ARCSEC ? 3 : 2 * StrictMath.sin(radians(arcsec) / 2);
   }
 
   /** dx² + dy² + dz², summed in that order. */

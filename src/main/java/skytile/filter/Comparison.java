@@ -1,0 +1,129 @@
+package skytile.filter;
+
+import java.util.BitSet;
+import skytile.filter.Term.Condition;
+import skytile.filter.Term.Real;
+import skytile.filter.Term.Whole;
+
+/**
+ * Compares numbers, 64 rows to a word and with no branch on their values. Every comparison follows
+ * from two sets: the rows where the left side is at most the right, and those where it is at least
+ * the right. A null is in neither.
+ */
+enum Comparison {
+  AT_MOST,
+  AT_LEAST,
+  EQUAL;
+
+  /** Gives two bits for a row: 1 if the left side is at most the right, and 2 if at least. */
+  private static long order(double left, double right) {
+    return (left <= right ? 1 : 0) | (left >= right ? 2 : 0);
+  }
+
+  private static long order(long left, long right) {
+    long order = (left <= right ? 1 : 0) | (left >= right ? 2 : 0);
+    return left == Term.NULL || right == Term.NULL ? 0 : order;
+  }
+
+  /** Exact, even where the whole number has more digits than a double. */
+  private static long order(long left, double right) {
+    if (left == Term.NULL) {
+      return 0;
+    }
+    if (right >= 0x1p63 || right <= -0x1p63) {
+      return order(0.0, right);
+    }
+    return (double) left == right ? order(left, (long) right) : order((double) left, right);
+  }
+
+  Condition of(Real left, Real right) {
+    return new Condition(
+        alerts -> {
+          double[] a = left.values().apply(alerts);
+          double[] b = right.values().apply(alerts);
+          int rowOfA = rowMask(a.length);
+          int rowOfB = rowMask(b.length);
+          return collect(
+              alerts.size(),
+              (from, to) -> {
+                long orders = 0;
+                for (int row = to - 1; row >= from; row--) {
+                  orders = orders << 2 | order(a[row & rowOfA], b[row & rowOfB]);
+                }
+                return orders;
+              });
+        });
+  }
+
+  Condition of(Whole left, Whole right) {
+    return new Condition(
+        alerts -> {
+          long[] a = left.values().apply(alerts);
+          long[] b = right.values().apply(alerts);
+          int rowOfA = rowMask(a.length);
+          int rowOfB = rowMask(b.length);
+          return collect(
+              alerts.size(),
+              (from, to) -> {
+                long orders = 0;
+                for (int row = to - 1; row >= from; row--) {
+                  orders = orders << 2 | order(a[row & rowOfA], b[row & rowOfB]);
+                }
+                return orders;
+              });
+        });
+  }
+
+  Condition of(Whole left, Real right) {
+    return new Condition(
+        alerts -> {
+          long[] a = left.values().apply(alerts);
+          double[] b = right.values().apply(alerts);
+          int rowOfA = rowMask(a.length);
+          int rowOfB = rowMask(b.length);
+          return collect(
+              alerts.size(),
+              (from, to) -> {
+                long orders = 0;
+                for (int row = to - 1; row >= from; row--) {
+                  orders = orders << 2 | order(a[row & rowOfA], b[row & rowOfB]);
+                }
+                return orders;
+              });
+        });
+  }
+
+  /** The comparison that holds with its sides exchanged. */
+  Comparison mirrored() {
+    return this == EQUAL ? EQUAL : this == AT_MOST ? AT_LEAST : AT_MOST;
+  }
+
+  /** Turns a row into an index, for an array with a value for each row or one for all. */
+  static int rowMask(int length) {
+    return length == 1 ? 0 : -1;
+  }
+
+  /** The orders of up to 32 rows, the first lowest. Calls are too dear to make one a row. */
+  private interface Orders {
+    long of(int from, int to);
+  }
+
+  private Truth collect(int size, Orders orders) {
+    long[] yes = new long[Math.ceilDiv(size, Long.SIZE)];
+    long[] no = new long[yes.length];
+    for (int from = 0; from < size; from += Integer.SIZE) {
+      long pairs = orders.of(from, Math.min(size, from + Integer.SIZE));
+      long atMost = Long.compress(pairs, 0x5555555555555555L);
+      long atLeast = Long.compress(pairs, 0xAAAAAAAAAAAAAAAAL);
+      long holds =
+          switch (this) {
+            case AT_MOST -> atMost;
+            case AT_LEAST -> atLeast;
+            case EQUAL -> atMost & atLeast;
+          };
+      yes[from / Long.SIZE] |= holds << (from % Long.SIZE);
+      no[from / Long.SIZE] |= ((atMost | atLeast) & ~holds) << (from % Long.SIZE);
+    }
+    return new Truth(BitSet.valueOf(yes), BitSet.valueOf(no));
+  }
+}

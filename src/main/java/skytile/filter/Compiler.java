@@ -1,0 +1,226 @@
+package skytile.filter;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import net.sf.jsqlparser.expression.BinaryExpression;
+import net.sf.jsqlparser.expression.BooleanValue;
+import net.sf.jsqlparser.expression.DoubleValue;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.Function;
+import net.sf.jsqlparser.expression.HexValue;
+import net.sf.jsqlparser.expression.LongValue;
+import net.sf.jsqlparser.expression.NotExpression;
+import net.sf.jsqlparser.expression.NullValue;
+import net.sf.jsqlparser.expression.SignedExpression;
+import net.sf.jsqlparser.expression.StringValue;
+import net.sf.jsqlparser.expression.operators.relational.Between;
+import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
+import net.sf.jsqlparser.expression.operators.relational.InExpression;
+import net.sf.jsqlparser.expression.operators.relational.IsBooleanExpression;
+import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
+import net.sf.jsqlparser.schema.Column;
+import skytile.alert.AlertColumns;
+import skytile.filter.Term.Condition;
+import skytile.filter.Term.Literal;
+import skytile.filter.Term.Text;
+import skytile.filter.Term.Whole;
+import skytile.world.BadInput;
+
+/** Turns one syntax tree into terms. Whatever it does not know is a mistake, never ignored. */
+final class Compiler {
+  /** Bounds the passes over a batch. BETWEEN and IN may make several for one operator. */
+  static final int MAX_STEPS = 1024;
+
+  private static final AlertColumns NO_FIELDS = AlertColumns.of(Map.of(), Map.of(), 1);
+  private static final Map<String, Arithmetic> ARITHMETIC =
+      Map.of(
+          "+", Arithmetic.ADD,
+          "-", Arithmetic.SUBTRACT,
+          "*", Arithmetic.MULTIPLY,
+          "/", Arithmetic.DIVIDE,
+          "%", Arithmetic.REMAINDER,
+          "&", Arithmetic.BIT_AND,
+          "|", Arithmetic.BIT_OR,
+          "<<", Arithmetic.SHIFT_LEFT,
+          ">>", Arithmetic.SHIFT_RIGHT);
+
+  private final WhereText text;
+  private int steps;
+  private int fieldsRead;
+  private int character = 1;
+
+  Compiler(WhereText text) {
+    this.text = text;
+  }
+
+  Condition compile() {
+    Expression tree = text.parse();
+    try {
+      return condition(tree);
+    } catch (BadInput e) {
+      throw text.mistake(character, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Condition condition(Expression node) {
+    return Typing.condition(term(node));
+  }
+
+  private Term term(Expression node) {
+    // Leaves know their place, so a mistake is reported at the last one that was read.
+    if (node.getASTNode() != null) {
+      character = node.getASTNode().jjtGetFirstToken().beginColumn;
+    }
+    if (++steps > MAX_STEPS) {
+      throw new BadInput("the limit is " + MAX_STEPS + " values and operations");
+    }
+    return switch (node) {
+      case Column column when column.toString().equals(column.getColumnName()) -> field(column);
+      case LongValue _ -> new Literal(new BigDecimal(node.toString()), true);
+      case DoubleValue _ -> new Literal(new BigDecimal(node.toString()), false);
+      case HexValue _ ->
+          new Literal(new BigDecimal(new BigInteger(node.toString().substring(2), 16)), true);
+      case StringValue string -> new Text(string.getValue());
+      case BooleanValue value ->
+          Comparison.EQUAL.of(Whole.of(value.getValue() ? 1 : 0), Whole.of(1));
+      case NullValue _ -> throw new BadInput("nothing compares with NULL. Write IS [NOT] NULL");
+      case ExpressionList<?> parentheses when parentheses.size() == 1 ->
+          term(parentheses.getFirst());
+      case SignedExpression signed -> signed(signed);
+      case NotExpression not -> condition(not.getExpression()).not();
+      case IsNullExpression is ->
+          notIf(is.isNot() || is.isUseNotNull(), Typing.isNull(term(is.getLeftExpression())));
+      case IsBooleanExpression is ->
+          notIf(is.isNot(), notIf(!is.isTrue(), condition(is.getLeftExpression())).isTrue());
+      case Between between -> notIf(between.isNot(), between(between));
+      case InExpression in when in.getRightExpression() instanceof ExpressionList<?> members ->
+          notIf(in.isNot(), in(in.getLeftExpression(), members));
+      case Function call when call.getParameters() != null -> call(call);
+      case BinaryExpression binary -> binary(binary);
+      default -> throw unsupported();
+    };
+  }
+
+  private Term field(Column column) {
+    fieldsRead++;
+    return Names.field(column.getColumnName()).orElseThrow(Compiler::unsupported);
+  }
+
+  private Term signed(SignedExpression signed) {
+    Term value = term(signed.getExpression());
+    BigDecimal sign = BigDecimal.valueOf(signed.getSign() == '-' ? -1 : 1);
+    return value instanceof Literal literal
+        ? new Literal(literal.value().multiply(sign), literal.writtenWhole())
+        : Typing.arithmetic(Arithmetic.MULTIPLY, value, new Literal(sign, true));
+  }
+
+  private Term binary(BinaryExpression binary) {
+    Expression left = binary.getLeftExpression();
+    Expression right = binary.getRightExpression();
+    return switch (binary.getStringExpression()) {
+      case "AND" -> condition(left).and(condition(right));
+      case "OR" -> condition(left).or(condition(right));
+      case "=" -> compare(Comparison.EQUAL, left, right);
+      case "<>", "!=" -> compare(Comparison.EQUAL, left, right).not();
+      case "<=" -> compare(Comparison.AT_MOST, left, right);
+      case ">" -> compare(Comparison.AT_MOST, left, right).not();
+      case ">=" -> compare(Comparison.AT_LEAST, left, right);
+      case "<" -> compare(Comparison.AT_LEAST, left, right).not();
+      default -> arithmetic(binary);
+    };
+  }
+
+  private Term arithmetic(BinaryExpression binary) {
+    Arithmetic operator = operator(binary);
+    Term left = term(binary.getLeftExpression());
+    Term right = term(binary.getRightExpression());
+    for (Expression side : List.of(binary.getLeftExpression(), binary.getRightExpression())) {
+      if (side instanceof BinaryExpression inner
+          && operator(inner) != operator
+          && (operator.isBitwise() || operator(inner).isBitwise())) {
+        throw new BadInput("databases differ on which bit operator comes first. Add parentheses");
+      }
+    }
+    return Typing.arithmetic(operator, left, right);
+  }
+
+  private static Arithmetic operator(BinaryExpression binary) {
+    Arithmetic operator = ARITHMETIC.get(binary.getStringExpression());
+    if (operator == null) {
+      throw unsupported();
+    }
+    return operator;
+  }
+
+  private Condition compare(Comparison comparison, Expression left, Expression right) {
+    return Typing.compare(comparison, term(left), term(right));
+  }
+
+  private Condition between(Between between) {
+    Expression value = between.getLeftExpression();
+    return compare(Comparison.AT_LEAST, value, between.getBetweenExpressionStart())
+        .and(compare(Comparison.AT_MOST, value, between.getBetweenExpressionEnd()));
+  }
+
+  private Condition in(Expression value, List<? extends Expression> members) {
+    if (members.isEmpty()) {
+      throw new BadInput("IN needs at least one value");
+    }
+    if (members.stream().allMatch(m -> m instanceof LongValue || m instanceof StringValue)) {
+      Term term = term(value);
+      if (Typing.facing(term, term) instanceof Whole whole) {
+        return inSet(term, whole, members);
+      }
+    }
+    Condition any = compare(Comparison.EQUAL, value, members.getFirst());
+    for (Expression member : members.subList(1, members.size())) {
+      any = any.or(compare(Comparison.EQUAL, value, member));
+    }
+    return any;
+  }
+
+  /** A list of ids costs one step, however long it is. */
+  private Condition inSet(Term term, Whole whole, List<? extends Expression> members) {
+    LongSet set = new LongOpenHashSet();
+    for (Expression member : members) {
+      steps--;
+      if (Typing.facing(term(member), term) instanceof Whole one) {
+        set.add(one.values().apply(NO_FIELDS)[0]);
+      }
+    }
+    return Comparison.EQUAL.of(Arithmetic.isIn(whole, set), Whole.of(1));
+  }
+
+  private Term call(Function call) {
+    List<? extends Expression> arguments = call.getParameters();
+    if (call.getName().equalsIgnoreCase("abs") && arguments.size() == 1) {
+      return Typing.abs(term(arguments.getFirst()));
+    }
+    if (call.getName().equalsIgnoreCase("cone") && arguments.size() == 3) {
+      double[] values = arguments.stream().mapToDouble(this::constant).toArray();
+      return Condition.known(Watchlist.cone(values[0], values[1], values[2])::passing);
+    }
+    throw new BadInput("the functions are abs(value) and cone(ra, dec, arcsec)");
+  }
+
+  private double constant(Expression node) {
+    int before = fieldsRead;
+    Term term = term(node);
+    if (fieldsRead > before) {
+      throw new BadInput("cone takes the numbers of its own centre and radius, not fields");
+    }
+    return Typing.real(term).values().apply(NO_FIELDS)[0];
+  }
+
+  private static Condition notIf(boolean negated, Condition condition) {
+    return negated ? condition.not() : condition;
+  }
+
+  private static BadInput unsupported() {
+    return new BadInput("a filter cannot have this kind of expression");
+  }
+}

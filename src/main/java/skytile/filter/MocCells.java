@@ -1,0 +1,50 @@
+package skytile.filter;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import skytile.sky.Healpix;
+import skytile.sky.Ranges;
+import skytile.world.BadInput;
+
+/** The cells of a MOC as they are read: of any orders, in any sequence, and maybe overlapping. */
+final class MocCells {
+  static final int MAX_ENTRIES = 2_000_000;
+
+  private final LongArrayList starts = new LongArrayList();
+  private final LongArrayList ends = new LongArrayList();
+
+  static int checkOrder(long order) {
+    if (order < 0 || order > Healpix.MAX_ORDER) {
+      throw new BadInput("order %d is not from 0 to %d".formatted(order, Healpix.MAX_ORDER));
+    }
+    return (int) order;
+  }
+
+  /** Adds the cells from {@code first} to {@code last}, inclusive. */
+  void add(int order, long first, long last) {
+    if (first < 0 || first > last || last >= Healpix.cellCount(order)) {
+      throw new BadInput(
+          "%d/%s is not among the cells of that order, which rise from 0 to %d"
+              .formatted(
+                  order, first == last ? first : first + "-" + last, Healpix.cellCount(order) - 1));
+    }
+    if (starts.size() == MAX_ENTRIES) {
+      throw new BadInput.TooLarge(
+          "the MOC has more than the limit of %d cells or ranges. Degrade it to a lower order"
+              .formatted(MAX_ENTRIES));
+    }
+    starts.add(Healpix.firstId(order, first));
+    ends.add(Healpix.firstId(order, last + 1));
+  }
+
+  /** An id is covered when more ranges have started than ended, so the two sort apart. */
+  long[] union() {
+    Arrays.sort(starts.elements(), 0, starts.size());
+    Arrays.sort(ends.elements(), 0, ends.size());
+    LongArrayList ranges = new LongArrayList();
+    for (int i = 0; i < starts.size(); i++) {
+      Ranges.append(ranges, starts.getLong(i), ends.getLong(i));
+    }
+    return ranges.toLongArray();
+  }
+}

@@ -1,0 +1,66 @@
+package skytile.filter;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
+import skytile.alert.AlertField;
+import skytile.filter.Term.BandOfAlert;
+import skytile.filter.Term.Real;
+import skytile.filter.Term.Whole;
+
+/** The names that a {@code where} expression may use, in any letter case. */
+final class Names {
+  static final List<String> FUNCTIONS = List.of("abs", "cone");
+  static final List<String> KEYWORDS = List.of("AND", "OR", "NOT", "IN", "IS", "BETWEEN");
+
+  private static final Map<String, Term> FIELDS = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  static {
+    AlertField.ALL.forEach(field -> FIELDS.put(field.fieldName(), termOf(field)));
+    FIELDS.put("snr", new Real(Derived::snr));
+    FIELDS.put("mag", new Real(Derived::mag));
+    FIELDS.put("galLat", new Real(Derived::galLat));
+  }
+
+  private Names() {}
+
+  /** The field of this name, which may be in double quotes. */
+  static Optional<Term> field(String name) {
+    return Optional.ofNullable(FIELDS.get(name.replaceAll("^\"(.*)\"$", "$1")));
+  }
+
+  /** What to tell someone who wrote a name that does not exist. */
+  static String advice(String unknown) {
+    String name = unknown.replace("\"", "").toLowerCase(Locale.ROOT);
+    if (name.matches("[ugrizy]")) {
+      return "A band goes in single quotes: '" + name + "'";
+    }
+    DamerauLevenshteinDistance edits =
+        new DamerauLevenshteinDistance(1 + Math.min(name.length(), 12) / 3);
+    Comparator<String> byEdits =
+        Comparator.comparing(known -> edits.apply(name, known.toLowerCase(Locale.ROOT)));
+    return Stream.of(FIELDS.keySet(), FUNCTIONS, KEYWORDS)
+        .flatMap(known -> known.stream())
+        .filter(known -> edits.apply(name, known.toLowerCase(Locale.ROOT)) >= 0)
+        .min(byEdits)
+        .map(known -> "Did you mean " + known + "?")
+        .orElse(
+            "The fields are %s, and the functions abs and cone"
+                .formatted(String.join(", ", FIELDS.keySet())));
+  }
+
+  private static Term termOf(AlertField field) {
+    Whole whole = new Whole(alerts -> alerts.longs(field), false);
+    return switch (field.type()) {
+      case ID, INT, FLAGS -> whole;
+      case BOOLEAN -> Comparison.EQUAL.of(whole, Whole.of(1));
+      case BAND -> new BandOfAlert();
+      case FLOAT, DOUBLE -> new Real(alerts -> alerts.doubles(field));
+    };
+  }
+}

@@ -1,0 +1,52 @@
+package skytile.filter;
+
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+import skytile.alert.AlertColumns;
+import skytile.sky.Ranges;
+import uk.ac.starlink.fits.FitsUtil;
+
+/** Passes alerts whose detection lies in a multi-order coverage map (IVOA MOC) of the sky. */
+public final class Region implements Filter {
+  private final long[] ranges;
+
+  private Region(long[] ranges) {
+    this.ranges = ranges;
+  }
+
+  /** Reads a MOC in FITS, ASCII or JSON. */
+  public static Region read(byte[] moc) {
+    MocCells cells = new MocCells();
+    if (moc.length >= FitsUtil.CARD_LENG && FitsUtil.isMagic(moc)) {
+      MocFits.read(moc, cells);
+    } else {
+      MocText.read(moc, cells);
+    }
+    return new Region(cells.union());
+  }
+
+  @Override
+  public BitSet passing(AlertColumns alerts) {
+    IntToLongFunction cells = Derived.cells(alerts);
+    BitSet passing = new BitSet(alerts.size());
+    // Rows are nearly in sky order, so long runs of them fall between the same two bounds.
+    for (int row = 0; row < alerts.size(); ) {
+      int bounds = Ranges.boundsUpTo(ranges, cells.applyAsLong(row));
+      long start = bounds == 0 ? 0 : ranges[bounds - 1];
+      long end = bounds == ranges.length ? Long.MAX_VALUE : ranges[bounds];
+      int first = row;
+      while (row < alerts.size()
+          && cells.applyAsLong(row) >= start
+          && cells.applyAsLong(row) < end) {
+        row++;
+      }
+      passing.set(first, row, bounds % 2 == 1);
+    }
+    return passing;
+  }
+
+  @Override
+  public long memoryBytes() {
+    return (long) Long.BYTES * ranges.length;
+  }
+}

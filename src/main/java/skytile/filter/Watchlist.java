@@ -1,0 +1,99 @@
+package skytile.filter;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import skytile.alert.AlertColumns;
+import skytile.sky.Healpix;
+import skytile.sky.Position;
+import skytile.sky.Vector;
+import skytile.table.NumericColumns;
+import skytile.world.BadInput;
+
+/** Passes alerts whose detection lies within any of some cones. It holds 64 bytes for each. */
+public final class Watchlist implements Filter {
+  public static final int MAX_POSITIONS = 1_000_000;
+
+  /** Matching slows with the number of rims that pass close to a detection. This bounds it. */
+  static final int MAX_SKIES = 100;
+
+  private static final int ROW_BITS = 20;
+  private static final int SORT_ORDER = 19;
+
+  private final BallTree cones;
+
+  private Watchlist(BallTree cones) {
+    this.cones = cones;
+  }
+
+  /**
+   * Reads a CSV or Avro table with {@code ra} and {@code dec} in degrees, {@code radius} in arcsec.
+   */
+  public static Watchlist read(byte[] table) {
+    List<double[]> columns =
+        NumericColumns.read(ByteBuffer.wrap(table), List.of("ra", "dec", "radius"), MAX_POSITIONS);
+    double[] ra = columns.get(0);
+    double[] dec = columns.get(1);
+    double[] radius = columns.get(2);
+    double skies = 0;
+    for (int row = 0; row < ra.length; row++) {
+      try {
+        check(ra[row], dec[row], radius[row]);
+      } catch (BadInput e) {
+        throw new BadInput("row " + (row + 1) + ": " + e.getMessage());
+      }
+      skies += Math.min(1, Math.pow(Vector.chordOf(radius[row]), 2) / 4);
+    }
+    if (skies > MAX_SKIES) {
+      throw new BadInput.TooLarge(
+          "the cones add up to %d times the sky, and the limit is %d. Give radii in arcsec, or send"
+                  .formatted((long) Math.ceil(skies), MAX_SKIES)
+              + " their union as a region");
+    }
+    return inSkyOrder(ra, dec, radius);
+  }
+
+  static Watchlist cone(double raDeg, double decDeg, double radiusArcsec) {
+    check(raDeg, decDeg, radiusArcsec);
+    return inSkyOrder(new double[] {raDeg}, new double[] {decDeg}, new double[] {radiusArcsec});
+  }
+
+  private static void check(double raDeg, double decDeg, double radiusArcsec) {
+    require(Double.isFinite(raDeg), "ra", raDeg, "a finite number of degrees");
+    require(Math.abs(decDeg) <= 90, "dec", decDeg, "from -90 to 90 degrees");
+    boolean isRadius = radiusArcsec >= 0 && Double.isFinite(radiusArcsec);
+    require(isRadius, "radius", radiusArcsec, "0 or more arcsec, and finite");
+  }
+
+  private static void require(boolean holds, String name, double value, String wanted) {
+    if (!holds) {
+      throw new BadInput(
+          "%s is %s, but must be %s"
+              .formatted(name, Double.isNaN(value) ? "empty" : value, wanted));
+    }
+  }
+
+  private static Watchlist inSkyOrder(double[] ra, double[] dec, double[] radius) {
+    Arrays.setAll(ra, row -> Position.wrapRa(ra[row]));
+    long[] keys = new long[ra.length];
+    Arrays.setAll(keys, row -> Healpix.index(SORT_ORDER, ra[row], dec[row]) << ROW_BITS | row);
+    Arrays.sort(keys);
+    int[] rows = Arrays.stream(keys).mapToInt(key -> (int) key & ((1 << ROW_BITS) - 1)).toArray();
+    return new Watchlist(
+        BallTree.of(
+            rows.length,
+            i -> Vector.of(ra[rows[i]], dec[rows[i]]),
+            i -> Vector.chordOf(radius[rows[i]])));
+  }
+
+  @Override
+  public BitSet passing(AlertColumns alerts) {
+    return cones.holding(Derived.positions(alerts));
+  }
+
+  @Override
+  public long memoryBytes() {
+    return (long) Double.BYTES * cones.nodes().length;
+  }
+}

@@ -1,0 +1,38 @@
+package skytile.filter;
+
+import java.util.BitSet;
+import skytile.alert.AlertColumns;
+import skytile.filter.Term.Condition;
+
+/** Passes alerts for which an SQL condition is true. The language is in docs/filters.md. */
+public final class Where implements Filter {
+  /** A generous bound: a term takes a few small objects, and at least two characters. */
+  private static final int BYTES_PER_CHARACTER = 64;
+
+  private final Condition condition;
+  private final int length;
+
+  private Where(Condition condition, int length) {
+    this.condition = condition;
+    this.length = length;
+  }
+
+  /**
+   * Checks and compiles a condition.
+   *
+   * @throws skytile.world.BadInput with the place of the mistake, and a remedy
+   */
+  public static Where parse(String text) {
+    return new Where(new Compiler(new WhereText(text)).compile(), text.length());
+  }
+
+  @Override
+  public BitSet passing(AlertColumns alerts) {
+    return alerts.size() == 0 ? new BitSet() : condition.truth().apply(alerts).yes();
+  }
+
+  @Override
+  public long memoryBytes() {
+    return (long) BYTES_PER_CHARACTER * length;
+  }
+}

@@ -1,0 +1,165 @@
+package skytile.filter;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.parser.CCJSqlParser;
+import net.sf.jsqlparser.parser.CCJSqlParserConstants;
+import net.sf.jsqlparser.parser.CCJSqlParserUtil;
+import net.sf.jsqlparser.parser.ParseException;
+import net.sf.jsqlparser.parser.Token;
+import net.sf.jsqlparser.parser.TokenMgrException;
+import skytile.world.BadInput;
+
+/**
+ * The text of a {@code where} expression, and the way to its syntax tree.
+ *
+ * <p>JSqlParser knows every SQL dialect, and some of their syntax takes it exponential time or
+ * hides in a node where it would be overlooked. So its tokens are screened first, and it parses
+ * only text made of the few words that filters have.
+ */
+final class WhereText {
+  static final int MAX_LENGTH = 16_384;
+  static final int MAX_NESTING = 32;
+  static final int MAX_OPERATORS = 256;
+
+  private static final int EXCERPT = 30;
+  private static final Pattern NUMBER =
+      Pattern.compile("0X[0-9A-F]{1,16}|(?=.{1,60}$)(\\d+\\.?\\d*|\\.\\d+)(E[-+]?\\d{1,3})?");
+  private static final Set<String> OPERATORS =
+      Set.of("+ - * / % & | << >> = <> != < <= > >=".split(" "));
+  private static final Map<String, String> HABITS =
+      Map.of("&&", "AND", "||", "OR", "!", "NOT", "==", "=", "=>", ">=", "=<", "<=");
+
+  /** What a token is, as far as its neighbours care. */
+  private enum Kind {
+    VALUE,
+    FUNCTION,
+    OPEN,
+    CLOSE,
+    COMMA,
+    OPERATOR
+  }
+
+  private final String text;
+
+  WhereText(String text) {
+    if (text.length() > MAX_LENGTH) {
+      throw new BadInput(
+          "where has %d characters, and the limit is %d. Send many positions as a watchlist"
+              .formatted(text.length(), MAX_LENGTH));
+    }
+    if (text.isBlank()) {
+      throw new BadInput("where is empty: give a condition, such as snr > 10, or leave it out");
+    }
+    this.text = text;
+  }
+
+  Expression parse() {
+    screen();
+    CCJSqlParser parser = parser();
+    try {
+      Expression expression = parser.Expression();
+      if (parser.getToken(1).kind != CCJSqlParserConstants.EOF) {
+        throw unexpected(parser.getToken(1));
+      }
+      return expression;
+    } catch (ParseException e) {
+      throw unexpected(e.currentToken == null ? parser.getToken(1) : e.currentToken.next);
+    }
+  }
+
+  /** A mistake at a character, counted from 1. */
+  BadInput mistake(int character, String problem) {
+    int at = Math.clamp(character - 1, 0, text.length());
+    String before = text.substring(Math.max(0, at - EXCERPT), at);
+    String after = text.substring(at, Math.min(text.length(), at + EXCERPT));
+    return new BadInput(
+        "where, at character %d (%s >>>%s): %s".formatted(at + 1, before.strip(), after, problem));
+  }
+
+  // With tabs for all blanks, empty lines end no statement, and 0x1 AND is not read as 0x1A ND.
+  private CCJSqlParser parser() {
+    return CCJSqlParserUtil.newParser(text.replaceAll("[\\s\\h]", "\t"))
+        .withAllowComplexParsing(false);
+  }
+
+  private void screen() {
+    CCJSqlParser lexer = parser();
+    Kind previous = Kind.OPERATOR;
+    int nesting = 0;
+    int operators = 0;
+    for (Token token = next(lexer); token.kind != CCJSqlParserConstants.EOF; token = next(lexer)) {
+      Kind kind = kindOf(token);
+      boolean startsValue = kind == Kind.VALUE || kind == Kind.FUNCTION || kind == Kind.OPEN;
+      if (startsValue && (previous == Kind.VALUE || previous == Kind.CLOSE)) {
+        throw mistake(token.beginColumn, "an operator, such as AND, is missing before this");
+      }
+      if (previous == Kind.FUNCTION && kind != Kind.OPEN) {
+        throw mistake(token.beginColumn, "a function's arguments go in parentheses");
+      }
+      nesting += kind == Kind.OPEN ? 1 : kind == Kind.CLOSE ? -1 : 0;
+      if (nesting > MAX_NESTING) {
+        throw mistake(token.beginColumn, "parentheses nest at most " + MAX_NESTING + " deep");
+      }
+      operators += kind == Kind.OPERATOR ? 1 : 0;
+      if (operators > MAX_OPERATORS) {
+        throw mistake(token.beginColumn, "the limit is " + MAX_OPERATORS + " operators. Try IN");
+      }
+      previous = kind;
+    }
+  }
+
+  private Token next(CCJSqlParser lexer) {
+    int end = lexer.token.absoluteEnd;
+    try {
+      Token token = lexer.getNextToken();
+      if (token.specialToken != null) {
+        throw mistake(token.specialToken.beginColumn, "a filter cannot have comments");
+      }
+      return token;
+    } catch (TokenMgrException e) {
+      throw mistake(end, "a quote is not closed after this, or a character is not SQL");
+    }
+  }
+
+  private Kind kindOf(Token token) {
+    String word = token.image.toUpperCase(Locale.ROOT);
+    int at = token.beginColumn;
+    for (Map.Entry<String, String> habit : HABITS.entrySet()) {
+      if (text.startsWith(habit.getKey(), at - 1) && !word.equals("!=")) {
+        throw mistake(at, "write " + habit.getValue() + " for " + habit.getKey());
+      }
+    }
+    if (OPERATORS.contains(word) || Names.KEYWORDS.contains(word)) {
+      return Kind.OPERATOR;
+    }
+    if (Names.FUNCTIONS.contains(token.image.toLowerCase(Locale.ROOT))) {
+      return Kind.FUNCTION;
+    }
+    if (Names.field(token.image).isPresent()
+        || NUMBER.matcher(word).matches()
+        || word.startsWith("'")) {
+      return Kind.VALUE;
+    }
+    return switch (word) {
+      case "TRUE", "FALSE", "NULL" -> Kind.VALUE;
+      case "(" -> Kind.OPEN;
+      case ")" -> Kind.CLOSE;
+      case "," -> Kind.COMMA;
+      case "DETECTION" -> throw mistake(at, "name the detection's fields alone, as in flux > 0");
+      default ->
+          throw word.matches("\"?[A-Z_].*")
+              ? mistake(at, "there is no such name. " + Names.advice(token.image))
+              : unexpected(token);
+    };
+  }
+
+  private BadInput unexpected(Token token) {
+    return token.kind == CCJSqlParserConstants.EOF
+        ? mistake(text.length() + 1, "a value or a closing parenthesis is missing at the end")
+        : mistake(token.beginColumn, "this was not expected here");
+  }
+}
