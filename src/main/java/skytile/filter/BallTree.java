@@ -1,125 +1,174 @@
 package skytile.filter;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import skytile.sky.Vector;
 
 /**
  * Balls in space, under a binary tree of balls that enclose them. A cone on the sky is the ball
  * about its centre whose radius is its chord, and a point is a ball of radius 0, so the sky's edges
- * and poles need no thought. Any order of the leaves is right; sky order is fast.
+ * and poles need no thought.
  *
- * <p>A node is x, y, z and a radius. Leaf i is node 2i, and the parent of two halves lies between
- * them.
+ * <p>A node is x, y, z, a radius and a link. Its left subtree follows it at once. A parent's link
+ * is where its right subtree starts, and a leaf's is the complement of its row, which is negative.
  */
 record BallTree(double[] nodes) {
-  private static final int STRIDE = 4;
+  private static final int RADIUS = 3;
+  private static final int LINK = 4;
+  private static final int STRIDE = 5;
 
-  /** Well above rounding, so that a parent never turns away what its leaf would take. */
-  private static final double MARGIN = 1e-14;
-
-  static BallTree of(int size, IntFunction<Vector> centre, IntToDoubleFunction radius) {
-    BallTree tree = new BallTree(new double[2 * STRIDE * size]);
-    for (int leaf = 0; leaf < size; leaf++) {
-      Vector at = centre.apply(leaf);
-      tree.set(node(leaf, leaf + 1), at.x(), at.y(), at.z(), radius.applyAsDouble(leaf));
+  static BallTree of(double[] raDeg, double[] decDeg, IntToDoubleFunction chordOfRow) {
+    int size = raDeg.length;
+    Builder builder = new Builder(size);
+    for (int row = 0; row < size; row++) {
+      Vector centre = Vector.of(raDeg[row], decDeg[row]);
+      builder.columns[0][row] = centre.x();
+      builder.columns[1][row] = centre.y();
+      builder.columns[2][row] = centre.z();
+      builder.columns[RADIUS][row] = chordOfRow.applyAsDouble(row);
     }
-    tree.enclose(0, size);
-    return tree;
+    if (size > 0) {
+      builder.add(0, 0, size);
+    }
+    return new BallTree(builder.nodes);
   }
 
-  int size() {
-    return nodes.length / (2 * STRIDE);
-  }
-
-  Vector centre(int leaf) {
-    int at = node(leaf, leaf + 1);
-    return new Vector(nodes[at], nodes[at + 1], nodes[at + 2]);
-  }
-
-  /** The points that lie in or on any ball of this tree. */
+  /** The rows of the points that lie in or on any ball of this tree. */
   BitSet holding(BallTree points) {
-    BitSet held = new BitSet(points.size());
-    if (size() > 0 && points.size() > 0) {
-      meet(0, size(), points, 0, points.size(), held);
+    BitSet held = new BitSet();
+    if (nodes.length > 0 && points.nodes.length > 0) {
+      new Meeting(points, held).meet(0, 0);
     }
     return held;
   }
 
-  // Descending both trees at once costs about as much as the smaller has leaves near the other.
-  private void meet(int from, int to, BallTree points, int first, int end, BitSet held) {
-    int ball = node(from, to);
-    int group = node(first, end);
-    double chordSquared = chordSquared(nodes, ball, points.nodes, group);
-    double touching = radius(ball) + points.radius(group);
-    if (chordSquared > touching * touching || held.nextClearBit(first) >= end) {
-      return;
-    }
-    double inside = radius(ball) - points.radius(group);
-    if (to - from == 1 && inside >= 0 && chordSquared <= inside * inside) {
-      held.set(first, end);
-    } else if (spread(from, to) > points.radius(group)) {
-      meet(from, middle(from, to), points, first, end, held);
-      meet(middle(from, to), to, points, first, end, held);
-    } else {
-      meet(from, to, points, first, middle(first, end), held);
-      meet(from, to, points, middle(first, end), end, held);
-    }
+  private boolean isLeaf(int node) {
+    return nodes[node + LINK] < 0;
   }
 
-  /** What splitting a node can gain. It is little for many wide cones that nearly coincide. */
-  private double spread(int from, int to) {
-    if (to - from == 1) {
-      return 0;
-    }
-    int middle = middle(from, to);
-    return radius(node(from, to)) - Math.min(radius(node(from, middle)), radius(node(middle, to)));
-  }
-
-  private void enclose(int from, int to) {
-    if (to - from < 2) {
-      return;
-    }
-    int middle = middle(from, to);
-    enclose(from, middle);
-    enclose(middle, to);
-    int a = node(from, middle);
-    int b = node(middle, to);
-    double distance = Math.sqrt(chordSquared(nodes, a, nodes, b));
-    double radius =
-        Math.max(Math.max(radius(a), radius(b)), (distance + radius(a) + radius(b)) / 2);
-    double share = distance == 0 ? 0 : Math.min(1, (radius - radius(a)) / distance);
-    set(
-        node(from, to),
-        nodes[a] + share * (nodes[b] - nodes[a]),
-        nodes[a + 1] + share * (nodes[b + 1] - nodes[a + 1]),
-        nodes[a + 2] + share * (nodes[b + 2] - nodes[a + 2]),
-        radius + MARGIN);
-  }
-
-  private void set(int node, double x, double y, double z, double radius) {
-    nodes[node] = x;
-    nodes[node + 1] = y;
-    nodes[node + 2] = z;
-    nodes[node + 3] = radius;
+  private int link(int node) {
+    return (int) nodes[node + LINK];
   }
 
   private double radius(int node) {
-    return nodes[node + 3];
+    return nodes[node + RADIUS];
   }
 
-  private static double chordSquared(double[] these, int a, double[] those, int b) {
-    return new Vector(these[a], these[a + 1], these[a + 2])
-        .chordSquared(those[b], those[b + 1], those[b + 2]);
+  /** What splitting a parent can gain. It is little for many wide cones that nearly coincide. */
+  private double spread(int node) {
+    return radius(node) - Math.min(radius(node + STRIDE), radius(link(node)));
   }
 
-  /** Where the node over these leaves starts. */
-  private static int node(int from, int to) {
-    return STRIDE * (to - from == 1 ? 2 * from : 2 * middle(from, to) - 1);
+  /** Descends two trees at once, which costs as much as the smaller has leaves near the other. */
+  private final class Meeting {
+    private final BallTree points;
+    private final BitSet heldRows;
+
+    /** Groups that are held whole, so that balls which overlap do not visit them again. */
+    private final BitSet heldGroups = new BitSet();
+
+    Meeting(BallTree points, BitSet heldRows) {
+      this.points = points;
+      this.heldRows = heldRows;
+    }
+
+    void meet(int ball, int group) {
+      double[] others = points.nodes;
+      double chordSquared =
+          new Vector(nodes[ball], nodes[ball + 1], nodes[ball + 2])
+              .chordSquared(others[group], others[group + 1], others[group + 2]);
+      double touching = radius(ball) + points.radius(group);
+      if (chordSquared <= touching * touching && !heldGroups.get(group / STRIDE)) {
+        split(ball, group);
+      }
+    }
+
+    private void split(int ball, int group) {
+      if (!isLeaf(ball) && spread(ball) >= points.radius(group)) {
+        meet(ball + STRIDE, group);
+        meet(link(ball), group);
+      } else if (points.isLeaf(group)) {
+        heldRows.set(~points.link(group));
+        heldGroups.set(group / STRIDE);
+      } else {
+        meet(ball, group + STRIDE);
+        meet(ball, points.link(group));
+        if (heldGroups.get(group / STRIDE + 1) && heldGroups.get(points.link(group) / STRIDE)) {
+          heldGroups.set(group / STRIDE);
+        }
+      }
+    }
   }
 
-  private static int middle(int from, int to) {
-    return (from + to) >>> 1;
+  /** Halves each box of centres along its longest side. */
+  private static final class Builder {
+    /** Well above rounding, so that a parent is wider than its leaves and turns none away. */
+    private static final double MARGIN = 1e-14;
+
+    /** A box below this size is halved by count, so that no tree is over 120 deep. */
+    private static final double SPECK = 1e-9;
+
+    final double[][] columns;
+    final double[] nodes;
+    private final int[] rows;
+
+    Builder(int size) {
+      columns = new double[RADIUS + 1][size];
+      nodes = new double[STRIDE * Math.max(0, 2 * size - 1)];
+      rows = new int[size];
+      Arrays.setAll(rows, row -> row);
+    }
+
+    void add(int node, int from, int to) {
+      if (to - from == 1) {
+        for (int column = 0; column <= RADIUS; column++) {
+          nodes[node + column] = columns[column][rows[from]];
+        }
+        nodes[node + LINK] = ~rows[from];
+        return;
+      }
+      int longest = 0;
+      double length = 0;
+      double diagonalSquared = 0;
+      for (int axis = 0; axis < RADIUS; axis++) {
+        double low = -highest(columns[axis], -1, from, to);
+        double side = highest(columns[axis], 1, from, to) - low;
+        nodes[node + axis] = low + side / 2;
+        diagonalSquared += side * side;
+        longest = side > length ? axis : longest;
+        length = Math.max(length, side);
+      }
+      nodes[node + RADIUS] =
+          Math.sqrt(diagonalSquared) / 2 + highest(columns[RADIUS], 1, from, to) + MARGIN;
+      int middle =
+          length < SPECK
+              ? (from + to) >>> 1
+              : partition(columns[longest], nodes[node + longest], from, to);
+      int right = node + STRIDE * 2 * (middle - from);
+      nodes[node + LINK] = right;
+      add(node + STRIDE, from, middle);
+      add(right, middle, to);
+    }
+
+    private double highest(double[] column, int sign, int from, int to) {
+      double highest = Double.NEGATIVE_INFINITY;
+      for (int i = from; i < to; i++) {
+        double value = sign * column[rows[i]];
+        highest = value > highest ? value : highest;
+      }
+      return highest;
+    }
+
+    private int partition(double[] column, double pivot, int from, int to) {
+      int middle = from;
+      for (int i = from; i < to; i++) {
+        boolean below = column[rows[i]] < pivot;
+        IntArrays.swap(rows, i, middle);
+        middle += below ? 1 : 0;
+      }
+      return middle;
+    }
   }
 }

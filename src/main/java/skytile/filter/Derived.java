@@ -27,18 +27,15 @@ final class Derived {
   }
 
   static double[] galLat(AlertColumns alerts) {
-    BallTree positions = positions(alerts);
-    return column(alerts, "galLat", row -> positions.centre(row).galacticLatitudeDeg());
+    double[] ra = alerts.doubles(AlertField.RA);
+    double[] dec = alerts.doubles(AlertField.DEC);
+    return column(alerts, "galLat", row -> Vector.of(ra[row], dec[row]).galacticLatitudeDeg());
   }
 
-  /** The detections, row by row. Rows rise by object id, which is nearly sky order. */
   static BallTree positions(AlertColumns alerts) {
     double[] ra = alerts.doubles(AlertField.RA);
     double[] dec = alerts.doubles(AlertField.DEC);
-    return new BallTree(
-        alerts.derived(
-            "positions",
-            () -> BallTree.of(alerts.size(), row -> Vector.of(ra[row], dec[row]), _ -> 0).nodes()));
+    return new BallTree(alerts.derived("positions", () -> BallTree.of(ra, dec, _ -> 0).nodes()));
   }
 
   /** Each detection's cell of order 29. No id has the bits of a NaN, so a double keeps them all. */

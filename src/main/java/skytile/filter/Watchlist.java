@@ -5,26 +5,23 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import skytile.alert.AlertColumns;
-import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.sky.Vector;
 import skytile.table.NumericColumns;
 import skytile.world.BadInput;
 
-/** Passes alerts whose detection lies within any of some cones. It holds 64 bytes for each. */
+/** Passes alerts whose detection lies within any of some cones. It holds 80 bytes for each. */
 public final class Watchlist implements Filter {
   public static final int MAX_POSITIONS = 1_000_000;
 
   /** Matching slows with the number of rims that pass close to a detection. This bounds it. */
   static final int MAX_SKIES = 100;
 
-  private static final int ROW_BITS = 20;
-  private static final int SORT_ORDER = 19;
-
   private final BallTree cones;
 
-  private Watchlist(BallTree cones) {
-    this.cones = cones;
+  private Watchlist(double[] ra, double[] dec, double[] radius) {
+    Arrays.setAll(ra, row -> Position.wrapRa(ra[row]));
+    cones = BallTree.of(ra, dec, row -> Vector.chordOf(radius[row]));
   }
 
   /**
@@ -51,12 +48,12 @@ public final class Watchlist implements Filter {
                   .formatted((long) Math.ceil(skies), MAX_SKIES)
               + " their union as a region");
     }
-    return inSkyOrder(ra, dec, radius);
+    return new Watchlist(ra, dec, radius);
   }
 
   static Watchlist cone(double raDeg, double decDeg, double radiusArcsec) {
     check(raDeg, decDeg, radiusArcsec);
-    return inSkyOrder(new double[] {raDeg}, new double[] {decDeg}, new double[] {radiusArcsec});
+    return new Watchlist(new double[] {raDeg}, new double[] {decDeg}, new double[] {radiusArcsec});
   }
 
   private static void check(double raDeg, double decDeg, double radiusArcsec) {
@@ -72,19 +69,6 @@ public final class Watchlist implements Filter {
           "%s is %s, but must be %s"
               .formatted(name, Double.isNaN(value) ? "empty" : value, wanted));
     }
-  }
-
-  private static Watchlist inSkyOrder(double[] ra, double[] dec, double[] radius) {
-    Arrays.setAll(ra, row -> Position.wrapRa(ra[row]));
-    long[] keys = new long[ra.length];
-    Arrays.setAll(keys, row -> Healpix.index(SORT_ORDER, ra[row], dec[row]) << ROW_BITS | row);
-    Arrays.sort(keys);
-    int[] rows = Arrays.stream(keys).mapToInt(key -> (int) key & ((1 << ROW_BITS) - 1)).toArray();
-    return new Watchlist(
-        BallTree.of(
-            rows.length,
-            i -> Vector.of(ra[rows[i]], dec[rows[i]]),
-            i -> Vector.chordOf(radius[rows[i]])));
   }
 
   @Override

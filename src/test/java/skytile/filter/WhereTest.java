@@ -61,9 +61,10 @@ class WhereTest {
   @Test
   void everyFieldCanBeNamedInAnyCaseOrInDoubleQuotes() {
     for (AlertField field : AlertField.ALL) {
-      String text = "%s IS NULL\r\n\n\n OR \"%S\" IS NOT NULL";
-      assertThat(Where.parse(text.formatted(field.fieldName(), field.fieldName())).select(ALERTS))
-          .hasSize(200);
+      String text =
+          "%s IS NULL\r\n\n\n OR \"%S\" IS NOT NULL"
+              .formatted(field.fieldName(), field.fieldName());
+      assertThat(Where.parse(text).select(ALERTS)).hasSize(200);
     }
   }
 
@@ -145,8 +146,8 @@ class WhereTest {
   void anyTextIsAFilterOrAMistake() {
     String[] words =
         ("snr dec band flags isPrimary objectId 1 -2 3.5 0x1F 'r' '' '7' ( ) ( ) , AND OR NOT IN IS"
-             + " NULL TRUE BETWEEN abs( cone( + - * / % & | << = <> < >= . ' \" \\ /* é \0 [ ? @"
-             + " $$")
+                + " NULL TRUE BETWEEN abs( cone( + - * / % & | << = <> < >= . ' \" \\ /* é \0 [ ? @"
+                + " $$")
             .split(" ", -1);
     SplittableRandom random = new SplittableRandom(1);
     int accepted = 0;
