@@ -24,7 +24,8 @@ class PlanTest {
       Charter charter = new Charter(random.nextInt(14), 2, random.nextInt(1, 20), 1);
       List<Rows> lists =
           IntStream.range(0, charter.shards())
-              .mapToObj(s -> of(rows.stream().filter(r -> charter.shardOf(r.objectId) == s).toList()))
+              .mapToObj(
+                  s -> of(rows.stream().filter(r -> charter.shardOf(r.objectId) == s).toList()))
               .toList();
       Plan plan = Plan.merge(lists, new Plan.Builder(1, true, WINDOW_BYTES));
       assertThat(plan.size()).isEqualTo(rows.size());

@@ -11,7 +11,8 @@ import skytile.world.Futures;
 
 class SharedCacheTest {
   private final List<String> freed = new ArrayList<>();
-  private final SharedCache<Integer, String> cache = new SharedCache<>(4, String::length, freed::add);
+  private final SharedCache<Integer, String> cache =
+      new SharedCache<>(4, String::length, freed::add);
 
   @Test
   void theLeastRecentlyUsedGoesButNeverUnderALease() {
