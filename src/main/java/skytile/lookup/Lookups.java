@@ -1,0 +1,114 @@
+package skytile.lookup;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import skytile.cluster.Charter;
+import skytile.cluster.Replicas;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.Ids;
+import skytile.feed.Survey;
+import skytile.lookup.TileLookups.ListObjects;
+import skytile.lookup.TileLookups.ReadLightCurve;
+import skytile.sky.Cone;
+import skytile.stream.Streams;
+import skytile.world.Unavailable;
+
+/**
+ * Alerts, light curves and cones. Each look-up first learns the last decided exposure by a quorum
+ * read, and only a replica that has applied it may answer. So no look-up lacks what any node has
+ * published, and one that cannot be sure fails as {@link Unavailable}.
+ */
+public final class Lookups {
+  /** An alert's Avro bytes, and the recipe whose schema they follow. */
+  public record Alert(int recipe, byte[] bytes) {}
+
+  /**
+   * An object's Avro detection records, by rising id.
+   *
+   * @param asOf the last exposure that it is complete through
+   */
+  public record LightCurve(long objectId, long asOf, byte[] records) {}
+
+  /** A read takes a millisecond or so, and asking a second replica costs little. */
+  private static final Replicas.Patience PATIENCE =
+      new Replicas.Patience(Duration.ofMillis(250), Duration.ofSeconds(15));
+
+  private final Survey survey;
+  private final Replicas replicas;
+  private final Streams streams;
+  private final Executor workers;
+
+  public Lookups(Survey survey, Replicas replicas, Streams streams, Executor workers) {
+    this.survey = survey;
+    this.replicas = replicas;
+    this.streams = streams;
+    this.workers = workers;
+  }
+
+  /** A saved exposure's record. */
+  public CompletableFuture<Optional<ExposureRecord>> exposure(long id) {
+    return survey
+        .exposures(id, 0, 1)
+        .thenApply(records -> records.stream().filter(record -> record.id() == id).findAny());
+  }
+
+  /** Empty also while the alert's exposure is saved but not yet decided. */
+  public CompletableFuture<Optional<Alert>> alert(long alertId) {
+    return survey
+        .freshDecided()
+        .thenCombine(
+            exposure(Ids.exposureOf(alertId)),
+            (decided, saved) -> saved.filter(record -> record.id() <= decided))
+        .thenCompose(
+            decided ->
+                decided
+                    .map(record -> build(record, alertId))
+                    .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+  }
+
+  private CompletableFuture<Optional<Alert>> build(ExposureRecord record, long alertId) {
+    return streams
+        .alert(record, alertId)
+        .thenApply(found -> found.map(bytes -> new Alert(record.recipe(), bytes)));
+  }
+
+  public CompletableFuture<Optional<LightCurve>> lightCurve(long objectId) {
+    return survey.freshDecided().thenCompose(decided -> lightCurve(objectId, decided));
+  }
+
+  private CompletableFuture<Optional<LightCurve>> lightCurve(long objectId, long decided) {
+    int shard = charter().shardOf(objectId);
+    return replicas
+        .ask(List.of(shard), PATIENCE, _ -> new ReadLightCurve(shard, decided, objectId))
+        .thenApply(
+            replies ->
+                Optional.of(replies.getFirst())
+                    .filter(records -> records.length > 0)
+                    .map(records -> new LightCurve(objectId, decided, records)));
+  }
+
+  /** Up to {@code limit} of the objects whose anchors are in the cone, from that id on. */
+  public CompletableFuture<ConePage> cone(Cone cone, long fromId, int limit) {
+    return survey
+        .freshDecided()
+        .thenComposeAsync(
+            decided -> ConeScan.page(charter(), catalog(decided), cone, fromId, limit), workers);
+  }
+
+  private ConeScan.Catalog catalog(long decided) {
+    return (shards, ranges, limit) ->
+        replicas
+            .ask(shards, PATIENCE, some -> new ListObjects(some, decided, ranges, limit))
+            .thenApplyAsync(lists -> TileLookups.lowest(lists, limit), workers);
+  }
+
+  private Charter charter() {
+    return survey
+        .map()
+        .orElseThrow(() -> new Unavailable("this node has not heard from the cluster yet"))
+        .charter();
+  }
+}
