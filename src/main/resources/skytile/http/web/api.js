@@ -26,7 +26,12 @@ export async function getJson(path, query = {}) {
 
 /** The first light alerts of one exposure that pass. Hanging up spares both sides the rest. */
 export async function firstAlerts(exposureId, where, limit, signal) {
-  const query = { from: exposureId, until: exposureId, history: false, ...(where ? { where } : {}) };
+  const query = {
+    from: exposureId,
+    until: exposureId,
+    history: false,
+    ...(where ? { where } : {}),
+  };
   const response = await request("/v1/alerts", query, "application/x-ndjson", signal);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   const alerts = [];

@@ -24,13 +24,25 @@ const OBJECT_COLUMNS = {
 };
 
 const listing = (heading, columns, items) =>
-  html("section", {}, html("h2", {}, heading), html("div", { class: "scroll" }, fillTable(html("table"), columns, items)));
+  html(
+    "section",
+    {},
+    html("h2", {}, heading),
+    html("div", { class: "scroll" }, fillTable(html("table"), columns, items)),
+  );
 
 export async function objectPage(id) {
   const path = `/v1/objects/${encodeURIComponent(id)}`;
   const { objectId, ra, dec, detections } = await getJson(path);
   const download = (name) =>
-    html("a", { href: `${path}?format=${name.toLowerCase()}`, download: `${objectId}.${name.toLowerCase()}` }, html("small", {}, `↓ ${name}`));
+    html(
+      "a",
+      {
+        href: `${path}?format=${name.toLowerCase()}`,
+        download: `${objectId}.${name.toLowerCase()}`,
+      },
+      html("small", {}, `↓ ${name}`),
+    );
   const summary = {
     "RA (ICRS)": `${number(ra, 6)}°`,
     "Dec (ICRS)": `${number(dec, 6)}°`,
@@ -39,20 +51,38 @@ export async function objectPage(id) {
     "Last seen (MJD)": detections.at(-1).mjd.toFixed(3),
     Neighbours: html("a", { href: `#near/${ra}/${dec}` }, `within ${SEARCH_ARCSEC}″`),
   };
-  const heading = detections.length > LISTED ? `The last ${number(LISTED)} detections` : "Detections";
+  const heading =
+    detections.length > LISTED ? `The last ${number(LISTED)} detections` : "Detections";
   return [
     html("h1", {}, `Object ${objectId}`),
     html("dl", { class: "figures" }, figures(summary)),
     lightCurve(detections),
-    listing([heading, ...["CSV", "VOTable", "JSON"].map(download)], DETECTION_COLUMNS, detections.slice(-LISTED).reverse()),
+    listing(
+      [heading, ...["CSV", "VOTable", "JSON"].map(download)],
+      DETECTION_COLUMNS,
+      detections.slice(-LISTED).reverse(),
+    ),
   ];
 }
 
 export async function nearPage(ra, dec) {
-  const { objects, next } = await getJson("/v1/objects", { ra, dec, radius: SEARCH_ARCSEC, limit: LISTED });
+  const { objects, next } = await getJson("/v1/objects", {
+    ra,
+    dec,
+    radius: SEARCH_ARCSEC,
+    limit: LISTED,
+  });
   objects.sort((a, b) => a.separationArcsec - b.separationArcsec);
   return [
-    html("h1", {}, `Within ${SEARCH_ARCSEC}″ of ${number(Number(ra), 6)}, ${number(Number(dec), 6)}`),
-    listing(`Objects: ${number(objects.length)}${next ? ", and more that are not listed" : ""}`, OBJECT_COLUMNS, objects),
+    html(
+      "h1",
+      {},
+      `Within ${SEARCH_ARCSEC}″ of ${number(Number(ra), 6)}, ${number(Number(dec), 6)}`,
+    ),
+    listing(
+      `Objects: ${number(objects.length)}${next ? ", and more that are not listed" : ""}`,
+      OBJECT_COLUMNS,
+      objects,
+    ),
   ];
 }

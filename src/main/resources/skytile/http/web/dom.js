@@ -18,16 +18,32 @@ export const svg = (tag, attributes = {}, ...children) =>
 
 /** Fills a table. Each of the columns is a heading and a function from an item to its cell. */
 export function fillTable(table, columns, items) {
-  const row = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
+  const row = (tag, cells) =>
+    html(
+      "tr",
+      {},
+      cells.map((cell) => html(tag, {}, cell)),
+    );
   table.replaceChildren(
     html("thead", {}, row("th", Object.keys(columns))),
-    html("tbody", {}, items.map((item) => row("td", Object.values(columns).map((cell) => cell(item))))),
+    html(
+      "tbody",
+      {},
+      items.map((item) =>
+        row(
+          "td",
+          Object.values(columns).map((cell) => cell(item)),
+        ),
+      ),
+    ),
   );
   return table;
 }
 
 export const figures = (values) =>
-  Object.entries(values).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value)));
+  Object.entries(values).map(([name, value]) =>
+    html("div", {}, html("dt", {}, name), html("dd", {}, value)),
+  );
 
 export function showMessage(element, message) {
   element.textContent = message;
@@ -39,7 +55,8 @@ export const number = (value, digits = 0) =>
     ? value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits })
     : "–";
 
-export const seconds = (value) => (Number.isFinite(value) ? `${number(value, value < 10 ? 2 : 0)} s` : "–");
+export const seconds = (value) =>
+  Number.isFinite(value) ? `${number(value, value < 10 ? 2 : 0)} s` : "–";
 
 export const band = (letter) => html("b", { class: `band-${letter}` }, letter);
 

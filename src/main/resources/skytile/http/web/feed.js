@@ -19,7 +19,14 @@ const COLUMNS = {
   Outburst: (a) => number(a.outburst, 2),
 };
 
-const newSearch = (where) => ({ where, alerts: [], through: 0, busy: false, refused: false, stop: new AbortController() });
+const newSearch = (where) => ({
+  where,
+  alerts: [],
+  through: 0,
+  busy: false,
+  refused: false,
+  stop: new AbortController(),
+});
 
 let search = newSearch("");
 let published = [];
@@ -65,7 +72,9 @@ async function refresh() {
 }
 
 export function feedExposures(exposures) {
-  published = exposures.filter((exposure) => exposure.published).map((exposure) => exposure.exposureId);
+  published = exposures
+    .filter((exposure) => exposure.published)
+    .map((exposure) => exposure.exposureId);
   refresh();
 }
 

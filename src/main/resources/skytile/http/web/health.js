@@ -9,6 +9,13 @@ function roleOf(node, status) {
   return node.voter ? "voter" : "member";
 }
 
+function stateOf(node) {
+  if (node.reachable) {
+    return "reachable";
+  }
+  return node.connected ? "catching up" : "away";
+}
+
 function verdict(status) {
   if (status.error) {
     return ["no majority", "bad"];
@@ -33,17 +40,18 @@ export function showHealth(status) {
     Address: (node) => node.address,
     Role: (node) => roleOf(node, status),
     Shards: (node) => number(node.shards),
-    State: (node) => html("span", { class: node.reachable ? "good" : "bad" }, node.reachable ? "reachable" : "away"),
+    State: (node) =>
+      html(
+        "span",
+        { class: node.reachable ? "good" : "bad", title: node.waitingFor },
+        stateOf(node),
+      ),
   };
   fillTable(byId("nodes"), columns, status.nodes);
-  const { shards, healthy } = status.tiles;
-  byId("tiles-note").textContent = `${healthy} of ${shards.length} shards have all their replicas`;
-  byId("shards").replaceChildren(
-    ...shards.map((shard) =>
-      html("span", {
-        class: KINDS[shard.state],
-        title: `Shard ${shard.id} is ${shard.state}: on nodes ${shard.replicas.join(", ")}, of which ${shard.reachable} reachable`,
-      }),
-    ),
+  const squares = Object.entries(KINDS).flatMap(([state, kind]) =>
+    Array.from({ length: status.tiles[state] }, () => html("span", { class: kind, title: state })),
   );
+  byId("tiles-note").textContent =
+    `${status.tiles.healthy} of ${squares.length} shards have all their replicas`;
+  byId("shards").replaceChildren(...squares);
 }

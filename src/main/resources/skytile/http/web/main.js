@@ -35,7 +35,10 @@ async function poll() {
 
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const words = byId("search-text").value.trim().split(/[\s,]+/).map(encodeURIComponent);
+  const words = byId("search-text")
+    .value.trim()
+    .split(/[\s,]+/)
+    .map(encodeURIComponent);
   location.hash = words.length === 2 ? `near/${words.join("/")}` : `object/${words.join("%20")}`;
 });
 addEventListener("hashchange", navigate);

@@ -12,18 +12,32 @@ let exposures = [];
 let shown = "";
 let span = "";
 
-/** Published exposures never change, so only those after them are fetched again. */
-async function update(lastSaved) {
+/** A saved exposure never changes, so only those after the last one known are fetched. */
+async function update({ lastSaved, lastPublished }) {
   const wanted = byId("span").value;
-  const kept = wanted === span ? exposures.filter((exposure) => exposure.published) : [];
-  const fromMjd = wanted === "night" ? (await getJson(`/v1/exposures/${lastSaved}`)).mjd - NIGHT_DAYS : 0;
-  let from = Math.max((kept.at(-1)?.exposureId ?? 0) + 1, wanted === "night" ? 1 : lastSaved - MOST_EXPOSURES + 1);
-  while (from !== null) {
-    const page = await getJson("/v1/exposures", { from, fromMjd, limit: 1000 });
+  const kept = wanted === span ? [...exposures] : [];
+  const tonight = wanted === "night";
+  const fromMjd = tonight ? (await getJson(`/v1/exposures/${lastSaved}`)).mjd - NIGHT_DAYS : 0;
+  const from = Math.max(
+    (kept.at(-1)?.exposureId ?? 0) + 1,
+    tonight ? 1 : lastSaved - MOST_EXPOSURES + 1,
+  );
+  let page = await getJson("/v1/exposures", { from, fromMjd });
+  kept.push(...page.exposures);
+  while (page.next !== null) {
+    page = await getJson("/v1/exposures", { next: page.next });
     kept.push(...page.exposures);
-    from = page.next;
   }
-  exposures = kept.filter((exposure) => exposure.mjd >= fromMjd).slice(-MOST_EXPOSURES);
+  const { waits } = await getJson("/v1/waits");
+  const secondsOf = new Map(waits.map((wait) => [wait.exposureId, wait.seconds]));
+  exposures = kept
+    .filter((exposure) => exposure.mjd >= fromMjd)
+    .slice(-MOST_EXPOSURES)
+    .map((exposure) => ({
+      ...exposure,
+      published: exposure.exposureId <= lastPublished,
+      waitSeconds: secondsOf.get(exposure.exposureId) ?? exposure.waitSeconds ?? null,
+    }));
   span = wanted;
 }
 
@@ -49,7 +63,7 @@ export async function refreshNight() {
     const state = `${status.lastSaved} ${status.lastPublished} ${byId("span").value}`;
     if (state !== shown) {
       if (status.lastSaved > 0) {
-        await update(status.lastSaved);
+        await update(status);
       }
       showFigures(status);
       showWaits(exposures);

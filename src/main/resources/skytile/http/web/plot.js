@@ -1,6 +1,7 @@
 import { svg } from "./dom.js";
 
-export const scale = (low, high, from, to) => (value) => from + ((value - low) / (high - low)) * (to - from);
+export const scale = (low, high, from, to) => (value) =>
+  from + ((value - low) / (high - low)) * (to - from);
 
 /** The span of some values, with a margin, and never empty. */
 export function extent(values) {
@@ -22,9 +23,15 @@ export function ticks(low, high, about) {
   });
 }
 
-export const label = (x, y, text, anchor = "start") => svg("text", { x, y, "text-anchor": anchor }, text);
+export const label = (x, y, text, anchor = "start") =>
+  svg("text", { x, y, "text-anchor": anchor }, text);
 
-export const gridLine = (x1, y1, x2, y2, kind = "grid") => svg("line", { x1, y1, x2, y2, class: kind });
+export const gridLine = (x1, y1, x2, y2, kind = "grid") =>
+  svg("line", { x1, y1, x2, y2, class: kind });
 
 export const picture = (width, height, description, ...parts) =>
-  svg("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": description }, ...parts);
+  svg(
+    "svg",
+    { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": description },
+    ...parts,
+  );

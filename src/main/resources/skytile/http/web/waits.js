@@ -24,13 +24,37 @@ export function showWaits(exposures) {
   const yOfLog = scale(Math.log(LEAST_SECONDS), Math.log(longest), BOTTOM, TOP);
   const y = (wait) => yOfLog(Math.log(Math.max(LEAST_SECONDS, wait)));
   const yOfAlerts = scale(0, most, BOTTOM, (TOP + BOTTOM) / 2);
-  const describe = (e) => svg("title", {}, `Exposure ${e.exposureId}: ${number(e.alerts)} alerts, ${seconds(e.waitSeconds)}`);
+  const describe = (e) =>
+    svg(
+      "title",
+      {},
+      `Exposure ${e.exposureId}: ${number(e.alerts)} alerts, ${seconds(e.waitSeconds)}`,
+    );
   const bar = (e, i) =>
-    svg("rect", { class: "load", x: x(i) - 0.4 * slot, width: 0.8 * slot, y: yOfAlerts(e.alerts), height: BOTTOM - yOfAlerts(e.alerts) }, describe(e));
+    svg(
+      "rect",
+      {
+        class: "load",
+        x: x(i) - 0.4 * slot,
+        width: 0.8 * slot,
+        y: yOfAlerts(e.alerts),
+        height: BOTTOM - yOfAlerts(e.alerts),
+      },
+      describe(e),
+    );
   const dot = (e, i) =>
     e.waitSeconds === null
       ? []
-      : svg("circle", { class: `mark band-${e.band}`, cx: x(i), cy: y(e.waitSeconds), r: Math.min(3, 0.5 + slot / 3) }, describe(e));
+      : svg(
+          "circle",
+          {
+            class: `mark band-${e.band}`,
+            cx: x(i),
+            cy: y(e.waitSeconds),
+            r: Math.min(3, 0.5 + slot / 3),
+          },
+          describe(e),
+        );
   byId("waits").replaceChildren(
     picture(
       WIDTH,
@@ -38,7 +62,10 @@ export function showWaits(exposures) {
       "Each exposure's alerts, and its wait from acknowledgment to publication",
       label(0, 10, "dots: from acknowledged to published"),
       label(WIDTH, 10, "bars: alerts", "end"),
-      [0.01, 0.1, 1, 10].flatMap((wait) => [gridLine(LEFT, y(wait), RIGHT, y(wait)), label(LEFT - 6, y(wait) + 4, `${wait} s`, "end")]),
+      [0.01, 0.1, 1, 10].flatMap((wait) => [
+        gridLine(LEFT, y(wait), RIGHT, y(wait)),
+        label(LEFT - 6, y(wait) + 4, `${wait} s`, "end"),
+      ]),
       gridLine(LEFT, y(PROMISE_SECONDS), RIGHT, y(PROMISE_SECONDS), "promise"),
       label(LEFT - 6, y(PROMISE_SECONDS) + 4, `${PROMISE_SECONDS} s`, "end"),
       label(RIGHT + 6, y(PROMISE_SECONDS) + 4, "promised"),
@@ -50,7 +77,12 @@ export function showWaits(exposures) {
         : [
             label(RIGHT + 6, yOfAlerts(most) + 4, number(most)),
             label(LEFT, HEIGHT - 5, `exposure ${exposures[0].exposureId}`),
-            label(Math.max(x(exposures.length - 0.5), 200), HEIGHT - 5, `${exposures.at(-1).exposureId}`, "end"),
+            label(
+              Math.max(x(exposures.length - 0.5), 200),
+              HEIGHT - 5,
+              `${exposures.at(-1).exposureId}`,
+              "end",
+            ),
           ],
     ),
   );
