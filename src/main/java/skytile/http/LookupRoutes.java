@@ -3,7 +3,6 @@ package skytile.http;
 import java.util.List;
 import java.util.Map;
 import skytile.alert.AlertJson;
-import skytile.alert.Recipe;
 import skytile.lookup.Lookups;
 import skytile.sky.Healpix;
 import skytile.stream.AvroContainer;
@@ -12,7 +11,7 @@ import skytile.stream.AvroContainer;
 final class LookupRoutes {
   static final long MAX_OBJECT_ID = Healpix.cellCount(Healpix.MAX_ORDER) - 1;
 
-  private static final String AVRO = "application/avro";
+  private static final String AVRO = AvroContainer.MEDIA_TYPE;
   private static final String CSV = "text/csv";
   private static final String VOTABLE = "application/x-votable+xml";
   private static final Map<String, String> FORMATS =
@@ -40,7 +39,7 @@ final class LookupRoutes {
     return Response.of(
         type,
         type.equals(AVRO)
-            ? AvroContainer.single(Recipe.of(alert.recipe()), alert.bytes())
+            ? AvroContainer.single(alert.recipe(), alert.bytes())
             : Json.write(json -> AlertJson.writeAlert(json, alert.bytes(), 0)));
   }
 

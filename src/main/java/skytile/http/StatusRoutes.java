@@ -109,11 +109,10 @@ final class StatusRoutes {
         Math.max(
             query.whole("from", 0, Long.MAX_VALUE).orElse(0L),
             query.whole("next", 0, Long.MAX_VALUE).orElse(0L));
-    // The time only finds the start: after a jump back in time, it must not make a later page skip.
     double fromMjd = query.decimal("fromMjd", 0, 100_000).orElse(0.0);
     int limit = query.whole("limit", 1, MAX_PAGE).map(Long::intValue).orElse(DEFAULT_PAGE);
     List<ExposureRecord> records =
-        Call.await(survey.exposures(from, query.text("next").isPresent() ? 0 : fromMjd, limit + 1));
+        Call.await(survey.exposures(from, fromMjd, limit + 1));
     return Response.json(
         200,
         new ExposurePage(
