@@ -48,7 +48,7 @@ public final class HttpServer implements AutoCloseable {
     dispatcher = new Dispatcher(tokens, limits);
     Connection.Server shared =
         new Connection.Server(
-            new Router(List.copyOf(routes)),
+            new Router(routes),
             dispatcher,
             new Connections(limits.connections()),
             limits);

@@ -2,6 +2,7 @@ package skytile.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +11,20 @@ import java.util.TreeSet;
 import skytile.world.BadInput;
 
 /** Finds a request's route, the first that matches. */
-record Router(List<Route> routes) {
+final class Router {
+  record Listed(String method, String path, Route.Access access, List<String> parameters) {}
+
+  private final List<Route> routes = new ArrayList<>();
+
+  Router(List<Route> table) {
+    routes.addAll(table);
+    routes.add(Route.get("/v1", _ -> listing()));
+  }
+
+  private Response listing() {
+    return Response.json(200, routes.stream().map(route -> new Listed(route.method(), route.path(), route.access(), route.parameters())).toList());
+  }
+
   Call route(HttpRequest request, RequestBody body) {
     // A proxy's client may name the scheme and the host too.
     String target = request.uri().replaceFirst("^(?i)https?://[^/?]*", "");
@@ -31,7 +45,7 @@ record Router(List<Route> routes) {
       value.ifPresent(_ -> allowed.add(route.method()));
     }
     if (allowed.isEmpty()) {
-      throw new HttpError(404, "no route " + uri.rawPath() + "; /v1/openapi.json lists them");
+      throw new HttpError(404, "no route " + uri.rawPath() + "; /v1 lists them");
     }
     String methods = String.join(", ", allowed);
     throw new HttpError(405, uri.rawPath() + " takes only " + methods, Map.of("Allow", methods));
