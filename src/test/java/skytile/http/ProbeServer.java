@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import skytile.security.Tokens;
 import skytile.world.Unavailable;
 
@@ -24,11 +25,11 @@ final class ProbeServer implements AutoCloseable {
   private final HttpServer server;
   private final Uploads uploads = new Uploads(MAX_BODY_BYTES, MAX_BODY_BYTES);
 
-  ProbeServer(Path folder, HttpLimits limits) throws IOException {
+  ProbeServer(Path folder, HttpLimits limits, Route... more) throws IOException {
     Tokens tokens = Tokens.create(folder);
     ingestHeader = "Authorization: Bearer " + tokens.current(Tokens.Role.INGEST);
     adminHeader = "Authorization: Bearer " + tokens.current(Tokens.Role.ADMIN);
-    List<Route> routes =
+    List<Route> own =
         List.of(
             Route.get("/echo/{id}", ProbeServer::echo).taking("n", "x", "on"),
             Route.get("/large", _ -> Response.of("a/b", new byte[LARGE_ANSWER_BYTES])),
@@ -40,6 +41,7 @@ final class ProbeServer implements AutoCloseable {
                 }),
             Route.of("PUT", "/bytes", this::bytes).needing(Route.Access.INGEST),
             Route.of("POST", "/parts", this::parts));
+    List<Route> routes = Stream.concat(own.stream(), Stream.of(more)).toList();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = new HttpServer(address, Optional.empty(), tokens, routes, limits);
     port = server.port();
