@@ -105,7 +105,8 @@ final class ConeRoutes {
           "the cone is too large for one table of %d rows; narrow it, set MAXREC, or page through /v1/objects"
               .formatted(MAX_VO_ROWS));
     }
-    Iterable<List<String>> rows = () -> ids.stream().map(id -> Found.of(id, centre).cells()).iterator();
+    Iterable<List<String>> rows =
+        () -> ids.stream().map(id -> Found.of(id, centre).cells()).iterator();
     return Response.of(VO_TYPE, VoTable.of("objects", COLUMNS, rows, next.isPresent()));
   }
 
@@ -115,13 +116,16 @@ final class ConeRoutes {
     call.rawQuery()
         .forEach(
             (name, values) ->
-                known.computeIfAbsent(name.toUpperCase(Locale.ROOT), _ -> new ArrayList<>()).addAll(values));
+                known
+                    .computeIfAbsent(name.toUpperCase(Locale.ROOT), _ -> new ArrayList<>())
+                    .addAll(values));
     known.keySet().retainAll(VO_PARAMETERS);
     return new Query(known, VO_PARAMETERS);
   }
 
   private static Vector centre(Query query, String ra, String dec) {
-    return Vector.of(Position.wrapRa(required(query, ra, -360, 720)), required(query, dec, -90, 90));
+    return Vector.of(
+        Position.wrapRa(required(query, ra, -360, 720)), required(query, dec, -90, 90));
   }
 
   private static double required(Query query, String name, double min, double max) {

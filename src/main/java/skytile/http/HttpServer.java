@@ -48,10 +48,7 @@ public final class HttpServer implements AutoCloseable {
     dispatcher = new Dispatcher(tokens, limits);
     Connection.Server shared =
         new Connection.Server(
-            new Router(routes),
-            dispatcher,
-            new Connections(limits.connections()),
-            limits);
+            new Router(routes), dispatcher, new Connections(limits.connections()), limits);
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.MAX_LINE_BYTES)

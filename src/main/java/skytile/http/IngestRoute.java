@@ -116,7 +116,8 @@ final class IngestRoute {
       tables.getLast().chip().ifPresent(missing::clear);
     }
     if (!missing.isEmpty()) {
-      mistakes.add(new BadInput("the body has no part for chip " + missing.stream().boxed().toList()));
+      mistakes.add(
+          new BadInput("the body has no part for chip " + missing.stream().boxed().toList()));
     }
     return tables;
   }

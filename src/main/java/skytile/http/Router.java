@@ -22,7 +22,13 @@ final class Router {
   }
 
   private Response listing() {
-    return Response.json(200, routes.stream().map(route -> new Listed(route.method(), route.path(), route.access(), route.parameters())).toList());
+    return Response.json(
+        200,
+        routes.stream()
+            .map(
+                route ->
+                    new Listed(route.method(), route.path(), route.access(), route.parameters()))
+            .toList());
   }
 
   Call route(HttpRequest request, RequestBody body) {

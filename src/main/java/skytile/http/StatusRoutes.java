@@ -111,8 +111,7 @@ final class StatusRoutes {
             query.whole("next", 0, Long.MAX_VALUE).orElse(0L));
     double fromMjd = query.decimal("fromMjd", 0, 100_000).orElse(0.0);
     int limit = query.whole("limit", 1, MAX_PAGE).map(Long::intValue).orElse(DEFAULT_PAGE);
-    List<ExposureRecord> records =
-        Call.await(survey.exposures(from, fromMjd, limit + 1));
+    List<ExposureRecord> records = Call.await(survey.exposures(from, fromMjd, limit + 1));
     return Response.json(
         200,
         new ExposurePage(

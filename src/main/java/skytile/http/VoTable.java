@@ -29,14 +29,25 @@ final class VoTable {
    * @param rows the cells' text, empty where there is no value
    * @param overflow whether rows were left out
    */
-  static byte[] of(String name, List<Column> columns, Iterable<List<String>> rows, boolean overflow) {
+  static byte[] of(
+      String name, List<Column> columns, Iterable<List<String>> rows, boolean overflow) {
     return document(
         xml -> {
           start(xml, "RESOURCE", Map.of("type", "results"));
           empty(xml, "INFO", Map.of("name", "QUERY_STATUS", "value", overflow ? "OVERFLOW" : "OK"));
           empty(xml, "COOSYS", Map.of("ID", "icrs", "system", "ICRS"));
-          empty(xml, "TIMESYS",
-              Map.of("ID", "tai", "timeorigin", "MJD-origin", "timescale", "TAI", "refposition", "TOPOCENTER"));
+          empty(
+              xml,
+              "TIMESYS",
+              Map.of(
+                  "ID",
+                  "tai",
+                  "timeorigin",
+                  "MJD-origin",
+                  "timescale",
+                  "TAI",
+                  "refposition",
+                  "TOPOCENTER"));
           start(xml, "TABLE", Map.of("name", name));
           for (Column column : columns) {
             empty(xml, "FIELD", attributes(column));

@@ -29,7 +29,8 @@ public final class TileLookups {
     peers.handle(
         ReadLightCurve.class,
         read ->
-            shards.read(read.shard(), read.exposureId(), readers, store -> lightCurve(store, read)));
+            shards.read(
+                read.shard(), read.exposureId(), readers, store -> lightCurve(store, read)));
     peers.handle(ListObjects.class, list -> objects(shards, readers, list));
   }
 

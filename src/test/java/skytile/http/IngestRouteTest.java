@@ -58,13 +58,20 @@ class IngestRouteTest {
     String pileUp = HEADER + ROW.repeat(3200) + "oops,20,300,4\n";
     String wrong = "0?mjd=never&colour=r";
     String json = "Content-Type: application/json";
-    assertRefused(RawClient.send(server.port, "PUT /v1/exposures/" + wrong, bytes(pileUp), json), 401, "token");
+    assertRefused(
+        RawClient.send(server.port, "PUT /v1/exposures/" + wrong, bytes(pileUp), json),
+        401,
+        "token");
     assertRefused(put(wrong, bytes(pileUp), json), 415, "application/json");
     assertRefused(put(wrong, bytes(pileUp), CSV), 413, "pairs");
     assertRefused(put(wrong, multipart(part("x", "", pileUp)), Bodies.MULTIPART), 413, "pairs");
-    assertRefused(put(wrong, multipart(part("0", "", pileUp), part("1", "image/png", "")), Bodies.MULTIPART), 415, "image/png");
+    assertRefused(
+        put(wrong, multipart(part("0", "", pileUp), part("1", "image/png", "")), Bodies.MULTIPART),
+        415,
+        "image/png");
     assertRefused(put(wrong, bytes(HEADER + ROW), CSV), 400, "exposureId '0'");
-    assertRefused(put(GOOD, bytes(HEADER + ROW + "oops,1,1,1\n"), CSV), 400, "row 2 (line 3), column ra");
+    assertRefused(
+        put(GOOD, bytes(HEADER + ROW + "oops,1,1,1\n"), CSV), 400, "row 2 (line 3), column ra");
     assertThat(saves).isEmpty();
   }
 
@@ -85,11 +92,16 @@ class IngestRouteTest {
     assertRefused(put("7?mjd=100000&band=r", body, CSV), 400, "below 100000");
     assertRefused(put("7?mjd=2461409.5&band=r", body, CSV), 400, "mjd");
     assertRefused(put((Ids.MAX_EXPOSURE + 1) + "?mjd=61409&band=r", body, CSV), 400, "exposureId");
-    for (String extra : List.of("previous=7", "previous=-1", "jump=1", "badRows=x", "chips=0", "prev=6", "band=g")) {
+    for (String extra :
+        List.of(
+            "previous=7", "previous=-1", "jump=1", "badRows=x", "chips=0", "prev=6", "band=g")) {
       assertRefused(put(GOOD + "&" + extra, body, CSV), 400, extra.substring(0, 4));
     }
     for (String chips : List.of("", "3-1", "0-256", "1,", "a")) {
-      assertRefused(put(GOOD + "&chips=" + chips, multipart(part("1", "", HEADER)), Bodies.MULTIPART), 400, "not a list");
+      assertRefused(
+          put(GOOD + "&chips=" + chips, multipart(part("1", "", HEADER)), Bodies.MULTIPART),
+          400,
+          "not a list");
     }
     assertThat(saves).isEmpty();
   }
@@ -108,11 +120,17 @@ class IngestRouteTest {
     assertThat(put(GOOD, bytes(whole), CSV + "; charset=UTF-8").status()).isEqualTo(201);
     Exposure exposure = saves.getFirst().exposure();
     byte[] avro = ExposureWriter.write(Format.AVRO, exposure, 1, 2);
-    byte[] parts = multipart(new Part("5", "application/octet-stream", avro), part("3", "", HEADER + ROW), part("4", "text/csv", HEADER));
+    byte[] parts =
+        multipart(
+            new Part("5", "application/octet-stream", avro),
+            part("3", "", HEADER + ROW),
+            part("4", "text/csv", HEADER));
     assertThat(put(GOOD + "&chips=3-5", parts, Bodies.MULTIPART).status()).isEqualTo(201);
     assertThat(ContentHash.of(saves.getLast().exposure())).isEqualTo(ContentHash.of(exposure));
-    assertRefused(put(GOOD + "&chips=2-5,9", parts, Bodies.MULTIPART), 400, "no part for chip [2, 9]");
-    assertRefused(put(GOOD, multipart(part("file", "", HEADER)), Bodies.MULTIPART), 400, "chip's number");
+    assertRefused(
+        put(GOOD + "&chips=2-5,9", parts, Bodies.MULTIPART), 400, "no part for chip [2, 9]");
+    assertRefused(
+        put(GOOD, multipart(part("file", "", HEADER)), Bodies.MULTIPART), 400, "chip's number");
     assertRefused(put(GOOD, multipart(), Bodies.MULTIPART), 400, "");
     assertThat(saves).hasSize(2);
   }
@@ -146,7 +164,8 @@ class IngestRouteTest {
   }
 
   private Answer put(String target, byte[] body, String type) throws IOException {
-    return RawClient.send(server.port, "PUT /v1/exposures/" + target, body, type, server.ingestHeader);
+    return RawClient.send(
+        server.port, "PUT /v1/exposures/" + target, body, type, server.ingestHeader);
   }
 
   private static Part part(String name, String type, String content) {

@@ -18,7 +18,9 @@ import skytile.sky.Ranges;
 import skytile.sky.Vector;
 
 class ConeScanTest {
-  private static final double[][] AWKWARD = {{0, 0}, {0, 90}, {10, -90}, {359.9999, 41.8103149}, {45, 0}};
+  private static final double[][] AWKWARD = {
+    {0, 0}, {0, 90}, {10, -90}, {359.9999, 41.8103149}, {45, 0}
+  };
 
   @Test
   void pagesHoldExactlyWhatBruteForceFinds() {
@@ -26,10 +28,16 @@ class ConeScanTest {
       Random random = new Random(seed);
       double[] place = AWKWARD[seed % AWKWARD.length];
       double radiusDeg = Math.pow(10, random.nextDouble(-3.5, 2.3));
-      long[] anchors = LongStream.generate(() -> near(place, 1.5 * radiusDeg, random)).limit(2000).sorted().distinct().toArray();
+      long[] anchors =
+          LongStream.generate(() -> near(place, 1.5 * radiusDeg, random))
+              .limit(2000)
+              .sorted()
+              .distinct()
+              .toArray();
       Charter charter = new Charter(random.nextInt(6, 14), 2, 1 + random.nextInt(64), 3);
       Cone cone = new Cone(Vector.of(place[0], place[1]), radiusDeg * 3600);
-      long[] expected = Arrays.stream(anchors).filter(id -> cone.contains(Healpix.centreVector(id))).toArray();
+      long[] expected =
+          Arrays.stream(anchors).filter(id -> cone.contains(Healpix.centreVector(id))).toArray();
       assertThat(expected).isNotEmpty();
       List<ConePage> pages = pages(charter, anchors, cone, 50 + random.nextInt(600));
       assertThat(idsOf(pages)).as("seed %d", seed).isEqualTo(expected);
@@ -42,7 +50,10 @@ class ConeScanTest {
     Cone cone = new Cone(Vector.of(0, 90), 3600);
     long outside = Healpix.index(29, 45, 89 - 0.002);
     long[] inside = {Healpix.index(29, 45, 89.5), Healpix.index(29, 300, 89.5)};
-    long[] anchors = LongStream.concat(LongStream.range(outside, outside + 200_000), Arrays.stream(inside)).sorted().toArray();
+    long[] anchors =
+        LongStream.concat(LongStream.range(outside, outside + 200_000), Arrays.stream(inside))
+            .sorted()
+            .toArray();
     List<ConePage> pages = pages(new Charter(10, 2, 2, 1), anchors, cone, 10);
     assertThat(pages).hasSizeGreaterThan(1);
     assertThat(idsOf(pages)).isEqualTo(inside);
@@ -51,7 +62,8 @@ class ConeScanTest {
   private static long near(double[] place, double spreadDeg, Random random) {
     double dec = Math.clamp(place[1] + random.nextDouble(-spreadDeg, spreadDeg), -90, 90);
     double raSpread = Math.abs(place[1]) == 90 ? 180 : spreadDeg;
-    return Healpix.index(29, Position.wrapRa(place[0] + random.nextDouble(-raSpread, raSpread)), dec);
+    return Healpix.index(
+        29, Position.wrapRa(place[0] + random.nextDouble(-raSpread, raSpread)), dec);
   }
 
   private static long[] idsOf(List<ConePage> pages) {
@@ -63,7 +75,11 @@ class ConeScanTest {
         (shards, ranges, most) -> {
           List<long[]> lists = new ArrayList<>();
           for (int shard : shards) {
-            lists.add(Arrays.stream(anchors).filter(id -> charter.shardOf(id) == shard && Ranges.contains(ranges, id)).limit(most).toArray());
+            lists.add(
+                Arrays.stream(anchors)
+                    .filter(id -> charter.shardOf(id) == shard && Ranges.contains(ranges, id))
+                    .limit(most)
+                    .toArray());
           }
           return CompletableFuture.completedFuture(TileLookups.lowest(lists, most));
         };
