@@ -3,6 +3,7 @@ package skytile.http;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -105,8 +106,7 @@ final class ConeRoutes {
           "the cone is too large for one table of %d rows; narrow it, set MAXREC, or page through /v1/objects"
               .formatted(MAX_VO_ROWS));
     }
-    Iterable<List<String>> rows =
-        () -> ids.stream().map(id -> Found.of(id, centre).cells()).iterator();
+    Iterator<List<String>> rows = ids.stream().map(id -> Found.of(id, centre).cells()).iterator();
     return Response.of(VO_TYPE, VoTable.of("objects", COLUMNS, rows, next.isPresent()));
   }
 

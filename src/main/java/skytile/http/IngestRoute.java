@@ -115,6 +115,10 @@ final class IngestRoute {
               .orElseGet(() -> Upload.Part.whole(format, bytes)));
       tables.getLast().chip().ifPresent(missing::clear);
     }
+    if (tables.isEmpty()) {
+      mistakes.add(
+          new BadInput("the body has no parts; an empty exposure is a table with no rows"));
+    }
     if (!missing.isEmpty()) {
       mistakes.add(
           new BadInput("the body has no part for chip " + missing.stream().boxed().toList()));
@@ -126,9 +130,13 @@ final class IngestRoute {
     if (UNTYPED.contains(part.mediaType())) {
       return Format.ofContent(ByteBuffer.wrap(part.bytes()));
     }
-    String refusal = "part '%s' is %s, not text/csv or application/avro";
     return Format.ofMediaType(part.mediaType())
-        .orElseThrow(() -> new HttpError(415, refusal.formatted(part.name(), part.mediaType())));
+        .orElseThrow(
+            () ->
+                new HttpError(
+                    415,
+                    "part '%s' is %s, not text/csv or application/avro"
+                        .formatted(part.name(), part.mediaType())));
   }
 
   private Checked parse(Heading heading, List<Upload.Part> tables) {

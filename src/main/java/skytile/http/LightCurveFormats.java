@@ -54,7 +54,7 @@ final class LightCurveFormats {
   }
 
   static byte[] voTable(LightCurve curve) {
-    return VoTable.of("object_" + curve.objectId(), COLUMNS, rows(curve)::iterator, false);
+    return VoTable.of("object_" + curve.objectId(), COLUMNS, rows(curve).iterator(), false);
   }
 
   private static Stream<List<String>> rows(LightCurve curve) {

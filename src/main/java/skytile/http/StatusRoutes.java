@@ -130,7 +130,7 @@ final class StatusRoutes {
   private Response waits() {
     List<WaitView> waits =
         Call.await(survey.recentWaits()).stream()
-            .map(wait -> new WaitView(wait.exposure().id(), wait.nanos() / 1000 / 1e6))
+            .map(wait -> new WaitView(wait.exposure().id(), wait.nanos() / 1e9))
             .toList();
     return Response.json(200, Map.of("waits", waits));
   }

@@ -3,6 +3,7 @@ package skytile.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,7 +31,7 @@ final class VoTable {
    * @param overflow whether rows were left out
    */
   static byte[] of(
-      String name, List<Column> columns, Iterable<List<String>> rows, boolean overflow) {
+      String name, List<Column> columns, Iterator<List<String>> rows, boolean overflow) {
     return document(
         xml -> {
           start(xml, "RESOURCE", Map.of("type", "results"));
@@ -54,10 +55,10 @@ final class VoTable {
           }
           xml.writeStartElement("DATA");
           xml.writeStartElement("TABLEDATA");
-          for (List<String> row : rows) {
+          while (rows.hasNext()) {
             xml.writeCharacters("\n");
             xml.writeStartElement("TR");
-            for (String cell : row) {
+            for (String cell : rows.next()) {
               xml.writeStartElement("TD");
               xml.writeCharacters(cell);
               xml.writeEndElement();

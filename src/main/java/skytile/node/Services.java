@@ -16,6 +16,7 @@ import skytile.feed.Survey;
 import skytile.ledger.Admissions;
 import skytile.ledger.Recorder;
 import skytile.log.ReplicatedLog;
+import skytile.lookup.TileLookups;
 import skytile.resolver.Resolver;
 import skytile.store.Store;
 import skytile.stream.AlertSource;
@@ -82,6 +83,7 @@ public final class Services {
         new Controller(
             world, peers, recorder, log, heartbeat, config.founding(), config.deadAfter());
     new Membership(recorder, peers);
+    TileLookups.serve(peers, owner.shards(), world.workers());
     new AlertSource(world, peers, owner.shards());
     streams = new Streams(world, survey, replicas, config.streams());
   }

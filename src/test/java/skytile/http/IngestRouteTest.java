@@ -131,7 +131,7 @@ class IngestRouteTest {
         put(GOOD + "&chips=2-5,9", parts, Bodies.MULTIPART), 400, "no part for chip [2, 9]");
     assertRefused(
         put(GOOD, multipart(part("file", "", HEADER)), Bodies.MULTIPART), 400, "chip's number");
-    assertRefused(put(GOOD, multipart(), Bodies.MULTIPART), 400, "");
+    assertRefused(put(GOOD, multipart(), Bodies.MULTIPART), 400, "no parts");
     assertThat(saves).hasSize(2);
   }
 

@@ -39,7 +39,8 @@ import uk.ac.starlink.votable.VOTableBuilder;
 @Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RoutesEndToEndTest {
-  private static final long STAR = Healpix.index(29, SmallSurvey.STAR.raDeg(), SmallSurvey.STAR.decDeg());
+  private static final long STAR =
+      Healpix.index(29, SmallSurvey.STAR.raDeg(), SmallSurvey.STAR.decDeg());
 
   @TempDir static Path folder;
   private static TestCluster cluster;
@@ -49,7 +50,9 @@ class RoutesEndToEndTest {
   static void start() throws Exception {
     cluster = TestCluster.start(folder.resolve("cluster"), 3, Map.of("replicas", "1"));
     SmallSurvey.save(cluster);
-    String lines = new String(curl("-H", "Accept: application/x-ndjson", url("/v1/alerts?from=1&until=6")), UTF_8);
+    String lines =
+        new String(
+            curl("-H", "Accept: application/x-ndjson", url("/v1/alerts?from=1&until=6")), UTF_8);
     streamed = new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll();
     assertThat(streamed).hasSize(SmallSurvey.EXPOSURES + 3 * SmallSurvey.CROWD);
   }
@@ -63,7 +66,8 @@ class RoutesEndToEndTest {
   void anAlertByIdIsTheOneThatWasStreamed() throws Exception {
     for (int i = streamed.size() - 1; i >= 0; i -= 61) {
       JsonNode alert = streamed.get(i);
-      assertThat(get(i % 3, "/v1/alerts/" + alert.get("alertId").textValue()).json()).isEqualTo(alert);
+      assertThat(get(i % 3, "/v1/alerts/" + alert.get("alertId").textValue()).json())
+          .isEqualTo(alert);
     }
     long id = Ids.alertId(5, 0);
     assertThat(onlyAlert(get(1, "/v1/alerts/" + id, "Accept: application/avro").body()))
@@ -76,7 +80,10 @@ class RoutesEndToEndTest {
   @Test
   void aLightCurveIsTheSameInEachFormat() throws IOException {
     List<JsonNode> expected =
-        streamed.stream().filter(alert -> alert.get("objectId").textValue().equals("" + STAR)).map(alert -> alert.get("detection")).toList();
+        streamed.stream()
+            .filter(alert -> alert.get("objectId").textValue().equals("" + STAR))
+            .map(alert -> alert.get("detection"))
+            .toList();
     assertThat(expected).hasSize(SmallSurvey.EXPOSURES);
     String path = "/v1/objects/" + STAR;
     for (int node = 0; node < 3; node++) {
@@ -90,19 +97,25 @@ class RoutesEndToEndTest {
             "536870912,2,61409.03125,i,150.0,2.0,,50.0,4294967295");
     StarTable table = voTable(get(0, path + "?format=votable"));
     assertThat(table.getRowCount()).isEqualTo(6);
-    assertThat(table.getRow(0)).containsExactly(268435456L, 1L, 61409.015625, "r", 150.0, 2.0, 1000f, 50f, 4294967295L);
+    assertThat(table.getRow(0))
+        .containsExactly(268435456L, 1L, 61409.015625, "r", 150.0, 2.0, 1000f, 50f, 4294967295L);
     assertThat(Tables.isBlank(table.getCell(1, 6))).isTrue();
     assertRefused(get(0, "/v1/objects/" + (STAR + 1)), 404, "no object");
   }
 
   @Test
   void conesAtRaZeroAndThePolesAgreeWithBruteForce() throws IOException {
-    for (double[] place : new double[][] {{0, 0}, {359.99, 0.01}, {0, 90}, {123, -90}, {300, 89.98}}) {
+    for (double[] place :
+        new double[][] {{0, 0}, {359.99, 0.01}, {0, 90}, {123, -90}, {300, 89.98}}) {
       Vector centre = Vector.of(place[0], place[1]);
       List<String> expected =
-          streamed.stream().map(alert -> Long.parseLong(alert.get("objectId").textValue()))
+          streamed.stream()
+              .map(alert -> Long.parseLong(alert.get("objectId").textValue()))
               .filter(id -> centre.separationArcsec(Healpix.centreVector(id)) <= 180)
-              .distinct().sorted().map(String::valueOf).toList();
+              .distinct()
+              .sorted()
+              .map(String::valueOf)
+              .toList();
       assertThat(expected).hasSizeBetween(50, SmallSurvey.CROWD - 50);
       String cone = "/v1/objects?radius=180&limit=37&ra=" + place[0] + "&dec=" + place[1];
       List<String> paged = new ArrayList<>();
@@ -112,7 +125,8 @@ class RoutesEndToEndTest {
         next = page.get("next").textValue();
       }
       assertThat(paged).isEqualTo(expected);
-      StarTable table = voTable(get(2, "/v1/scs?sr=0.05&VERB=2&RA=" + place[0] + "&DEC=" + place[1]));
+      StarTable table =
+          voTable(get(2, "/v1/scs?sr=0.05&VERB=2&RA=" + place[0] + "&DEC=" + place[1]));
       List<Object> listed = new ArrayList<>();
       for (int row = 0; row < table.getRowCount(); row++) {
         listed.add(table.getCell(row, 0));
@@ -127,7 +141,8 @@ class RoutesEndToEndTest {
     assertThat(voTable(cut).getRowCount()).isEqualTo(5);
     assertThat(cut.text()).contains("OVERFLOW");
     assertThat(voTable(get(0, "/v1/scs?RA=0&DEC=0&SR=0")).getColumnCount()).isEqualTo(4);
-    assertThat(get(0, "/v1/scs?RA=0&DEC=%3Ca%3E%00&SR=1").text()).contains("name=\"Error\"", "DEC '&lt;a&gt;?'");
+    assertThat(get(0, "/v1/scs?RA=0&DEC=%3Ca%3E%00&SR=1").text())
+        .contains("name=\"Error\"", "DEC '&lt;a&gt;?'");
   }
 
   @Test
@@ -145,7 +160,8 @@ class RoutesEndToEndTest {
   @Test
   void theDescriptionMatchesTheRoutesAndTheirAnswers() throws IOException {
     OpenApi api = new OpenApi(get(0, "/v1/openapi.json").json());
-    assertThat(api.routes()).containsExactlyInAnyOrderElementsOf(OpenApi.routesOf(get(0, "/v1").json()));
+    assertThat(api.routes())
+        .containsExactlyInAnyOrderElementsOf(OpenApi.routesOf(get(0, "/v1").json()));
     api.check("/v1/alerts/{alertId}", get(0, "/v1/alerts/" + Ids.alertId(3, 0)));
     api.check("/v1/objects/{objectId}", get(0, "/v1/objects/" + STAR));
     api.check("/v1/objects", get(0, "/v1/objects?ra=0&dec=0&radius=99"));
@@ -160,11 +176,21 @@ class RoutesEndToEndTest {
     Path table = Files.writeString(folder.resolve("chip.csv"), "ra,dec,flux,fluxErr\n10,20,30,4\n");
     String token = "Authorization: Bearer " + cluster.local().ingestToken();
     String query = "?mjd=61410&band=z";
-    Process listener = startCurl("-N", "-H", "Accept: application/x-ndjson", url("/v1/alerts?from=7&until=8"));
-    curl("-H", token, "-H", "Content-Type: text/csv", "-T", table.toString(), url("/v1/exposures/7" + query));
+    Process listener =
+        startCurl("-N", "-H", "Accept: application/x-ndjson", url("/v1/alerts?from=7&until=8"));
+    curl(
+        "-H",
+        token,
+        "-H",
+        "Content-Type: text/csv",
+        "-T",
+        table.toString(),
+        url("/v1/exposures/7" + query));
     assertThat(listener.inputReader().readLine()).contains("\"alertId\":\"" + Ids.alertId(7, 0));
-    curl("-H", token, "-X", "PUT", "-F", "3=@" + table, url("/v1/exposures/8" + query + "&chips=3"));
-    assertThat(listener.inputReader().readLine()).contains("\"alertId\":\"" + Ids.alertId(8, Ids.key(3, 0)), "\"nHistory\":1");
+    curl(
+        "-H", token, "-X", "PUT", "-F", "3=@" + table, url("/v1/exposures/8" + query + "&chips=3"));
+    assertThat(listener.inputReader().readLine())
+        .contains("\"alertId\":\"" + Ids.alertId(8, Ids.key(3, 0)), "\"nHistory\":1");
     assertThat(listener.waitFor()).isZero();
   }
 
@@ -189,8 +215,11 @@ class RoutesEndToEndTest {
   }
 
   private static Process startCurl(String... arguments) throws IOException {
-    Stream<String> curl = Stream.of("curl", "-sS", "--fail-with-body", "--noproxy", "*", "-m", "120");
-    return new ProcessBuilder(Stream.concat(curl, Stream.of(arguments)).toList()).redirectErrorStream(true).start();
+    Stream<String> curl =
+        Stream.of("curl", "-sS", "--fail-with-body", "--noproxy", "*", "-m", "120");
+    return new ProcessBuilder(Stream.concat(curl, Stream.of(arguments)).toList())
+        .redirectErrorStream(true)
+        .start();
   }
 
   private static byte[] curl(String... arguments) throws Exception {

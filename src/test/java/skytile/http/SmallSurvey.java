@@ -37,7 +37,12 @@ final class SmallSurvey {
     RawClient.Answer answer =
         RawClient.send(
             port(cluster, id % cluster.local().urls().size()),
-            "PUT /v1/exposures/" + id + "?mjd=" + (61409 + id / 64.0) + "&band=" + "gri".charAt(id % 3),
+            "PUT /v1/exposures/"
+                + id
+                + "?mjd="
+                + (61409 + id / 64.0)
+                + "&band="
+                + "gri".charAt(id % 3),
             table.toString().getBytes(UTF_8),
             "Content-Type: text/csv",
             "Authorization: Bearer " + cluster.local().ingestToken());
