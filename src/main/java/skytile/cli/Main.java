@@ -29,6 +29,7 @@ import skytile.world.Unavailable;
     subcommands = {
       ClusterCommand.class,
       NodeCommand.class,
+      IngestCommand.class,
       TokenCommand.class,
       HelpCommand.class,
     })

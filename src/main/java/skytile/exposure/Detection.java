@@ -10,6 +10,10 @@ import skytile.world.BadInput;
  */
 public record Detection(
     int chip, int source, double ra, double dec, float flux, float fluxErr, int flags) {
+  public Detection onChip(int other) {
+    return new Detection(other, source, ra, dec, flux, fluxErr, flags);
+  }
+
   public static int checkChip(long chip) {
     return (int) within(chip, Ids.MAX_CHIP);
   }

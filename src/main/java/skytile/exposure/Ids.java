@@ -9,6 +9,9 @@ public final class Ids {
   public static final int MAX_CHIP = 255;
   public static final int MAX_SOURCE = (1 << 20) - 1;
 
+  /** How far an exposure id may be past the previous one, unless the sender asks for a jump. */
+  public static final long MAX_STEP = 1_000_000;
+
   private Ids() {}
 
   public static int key(int chip, int source) {

@@ -3,6 +3,7 @@ package skytile.ledger;
 import java.util.Optional;
 import skytile.cluster.ClusterMap;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Ids;
 
 /**
  * What the log records. Each names the state that it builds on and is void in any other, so one
@@ -18,8 +19,6 @@ public sealed interface Command {
   /** Asks to save an exposure, which is its payload. */
   record Save(ExposureRecord exposure, long previous, boolean jump, int maxBacklog)
       implements Command {
-    private static final long MAX_STEP = 1_000_000;
-
     /**
      * Why an exposure whose id is not taken may not be saved now.
      *
@@ -32,10 +31,10 @@ public sealed interface Command {
             "previous is %d, but exposure %d has been saved since, and ids only rise"
                 .formatted(previous, lastSaved));
       }
-      if (!jump && previous != 0 && exposure.id() - previous > MAX_STEP) {
+      if (!jump && previous != 0 && exposure.id() - previous > Ids.MAX_STEP) {
         return conflict(
             "id %d is over %d past previous %d; add jump=true if that is meant"
-                .formatted(exposure.id(), MAX_STEP, previous));
+                .formatted(exposure.id(), Ids.MAX_STEP, previous));
       }
       if (previous > lastSaved) {
         return Optional.of(new Admission.TooEarly(lastSaved));

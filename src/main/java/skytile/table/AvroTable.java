@@ -53,7 +53,7 @@ final class AvroTable implements Table {
       }
       header.readFixed(sync);
     } catch (IOException | AvroRuntimeException | UnsupportedOperationException e) {
-      throw damaged(e);
+      throw Damage.of("Avro", e);
     }
     layout = AvroLayout.of(schema);
     codec = AvroCodec.named(codecName);
@@ -84,7 +84,7 @@ final class AvroTable implements Table {
         pieces.add((row, visitor) -> scan(piece, row, visitor));
       }
     } catch (IOException e) {
-      throw damaged(e);
+      throw Damage.of("Avro", e);
     }
     return pieces;
   }
@@ -97,7 +97,7 @@ final class AvroTable implements Table {
         new AvroRecords(layout, records).scan(block.records(), row, visitor);
       }
     } catch (IOException | AvroRuntimeException e) {
-      throw damaged(e);
+      throw Damage.of("Avro", e);
     }
   }
 
@@ -111,13 +111,6 @@ final class AvroTable implements Table {
           "the Avro header is longer than the limit of " + MAX_HEADER_BYTES + " bytes");
     }
     return new String(in.readNBytes((int) length), UTF_8);
-  }
-
-  private static BadInput damaged(Exception cause) {
-    return new BadInput(
-        cause instanceof EOFException
-            ? "the Avro file is cut short, or declares more than it holds"
-            : "the Avro file is damaged: " + cause.getMessage());
   }
 
   private record Block(long records, MemorySegment bytes) {}

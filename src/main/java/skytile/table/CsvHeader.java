@@ -10,19 +10,24 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import skytile.table.Table.Column;
 import skytile.world.BadInput;
 
 /**
  * The line of a text table that names its columns. It is known by the names that the reader wants,
  * which also settles the separator, and what is a title above the table.
  */
-record CsvHeader(char separator, long line, List<String> names) {
+record CsvHeader(char separator, long line, List<Column> columns) {
   /** The header is within so many bytes of the start. */
   static final int MAX_OFFSET_BYTES = 128 << 10;
 
   private static final int MAX_FIELD_CHARS = 1 << 20;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|', ' ');
+
+  /** As in "flux [mJy]" or "ra (deg)". */
+  private static final Pattern WITH_UNIT = Pattern.compile("(\\w++) ?[(\\[]([^)\\]]++)[)\\]]");
 
   /** Every table here has a position, so a header names at least two wanted columns. */
   private static final int ENOUGH_NAMES = 2;
@@ -31,7 +36,7 @@ record CsvHeader(char separator, long line, List<String> names) {
    * Finds the first line that names enough wanted columns, or else the last comment that does, as
    * NumPy writes it. Failing both, the likeliest line is returned for the caller to find wanting.
    */
-  static CsvHeader find(MemorySegment bytes, ToIntFunction<List<String>> wantedNames) {
+  static CsvHeader find(MemorySegment bytes, ToIntFunction<List<Column>> wantedNames) {
     MemorySegment start = bytes.asSlice(0, Math.min(bytes.byteSize(), MAX_OFFSET_BYTES));
     List<CsvHeader> comments = new ArrayList<>();
     List<CsvHeader> others = new ArrayList<>();
@@ -39,7 +44,7 @@ record CsvHeader(char separator, long line, List<String> names) {
       try {
         for (CsvRecord record : dialect(separator).ofCsvRecord(new SegmentStream(start))) {
           CsvHeader candidate = of(separator, record);
-          if (!record.isComment() && wantedNames.applyAsInt(candidate.names) >= ENOUGH_NAMES) {
+          if (!record.isComment() && wantedNames.applyAsInt(candidate.columns) >= ENOUGH_NAMES) {
             return candidate;
           }
           (record.isComment() ? comments : others).add(candidate);
@@ -49,11 +54,12 @@ record CsvHeader(char separator, long line, List<String> names) {
       }
     }
     return comments.stream()
-        .filter(comment -> wantedNames.applyAsInt(comment.names) >= ENOUGH_NAMES)
+        .filter(comment -> wantedNames.applyAsInt(comment.columns) >= ENOUGH_NAMES)
         .max(Comparator.comparingLong(CsvHeader::line))
         .or(
             () ->
-                others.stream().max(Comparator.comparingInt(h -> wantedNames.applyAsInt(h.names))))
+                others.stream()
+                    .max(Comparator.comparingInt(h -> wantedNames.applyAsInt(h.columns))))
         .orElseThrow(() -> new BadInput("there is no header line that names the columns"));
   }
 
@@ -82,6 +88,14 @@ record CsvHeader(char separator, long line, List<String> names) {
     while (!names.isEmpty() && names.getLast().isEmpty()) {
       names.removeLast();
     }
-    return new CsvHeader(separator, record.getStartingLineNumber(), names);
+    return new CsvHeader(
+        separator, record.getStartingLineNumber(), names.stream().map(CsvHeader::column).toList());
+  }
+
+  private static Column column(String title) {
+    Matcher withUnit = WITH_UNIT.matcher(title);
+    return withUnit.matches()
+        ? new Column(withUnit.group(1), withUnit.group(2))
+        : new Column(title, "");
   }
 }

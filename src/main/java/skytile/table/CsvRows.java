@@ -20,7 +20,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   CsvRows(CsvHeader header, long linesToSkip, Row row) {
     separator = header.separator();
-    width = header.names().size();
+    width = header.columns().size();
     this.linesToSkip = linesToSkip;
     linesBefore = row.line();
     this.row = row;

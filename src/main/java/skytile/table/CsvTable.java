@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
-import skytile.world.BadInput;
 
 /** A table of separated values with a header. */
 final class CsvTable implements Table {
@@ -18,17 +17,15 @@ final class CsvTable implements Table {
 
   private final MemorySegment bytes;
   private final CsvHeader header;
-  private final List<Column> columns;
 
-  CsvTable(MemorySegment bytes, ToIntFunction<List<String>> wantedNames) {
+  CsvTable(MemorySegment bytes, ToIntFunction<List<Column>> wantedNames) {
     this.bytes = bytes;
     header = CsvHeader.find(bytes, wantedNames);
-    columns = header.names().stream().map(name -> new Column(name, "")).toList();
   }
 
   @Override
   public List<Column> columns() {
-    return columns;
+    return header.columns();
   }
 
   @Override
@@ -88,8 +85,7 @@ final class CsvTable implements Table {
         visitor.accept(read);
       }
     } catch (CsvParseException e) {
-      Throwable cause = e.getCause() == null ? e : e.getCause();
-      throw new BadInput("the CSV cannot be read: " + cause.getMessage());
+      throw Damage.of("CSV", e.getCause() instanceof CsvParseException cause ? cause : e);
     }
   }
 }

@@ -2,24 +2,40 @@ package skytile.table;
 
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
+import skytile.exposure.Band;
 import skytile.exposure.Detection;
+import skytile.exposure.Heading;
 import skytile.exposure.RowBatch;
 import skytile.world.BadInput;
 
 /** Reads rows as detections, and remembers where it was when one failed. For one thread. */
-final class DetectionReader {
+public final class DetectionReader {
   private final Binding binding;
   private final OptionalInt tableChip;
   private @Nullable Field reading;
   private int chip;
 
   /** The chip is given for a table that holds one chip's rows. */
-  DetectionReader(Binding binding, OptionalInt tableChip) {
+  public DetectionReader(Binding binding, OptionalInt tableChip) {
     this.binding = binding;
     this.tableChip = tableChip;
   }
 
-  Detection read(Row row) {
+  /** Reads which exposure a file's row belongs to. */
+  public Stamp stamp(Row row) {
+    reading = null;
+    row.checkShape();
+    reading = Field.EXPOSURE_ID;
+    long id = binding.has(reading) ? row.integer(reading.slot) : Stamp.NO_ID;
+    if (binding.has(reading) && id < 1) {
+      throw new BadInput("exposure ids start at 1, and this is " + id);
+    }
+    double mjd = Heading.checkMjd(real(row, Field.MJD));
+    reading = Field.BAND;
+    return new Stamp(id, mjd, Band.parse(row.text(reading.slot)));
+  }
+
+  public Detection read(Row row) {
     reading = null;
     chip = tableChip.orElse(binding.has(Field.CHIP) ? RowBatch.NO_CHIP : 0);
     row.checkShape();
@@ -36,13 +52,13 @@ final class DetectionReader {
         readFlags(row));
   }
 
-  /** The column at which {@link #read} failed, or empty if the fault was the whole row's. */
-  String failedColumn() {
+  /** The column at which reading failed, or empty if the fault was the whole row's. */
+  public String failedColumn() {
     return reading == null ? "" : binding.nameOf(reading);
   }
 
   /** The chip of the row at which {@link #read} failed. */
-  int failedChip() {
+  public int failedChip() {
     return chip;
   }
 
@@ -67,7 +83,7 @@ final class DetectionReader {
 
   private boolean isEmpty(Row row, Field field) {
     reading = field;
-    return row.isEmpty(field.slot);
+    return binding.isEmpty(row, field);
   }
 
   private double real(Row row, Field field) {

@@ -1,10 +1,12 @@
 package skytile.table;
 
+import java.util.Arrays;
 import java.util.List;
+import skytile.world.BadInput;
 
 /** What a column of a table of detections can mean, with the other names that it usually has. */
 public enum Field {
-  CHIP(0, "chip", "detector ccd ccdid ccd_id chip_id chipId"),
+  CHIP(0, "chip", "detector ccd ccdnum ccdid ccd_id chip_id chipId"),
   SOURCE(1, "source", ""),
   RA(2, "ra", "ra_deg raDeg RAJ2000 _RAJ2000 RA_ICRS ALPHA_J2000 coord_ra"),
   DEC(3, "dec", "decl de dec_deg decDeg DEJ2000 _DEJ2000 DECJ2000 DE_ICRS DELTA_J2000 coord_dec"),
@@ -12,7 +14,7 @@ public enum Field {
   FLUX_ERR(5, "fluxErr", "flux_err flux_error fluxError e_flux psfFluxErr psf_flux_err psFluxErr"),
   FLAGS(6, "flags", ""),
   EXPOSURE_ID(7, "exposureId", "exposure_id visit visitId visit_id expid exp_id"),
-  MJD(8, "mjd", "midpointMjdTai midPointTai mjd_tai mjd_mid"),
+  MJD(8, "mjd", "midpointMjdTai midPointTai mjd_tai mjd_mid MJD-AVG"),
   BAND(9, "band", "filter filterName passband");
 
   /** The fields of a row in a request. The others are the exposure's own. */
@@ -33,6 +35,19 @@ public enum Field {
 
   public String label() {
     return label;
+  }
+
+  /** The field with this label, in any letter case. */
+  public static Field labelled(String label) {
+    return Arrays.stream(values())
+        .filter(field -> field.label.equalsIgnoreCase(label))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new BadInput(
+                    Row.quote(label)
+                        + " is not one of "
+                        + Arrays.stream(values()).map(Field::label).toList()));
   }
 
   List<String> aliases() {

@@ -33,7 +33,8 @@ public enum Format {
     return AvroTable.isAvro(MemorySegment.ofBuffer(bytes)) ? AVRO : CSV;
   }
 
-  Table open(MemorySegment bytes, ToIntFunction<List<String>> wantedNames, Allowance allowance) {
+  Table open(
+      MemorySegment bytes, ToIntFunction<List<Table.Column>> wantedNames, Allowance allowance) {
     return switch (this) {
       case CSV -> new CsvTable(bytes, wantedNames);
       case AVRO -> new AvroTable(bytes, allowance);

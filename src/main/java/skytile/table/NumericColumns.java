@@ -35,8 +35,8 @@ public final class NumericColumns {
     return values.stream().map(DoubleArrayList::toDoubleArray).toList();
   }
 
-  private static boolean has(List<String> header, String name) {
-    return header.stream().anyMatch(name::equalsIgnoreCase);
+  private static boolean has(List<Table.Column> header, String name) {
+    return header.stream().anyMatch(column -> column.name().equalsIgnoreCase(name));
   }
 
   private static int find(Table table, String name) {

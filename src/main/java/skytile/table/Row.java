@@ -117,7 +117,7 @@ public final class Row {
   }
 
   /** A user's text as it is shown in a message: short, and on one line. */
-  static String quote(String text) {
+  public static String quote(String text) {
     String start = text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
     return "'" + start.replaceAll("\\p{Cc}", "?") + "'";
   }

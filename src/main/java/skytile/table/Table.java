@@ -1,11 +1,17 @@
 package skytile.table;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Named columns and their rows, in any format. A fault in the format is a {@code BadInput}. */
 public interface Table {
   List<Column> columns();
+
+  /** What the file says of the whole table, such as FITS keywords, by name. */
+  default Map<String, String> parameters() {
+    return Map.of();
+  }
 
   /** The rows in order, cut into pieces that different threads may scan at once. */
   List<Piece> pieces();

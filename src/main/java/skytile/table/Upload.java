@@ -96,7 +96,11 @@ public final class Upload {
   private List<Reading> readPart(Part part) {
     try {
       Table table =
-          part.format().open(MemorySegment.ofBuffer(part.bytes()), Binding::knownNames, allowance);
+          part.format()
+              .open(
+                  MemorySegment.ofBuffer(part.bytes()),
+                  names -> Binding.knownNames(names, Mapping.NONE),
+                  allowance);
       Binding binding = Binding.ofRequest(table);
       List<Reading> readings =
           stream(table.pieces()).map(piece -> readPiece(part, binding, piece)).toList();

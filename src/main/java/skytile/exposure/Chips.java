@@ -1,0 +1,34 @@
+package skytile.exposure;
+
+import java.util.BitSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import skytile.world.BadInput;
+
+/** Sets of chips as users write them. */
+public final class Chips {
+  private static final Pattern RANGE = Pattern.compile("([0-9]{1,3})(?:-([0-9]{1,3}))?");
+
+  private Chips() {}
+
+  public static BitSet parse(String text) {
+    BadInput refusal =
+        new BadInput(
+            "chips '%s' is not a list of chips from 0 to %d, such as 0-199 or 0-3,7"
+                .formatted(text, Ids.MAX_CHIP));
+    BitSet chips = new BitSet();
+    for (String item : text.split(",", -1)) {
+      Matcher range = RANGE.matcher(item);
+      if (!range.matches()) {
+        throw refusal;
+      }
+      int first = Integer.parseInt(range.group(1));
+      int last = range.group(2) == null ? first : Integer.parseInt(range.group(2));
+      if (first > last || last > Ids.MAX_CHIP) {
+        throw refusal;
+      }
+      chips.set(first, last + 1);
+    }
+    return chips;
+  }
+}

@@ -1,0 +1,104 @@
+package skytile.telescope;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import skytile.exposure.Ids;
+import skytile.table.Field;
+
+/** What the names of files say. */
+final class FileNames {
+  private static final Pattern TABLE =
+      Pattern.compile("(?i).*\\.(csv|tsv|ecsv|avro|fits?|vot|votable|xml|parquet|parq|pq)(\\.gz)?");
+  private static final Pattern CHIP =
+      Pattern.compile("(?i)(?<![a-z])(?:chip|ccd|det|detector)[-_=]?([0-9]+)");
+  private static final Pattern VALUE =
+      Pattern.compile("(?i)(?<![a-z])(exposureId|mjd|band)=([0-9]+(?:\\.[0-9]+)?|[a-z]+)");
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+
+  private FileNames() {}
+
+  static String nameOf(Path path) {
+    return String.valueOf(path.getFileName());
+  }
+
+  /** Sorted by name, with numbers counting by their value, so that 9 comes before 10. */
+  static <T> List<T> inOrder(Collection<T> names) {
+    return names.stream()
+        .map(name -> Map.entry(withSortableNumbers(name.toString()) + "\0" + name, name))
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  static boolean isTable(Path file) {
+    return TABLE.matcher(nameOf(file)).matches();
+  }
+
+  static boolean isHidden(Path path) {
+    return nameOf(path).startsWith(".");
+  }
+
+  /** Every file below a folder that is not hidden, in order. */
+  static List<Path> filesBelow(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      return inOrder(
+          all.filter(file -> !Files.isDirectory(file))
+              .filter(file -> !("/" + folder.relativize(file)).contains("/."))
+              .toList());
+    }
+  }
+
+  /** Values such as {@code band=r} anywhere in the path, and a chip such as {@code ccd17.csv}. */
+  static Map<Field, String> values(Path file) {
+    Map<Field, String> values = new EnumMap<>(Field.class);
+    for (Matcher each = VALUE.matcher(file.toString()); each.find(); ) {
+      values.put(Field.labelled(each.group(1)), each.group(2));
+    }
+    CHIP.matcher(nameOf(file)).results().forEach(chip -> values.put(Field.CHIP, chip.group(1)));
+    return values;
+  }
+
+  /** The name with any chip that it names taken out, which is the same for all of an exposure. */
+  static String withoutChip(String name) {
+    return CHIP.matcher(name).replaceAll("chip*");
+  }
+
+  /** The chip that a file holds if it is one of several: the one it names, or its last number. */
+  static OptionalInt chip(Path file) {
+    String name = nameOf(file);
+    return Stream.concat(
+            NUMBER.matcher(name).results().map(MatchResult::group),
+            CHIP.matcher(name).results().map(chip -> chip.group(1)))
+        .reduce((_, last) -> last)
+        .map(BigInteger::new)
+        .filter(number -> number.compareTo(BigInteger.valueOf(Ids.MAX_CHIP)) <= 0)
+        .map(number -> OptionalInt.of(number.intValue()))
+        .orElse(OptionalInt.empty());
+  }
+
+  private static String withSortableNumbers(String name) {
+    return NUMBER
+        .matcher(name)
+        .replaceAll(
+            digits -> {
+              // The digits after a decimal point, as in a time, already sort as text.
+              int at = digits.start();
+              boolean fraction =
+                  at > 1 && name.charAt(at - 1) == '.' && Character.isDigit(name.charAt(at - 2));
+              return "0".repeat(fraction ? 0 : Math.max(0, 20 - digits.group().length()))
+                  + digits.group();
+            });
+  }
+}

@@ -1,0 +1,116 @@
+package skytile.telescope;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import skytile.client.Client;
+import skytile.exposure.ContentHash;
+import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
+import skytile.telescope.Plan.Step;
+import skytile.world.BadInput;
+
+/** Takes files and folders into a cluster, once. Doing so again changes nothing. */
+public final class Ingest {
+  private Ingest() {}
+
+  public static void run(
+      List<Path> paths, Intake intake, Client client, Duration patience, Report report)
+      throws IOException, InterruptedException {
+    try (Staged staged = Staged.read(tableFiles(paths, report), intake, report)) {
+      Plan plan = new Delivery(client, patience, report).deliver(staged, intake);
+      report.result(summary("saved", plan));
+    }
+  }
+
+  /** Shows what would be sent: to the cluster as it is now, or without one to an empty cluster. */
+  public static void dryRun(List<Path> paths, Intake intake, Optional<Client> client, Report report)
+      throws IOException, InterruptedException {
+    try (Staged staged = Staged.read(tableFiles(paths, report), intake, report)) {
+      List<Group> groups = staged.groups();
+      Plan plan =
+          Plan.of(
+              groups,
+              client.isPresent()
+                  ? new Register(client.get()).from(Plan.firstIdNeeded(groups))
+                  : Collections.emptyNavigableMap(),
+              intake);
+      Map<String, String> firstWithColumns = new LinkedHashMap<>();
+      staged
+          .sources()
+          .forEach(table -> firstWithColumns.putIfAbsent(table.columns(), table.name()));
+      firstWithColumns.forEach((columns, name) -> report.note(name + ": " + columns));
+      plan.repeats().forEach(step -> report.result(describe(staged, step) + ", already saved"));
+      plan.fresh().forEach(step -> report.result(describe(staged, step)));
+      report.result(summary("would save", plan));
+    }
+  }
+
+  private static List<Path> tableFiles(List<Path> paths, Report report) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path path : paths) {
+      if (!Files.exists(path)) {
+        throw new NoSuchFileException(path.toString());
+      }
+      for (Path file : Files.isDirectory(path) ? FileNames.filesBelow(path) : List.of(path)) {
+        if (!Files.isRegularFile(file)) {
+          throw new BadInput(file + " is not a plain file");
+        } else if (file.equals(path) || FileNames.isTable(file)) {
+          files.add(file);
+        } else {
+          report.note("ignoring " + file + ", which is not named as a table");
+        }
+      }
+    }
+    if (files.isEmpty()) {
+      throw new BadInput("there are no table files in " + paths);
+    }
+    return files.stream().distinct().toList();
+  }
+
+  private static String describe(Staged staged, Step step) {
+    Exposure exposure = staged.exposure(step.group(), step.id());
+    ContentHash hash = ContentHash.of(exposure);
+    return "exposure %s%s: mjd %s, band %s, %s on %s, content %016x"
+        .formatted(
+            step.id(),
+            step.isRenumbered() ? " (was " + step.group().stamp.id() + ")" : "",
+            exposure.mjd(),
+            exposure.band().letter(),
+            count(exposure.size(), "detection"),
+            count(Arrays.stream(exposure.keys()).map(Ids::chipOf).distinct().count(), "chip"),
+            hash.high());
+  }
+
+  static String summary(String verb, Plan plan) {
+    List<Step> fresh = plan.fresh();
+    String ids =
+        switch (fresh.size()) {
+          case 0 -> "";
+          case 1 -> " (id " + fresh.getFirst().id() + ")";
+          default -> " (ids " + fresh.getFirst().id() + " to " + fresh.getLast().id() + ")";
+        };
+    return "%s %s%s with %s%s"
+        .formatted(
+            verb,
+            count(fresh.size(), "exposure"),
+            ids,
+            count(fresh.stream().mapToLong(step -> step.group().detections).sum(), "detection"),
+            plan.repeats().isEmpty()
+                ? ""
+                : "; skipped " + plan.repeats().size() + " already saved");
+  }
+
+  private static String count(long number, String noun) {
+    return number + " " + noun + (number == 1 ? "" : "s");
+  }
+}

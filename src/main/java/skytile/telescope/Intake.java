@@ -1,0 +1,17 @@
+package skytile.telescope;
+
+import skytile.table.Mapping;
+
+/**
+ * How files are taken in.
+ *
+ * @param allowGaps whether a survey whose ids have been consecutive may skip some
+ * @param allowJumps the server's {@code jump}: time may go back, and ids far ahead
+ */
+public record Intake(Mapping mapping, boolean skipBadRows, boolean allowGaps, boolean allowJumps) {
+  public static final Intake DEFAULT = new Intake(Mapping.NONE, false, false, false);
+
+  Intake withGaps() {
+    return new Intake(mapping, skipBadRows, true, allowJumps);
+  }
+}

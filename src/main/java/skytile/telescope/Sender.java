@@ -1,0 +1,108 @@
+package skytile.telescope;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import skytile.client.Client;
+import skytile.client.Outcome;
+import skytile.client.Upload;
+import skytile.telescope.Plan.Step;
+import skytile.world.BadInput;
+import skytile.world.Unavailable;
+
+/**
+ * Sends exposures with many requests open at once. Each names its predecessor, so the cluster saves
+ * them in order, and none after one that failed.
+ */
+final class Sender {
+  private static final int MAX_OPEN_REQUESTS = 64;
+  private static final long MAX_OPEN_BYTES = 32 << 20;
+
+  private record Request(Step step, Upload upload, Future<Outcome> outcome) {}
+
+  private final Client client;
+  private final Duration patience;
+
+  /** The patience is how long one exposure may go without a final answer. */
+  Sender(Client client, Duration patience) {
+    this.client = client;
+    this.patience = patience;
+  }
+
+  /**
+   * Tells the listener of each step that is saved, in order.
+   *
+   * @throws BadInput if one is refused
+   * @throws Unavailable if patience runs out
+   */
+  void send(List<Step> steps, Function<Step, Upload> encoder, Consumer<Step> saved)
+      throws InterruptedException {
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      Deque<Request> open = new ArrayDeque<>();
+      long openBytes = 0;
+      int next = 0;
+      // The window opens with each success, so that a wrong token or a rival writer is met once.
+      for (int done = 0; done < steps.size(); done++) {
+        int window = Math.min(MAX_OPEN_REQUESTS, done + 1);
+        while (next < steps.size() && open.size() < window && openBytes < MAX_OPEN_BYTES) {
+          Step step = steps.get(next++);
+          Upload upload = encoder.apply(step);
+          open.add(new Request(step, upload, threads.submit(() -> client.save(upload, patience))));
+          openBytes += upload.body().length;
+        }
+        if (open.getFirst().outcome().get() instanceof Outcome.TooEarly) {
+          resendEarly(open, threads);
+        }
+        Request oldest = open.removeFirst();
+        check(oldest.step(), oldest.outcome().get());
+        openBytes -= oldest.upload().body().length;
+        saved.accept(oldest.step());
+      }
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e.getCause());
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  /** All before the oldest are saved by now, so those that came too early will not again. */
+  private void resendEarly(Deque<Request> open, ExecutorService threads) {
+    for (int left = open.size(); left > 0; left--) {
+      Request request = open.removeFirst();
+      Future<Outcome> outcome = request.outcome();
+      if (outcome.state() == Future.State.SUCCESS
+          && outcome.resultNow() instanceof Outcome.TooEarly) {
+        outcome = threads.submit(() -> client.save(request.upload(), patience));
+      }
+      open.add(new Request(request.step(), request.upload(), outcome));
+    }
+  }
+
+  private static void check(Step step, Outcome outcome) {
+    String which =
+        step.group().stamp
+            + (step.id() == step.group().stamp.id() ? "" : ", sent as " + step.id() + ",");
+    switch (outcome) {
+      case Outcome.Saved _ -> {}
+      case Outcome.Refused(int status, String message) ->
+          throw new BadInput("%s was refused (%s): %s".formatted(which, status, message));
+      case Outcome.TooEarly(long lastSaved) ->
+          throw new Unavailable(
+              "%s is not saved: it follows %s, and the last saved is %s"
+                  .formatted(which, step.previous(), lastSaved));
+      case Outcome.Backlogged _ ->
+          throw new Unavailable(which + " is not saved: the cluster's backlog stays full");
+      case Outcome.Unknown(String cause) ->
+          throw new Unavailable(
+              which + " may or may not be saved, and is safe to send again: " + cause);
+    }
+  }
+}
