@@ -67,7 +67,7 @@
         <exclusion><groupId>uk.ac.starlink</groupId><artifactId>jcdf</artifactId></exclusion>
       </exclusions>
     </dependency>
-    <dependency><groupId>org.yaml</groupId><artifactId>snakeyaml</artifactId><version>2.2</version></dependency>
+    <dependency><groupId>org.yaml</groupId><artifactId>snakeyaml</artifactId><version>2.7</version></dependency>
     <!-- Apache Parquet, without Hadoop. -->
     <dependency><groupId>blue.strategic.parquet</groupId><artifactId>parquet-floor</artifactId><version>2.3</version></dependency>
 
