@@ -14,6 +14,6 @@ public final class Camera {
   public static int chip(double eastArcsec, double northArcsec) {
     double x = eastArcsec / SIDE_ARCSEC + 0.5;
     double y = northArcsec / SIDE_ARCSEC + 0.5;
-    return x >= 0 && x < 1 && y >= 0 && y < 1 ? (int) (y * 10) * 20 + (int) (x * 20) : -1;
+    return x >= 0 && x < 1 && y >= 0 && y < 1 ? 20 * (int) (y * 10) + (int) (x * 20) : -1;
   }
 }

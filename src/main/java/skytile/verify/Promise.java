@@ -1,0 +1,22 @@
+package skytile.verify;
+
+/** What the system promises, as far as a client can see it. */
+public enum Promise {
+  SAVED("an acknowledged exposure is saved, and a refused one is not"),
+  ONE_ALERT("every saved detection yields exactly one alert, with its id and its values"),
+  ONE_OBJECT("every detection belongs to the one object that the association rule gives"),
+  HISTORY("a history holds every earlier detection of its object, and nothing else"),
+  ORDER("alerts come in order of exposure, object and id"),
+  REDELIVERY("any redelivery is byte-identical"),
+  LATENCY("99% of alerts come within 60 s of acknowledgment");
+
+  private final String words;
+
+  Promise(String words) {
+    this.words = words;
+  }
+
+  public String words() {
+    return words;
+  }
+}
