@@ -31,6 +31,7 @@ import skytile.world.Unavailable;
       NodeCommand.class,
       IngestCommand.class,
       TokenCommand.class,
+      BenchCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -2,15 +2,19 @@ package skytile.node;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.List;
 
-/** The two system calls about processes that Java lacks. */
-final class Posix {
+/** The system calls that Java lacks. */
+public final class Posix {
+  private static final int POSIX_FADV_DONTNEED = 4;
+
   private Posix() {}
 
   /** Leaves the terminal's session, so that neither Ctrl-C nor a closed terminal reaches here. */
@@ -31,10 +35,25 @@ final class Posix {
     throw new IllegalStateException("cannot run " + command.getFirst());
   }
 
-  private static void call(String name, FunctionDescriptor signature, Object... arguments) {
+  /** Writes one file out, and drops it from the page cache. A file that is gone is no fault. */
+  public static void dropFromCache(Path file) {
+    try (Arena arena = Arena.ofConfined()) {
+      FunctionDescriptor open = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT);
+      int fd = (int) call("open", open, arena.allocateFrom(file.toString()), 0);
+      if (fd >= 0) {
+        call("fdatasync", FunctionDescriptor.of(JAVA_INT, JAVA_INT), fd);
+        FunctionDescriptor advise =
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        call("posix_fadvise", advise, fd, 0L, 0L, POSIX_FADV_DONTNEED);
+        call("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), fd);
+      }
+    }
+  }
+
+  private static Object call(String name, FunctionDescriptor signature, Object... arguments) {
     Linker linker = Linker.nativeLinker();
     try {
-      linker
+      return linker
           .downcallHandle(linker.defaultLookup().findOrThrow(name), signature)
           .invokeWithArguments(arguments);
     } catch (Throwable e) {

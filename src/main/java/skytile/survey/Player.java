@@ -1,20 +1,31 @@
 package skytile.survey;
 
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
-/** Plays exposures to a cluster in order, with a few on their way at once. */
-public final class Player {
+/**
+ * Plays a run of exposures to a cluster, with a few being made or on their way at once.
+ *
+ * @param dueNanos the earliest that an exposure may set out, counted from the start
+ * @param receipts hears of each acknowledgment at once, and so perhaps out of order, one at a time
+ */
+public record Player(
+    LongFunction<Upload> uploads, LongUnaryOperator dueNanos, Sender sender, Consumer<Receipt> receipts) {
   public static final Duration PATIENCE = Duration.ofMinutes(5);
-  private static final int MADE_AHEAD = 4;
-  private static final int IN_FLIGHT = 4;
+  private static final int AT_ONCE = 6;
 
   /** Sends one exposure until its fate is known. */
   public interface Sender {
@@ -22,45 +33,53 @@ public final class Player {
   }
 
   /** When an exposure set out and when it was acknowledged, by {@link System#nanoTime}. */
-  public record Receipt(long exposureId, boolean repeat, long sentNanos, long savedNanos) {}
+  public record Receipt(long exposureId, long sentNanos, long savedNanos) {}
 
-  private Player() {}
-
-  /** Makes each upload shortly before it is needed, and hands over the receipts in order. */
-  public static <T> void play(
-      Stream<T> exposures, Function<T, Upload> make, Sender sender, Consumer<Receipt> receipts) {
-    exposures
-        .gather(Gatherers.mapConcurrent(MADE_AHEAD, make))
-        .gather(Gatherers.mapConcurrent(IN_FLIGHT, upload -> save(upload, sender)))
-        .forEachOrdered(receipts);
+  /** As fast as the cluster takes them. */
+  public Player(LongFunction<Upload> uploads, Sender sender) {
+    this(uploads, _ -> 0, sender, _ -> {});
   }
 
-  /** Returns once the exposure is saved, and throws if it will not be. */
-  public static Receipt save(Upload upload, Sender sender) {
-    long id = upload.exposureId();
-    long sentNanos = System.nanoTime();
+  /** Returns once all are saved, and throws if one will not be. */
+  public void play(long fromId, long untilId) throws InterruptedException, ExecutionException {
+    long startNanos = System.nanoTime();
+    ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("player").daemon().factory());
     try {
-      while (true) {
-        switch (sender.save(upload, PATIENCE)) {
-          case Outcome.Saved saved -> {
-            return new Receipt(id, saved.repeat(), sentNanos, System.nanoTime());
-          }
-          case Outcome.TooEarly(long lastSaved)
-              when id - lastSaved <= IN_FLIGHT
-                  && System.nanoTime() - sentNanos < PATIENCE.toNanos() ->
-              Thread.sleep(10);
-          case Outcome.TooEarly(long lastSaved) ->
-              throw new BadInput("exposure %d cannot follow exposure %d".formatted(id, lastSaved));
-          case Outcome.Refused refused ->
-              throw new BadInput("exposure %d was refused: %s".formatted(id, refused.message()));
-          case Outcome.Backlogged _ -> throw new Unavailable("the backlog stays at its bound");
-          case Outcome.Unknown(String cause) ->
-              throw new Unavailable("no node acknowledges exposure %d: %s".formatted(id, cause));
+      Queue<Future<?>> open = new ArrayDeque<>();
+      for (long next = fromId; next <= untilId || !open.isEmpty(); open.remove().get()) {
+        for (; next <= untilId && open.size() < AT_ONCE; next++) {
+          long id = next;
+          open.add(threads.submit(() -> play(uploads.apply(id), id - fromId, startNanos)));
         }
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Unavailable("interrupted while sending exposure " + id);
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private Receipt play(Upload upload, long earlierInRun, long startNanos) throws InterruptedException {
+    long id = upload.exposureId();
+    TimeUnit.NANOSECONDS.sleep(startNanos + dueNanos.applyAsLong(id) - System.nanoTime());
+    long sentNanos = System.nanoTime();
+    while (true) {
+      switch (sender.save(upload, PATIENCE)) {
+        case Outcome.Saved _ -> {
+          Receipt receipt = new Receipt(id, sentNanos, System.nanoTime());
+          synchronized (this) {
+            receipts.accept(receipt);
+          }
+          return receipt;
+        }
+        // The one before it is on its way, and if that fails, this thread is interrupted.
+        case Outcome.TooEarly _ when earlierInRun > 0 -> Thread.sleep(10);
+        case Outcome.TooEarly(long lastSaved) ->
+            throw new BadInput("exposure %d cannot follow exposure %d".formatted(id, lastSaved));
+        case Outcome.Refused refused ->
+            throw new BadInput("exposure %d was refused: %s".formatted(id, refused.message()));
+        case Outcome.Backlogged _ -> throw new Unavailable("the backlog stays at its bound");
+        case Outcome.Unknown(String cause) ->
+            throw new Unavailable("no node acknowledges exposure %d: %s".formatted(id, cause));
+      }
     }
   }
 }

@@ -47,7 +47,7 @@ final class Cells {
   }
 
   static Point centre(long cell) {
-    int face = (int) (cell >> 2 * ORDER);
+    int face = (int) (cell >> (2 * ORDER));
     long within = cell & (SIDE * SIDE - 1);
     double northEast = (Long.compress(within, 0x5555555555555555L) + 0.5) / SIDE;
     double northWest = (Long.compress(within, 0xaaaaaaaaaaaaaaaaL) + 0.5) / SIDE;
@@ -66,7 +66,7 @@ final class Cells {
   private static long onFace(long face, double x, double y) {
     long northEast = Math.clamp((long) Math.floor((y + x + 1) / 2 * SIDE), 0, SIDE - 1);
     long northWest = Math.clamp((long) Math.floor((y - x + 1) / 2 * SIDE), 0, SIDE - 1);
-    return face << 2 * ORDER
+    return face << (2 * ORDER)
         | Long.expand(northEast, 0x5555555555555555L)
         | Long.expand(northWest, 0xaaaaaaaaaaaaaaaaL);
   }

@@ -1,0 +1,68 @@
+package skytile.bench;
+
+import java.util.Arrays;
+import java.util.Locale;
+import skytile.bench.ReferenceField.Shape;
+import skytile.sky.Position;
+import skytile.survey.Seeds;
+import skytile.world.BadInput;
+
+/** What can be timed, each with its default subscribers and number of timed exposures. */
+public enum Case {
+  ORDINARY(1, 0, 5),
+  CROWDED(1, 0, 5),
+  DEEP(1, 0, 5),
+  YEAR_TEN(1, 0, 5),
+  /** Crowded, to 300 full subscribers, beside plain sockets that send as many bytes. */
+  FAN_OUT(300, 0, 3),
+  /** Ordinary exposures that waited at the telescope, all sent at once, and new ones behind. */
+  BACKLOG(1, 0, 40),
+  SUSTAINED(1, 0, 100),
+  NIGHT(20, 280, 1200);
+
+  final int full;
+  final int filtered;
+  final int exposures;
+
+  Case(int full, int filtered, int exposures) {
+    this.full = full;
+    this.filtered = filtered;
+    this.exposures = exposures;
+  }
+
+  public static Case named(String name) {
+    return Arrays.stream(values())
+        .filter(each -> each.toString().equals(name))
+        .findAny()
+        .orElseThrow(
+            () -> new BadInput("no case '%s'; there are %s".formatted(name, Arrays.toString(values()))));
+  }
+
+  /** Whether exposures follow each other without waiting for the subscribers. */
+  boolean isContinuous() {
+    return this == BACKLOG || this == SUSTAINED || this == NIGHT;
+  }
+
+  Workload workload(BenchOptions options) {
+    long seed = Seeds.of(options.seed, options.afterExposure());
+    if (this == NIGHT) {
+      return new Night(seed, options.scaled(38_000), options.fields, options.pastVisits);
+    }
+    int detections = options.scaled(this == CROWDED || this == FAN_OUT ? 400_000 : 40_000);
+    Shape shape =
+        switch (this) {
+          case DEEP -> new Shape(detections / 2, detections / 2, detections / 2, 900, true, 180);
+          case YEAR_TEN -> new Shape(5 * detections, detections, detections * 4 / 5, 320, false, 3650);
+          default -> new Shape(5 * detections, detections, detections * 4 / 5, 60, false, 180);
+        };
+    Position centre = new Position(360 * Seeds.uniform(seed, 0), 90 * Seeds.uniform(seed, 1) - 45);
+    // A long run hits every object sooner or later.
+    return new ReferenceField(
+        seed, centre, shape, isContinuous() || options.history == BenchOptions.History.ALL);
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,190 @@
+package skytile.bench;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import skytile.client.AlertStream;
+import skytile.client.Client;
+import skytile.client.StreamEvent;
+import skytile.client.Subscription;
+import skytile.exposure.Exposure;
+import skytile.survey.Player.Receipt;
+import skytile.verify.Promise;
+import skytile.verify.Seen;
+import skytile.verify.Sent;
+import skytile.verify.Verifier;
+
+/**
+ * Checks the timed streams once the clock has stopped. It reads each exposure again, holds that
+ * against the verifier, works out from it what each subscriber was due, and compares checksums. A
+ * wait is only worked out here, since only now is it known how many alerts made 99%.
+ */
+final class Checker {
+  private static final int BATCH_BYTES = 32 << 20;
+
+  private final Client client;
+  private final Script script;
+  private final List<Interest> interests;
+  private final Verifier verifier;
+  private long known;
+
+  Checker(Client client, Script script, List<Interest> interests, Verifier verifier) {
+    this.client = client;
+    this.script = script;
+    this.interests = interests;
+    this.verifier = verifier;
+    this.known = script.firstOfWorkload() - 1;
+  }
+
+  /** Rounds must come in order. */
+  List<Timing> check(Round round) throws InterruptedException {
+    LongStream.range(known + 1, round.receipts().getFirst().exposureId())
+        .boxed()
+        .gather(Gatherers.mapConcurrent(4, script::exposure))
+        .forEachOrdered(past -> verifier.savedAsHistory(sent(past)));
+    Map<Interest, Tally> due = new LinkedHashMap<>();
+    due.put(new Interest.Everything(), new Tally());
+    interests.forEach(interest -> due.putIfAbsent(interest, new Tally()));
+    List<Timing> timings = new ArrayList<>();
+    for (Receipt receipt : round.receipts()) {
+      timings.add(check(round, receipt, due));
+      known = receipt.exposureId();
+    }
+    for (int i = 0; i < interests.size(); i++) {
+      Interest interest = interests.get(i);
+      Tally.Sum got = round.tallies().get(i).sum();
+      Tally.Sum expected = sum(due, interest);
+      verifier
+          .findings()
+          .check(
+              got.alerts() == expected.alerts() ? Promise.REDELIVERY : Promise.ONE_ALERT,
+              got.equals(expected),
+              () -> "the timed stream of %s was %s, not %s".formatted(interest.query(), got, expected));
+    }
+    return timings;
+  }
+
+  private Timing check(Round round, Receipt receipt, Map<Interest, Tally> due)
+      throws InterruptedException {
+    long id = receipt.exposureId();
+    Exposure exposure = script.exposure(id);
+    verifier.saved(sent(exposure));
+    long[] before = interests.stream().mapToLong(each -> sum(due, each).alerts()).toArray();
+    LongSummaryStatistics histories = new LongSummaryStatistics();
+    long bytesBefore = sum(due, new Interest.Everything()).bytes();
+    Verifier.Subscriber whole =
+        replay(
+            id,
+            new Interest.Everything(),
+            (alerts, seen) -> {
+              due.entrySet().parallelStream()
+                  .filter(each -> !(each.getKey() instanceof Interest.Part))
+                  .forEach(each -> add(each.getKey(), alerts, seen, each.getValue()));
+seen.stream().mapToLong(Seen::nHistory).filter(n -> n > 0).forEach(histories);
+            });
+    verifier.expectAll(List.of(whole), id, id);
+    checkParts(id, due);
+    verifier.forget(id);
+
+    long heldNanos = receipt.savedNanos();
+    long selected = 0;
+    for (int i = 0; i < interests.size(); i++) {
+      long alerts = sum(due, interests.get(i)).alerts() - before[i];
+      long enough = before[i] + Math.ceilDiv(99 * alerts, 100);
+      Tally got = round.tallies().get(i);
+      // A stream that falls short has no wait, and fails the comparison of sums.
+      if (alerts > 0 && enough <= got.sum().alerts()) {
+        heldNanos = Math.max(heldNanos, got.nanosAt(enough));
+      }
+      selected += interests.get(i) instanceof Interest.Filter ? alerts : 0;
+    }
+    Timing timing =
+        new Timing(
+            round,
+            receipt,
+            exposure.size(),
+            histories.getCount(),
+            histories.getSum(),
+            sum(due, new Interest.Everything()).bytes() - bytesBefore,
+            selected,
+            heldNanos);
+    verifier
+        .findings()
+        .check(
+            Promise.LATENCY,
+            timing.waitSeconds() <= 60,
+            () -> "exposure %d waited %.1f s".formatted(id, timing.waitSeconds()));
+    return timing;
+  }
+
+  /** Every part is read again, also those that other clients hold: only all can be complete. */
+  private void checkParts(long id, Map<Interest, Tally> due) throws InterruptedException {
+    int count =
+        interests.stream().mapToInt(i -> i instanceof Interest.Part p ? p.of() : 0).max().orElse(0);
+    List<Verifier.Subscriber> parts = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      Interest part = new Interest.Part(index, count);
+      Tally tally = due.computeIfAbsent(part, _ -> new Tally());
+      parts.add(replay(id, part, (alerts, seen) -> add(part, alerts, seen, tally)));
+    }
+    if (count > 0) {
+      verifier.expectAll(parts, id, id);
+    }
+  }
+
+  private Verifier.Subscriber replay(
+      long id, Interest interest, BiConsumer<List<StreamEvent.Alert>, List<Seen>> reader)
+      throws InterruptedException {
+    Verifier.Subscriber subscriber = verifier.subscriber("replay " + interest.query(), false);
+    Subscription again = Subscription.range(id, id).givingUpAfter(Duration.ofMinutes(1));
+    for (Map.Entry<String, String> each : interest.query().entrySet()) {
+      again = again.with(each.getKey(), each.getValue());
+    }
+    try (AlertStream stream = client.alerts(again)) {
+      for (var batch = batch(stream); !batch.isEmpty(); batch = batch(stream)) {
+        reader.accept(batch, subscriber.got(batch));
+      }
+    }
+    return subscriber;
+  }
+
+  private static List<StreamEvent.Alert> batch(AlertStream stream) throws InterruptedException {
+    List<StreamEvent.Alert> batch = new ArrayList<>();
+    for (long bytes = 0; bytes < BATCH_BYTES; ) {
+      Optional<StreamEvent> event = stream.next();
+      if (event.isEmpty()) {
+        break;
+      }
+      if (event.get() instanceof StreamEvent.Alert alert) {
+        batch.add(alert);
+        bytes += alert.bytes().length;
+      }
+    }
+    return batch;
+  }
+
+  private static void add(Interest interest, List<StreamEvent.Alert> alerts, List<Seen> seen, Tally due) {
+    IntStream.range(0, alerts.size())
+        .filter(i -> !(interest instanceof Interest.Filter f) || f.selects().test(seen.get(i)))
+        .forEach(i -> due.addAlert(ByteBuffer.wrap(alerts.get(i).bytes())));
+  }
+
+  private static Tally.Sum sum(Map<Interest, Tally> due, Interest interest) {
+    return Objects.requireNonNull(due.get(interest)).sum();
+  }
+
+  private static Sent sent(Exposure e) {
+    return new Sent(
+        e.id(), e.mjd(), e.band().letter(), e.keys(), e.ra(), e.dec(), e.flux(), e.fluxErr(), e.flags());
+  }
+}

@@ -1,0 +1,24 @@
+package skytile.bench;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalDouble;
+import skytile.survey.Player.Receipt;
+
+/**
+ * What was measured of some exposures that one audience heard from start to end.
+ *
+ * @param tallies one for each subscriber
+ * @param coreSeconds of all nodes together, if they are on this machine
+ */
+record Round(boolean warmUp, List<Receipt> receipts, List<Tally> tallies, OptionalDouble coreSeconds) {
+  /** From the last acknowledgment until every subscriber had everything. */
+  Duration wholeWait() {
+    long savedNanos = receipts.getLast().savedNanos();
+    return Duration.ofNanos(
+        tallies.stream()
+            .filter(tally -> tally.sum().alerts() > 0)
+            .mapToLong(tally -> tally.nanosAt(tally.sum().alerts()) - savedNanos)
+            .reduce(0, Math::max));
+  }
+}

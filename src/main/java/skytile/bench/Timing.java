@@ -1,0 +1,29 @@
+package skytile.bench;
+
+import skytile.survey.Player.Receipt;
+
+/**
+ * One exposure's figures, once its alerts have been checked.
+ *
+ * @param matches its alerts that have a history
+ * @param history the earlier detections in all its alerts together
+ * @param selected the alerts that all filtered subscribers together got
+ * @param heldNanos when the slowest subscriber held 99% of the alerts that it was due
+ */
+record Timing(
+    Round round,
+    Receipt receipt,
+    int detections,
+    long matches,
+    long history,
+    long bytes,
+    long selected,
+    long heldNanos) {
+  double uploadSeconds() {
+    return (receipt.savedNanos() - receipt.sentNanos()) / 1e9;
+  }
+
+  double waitSeconds() {
+    return (heldNanos - receipt.savedNanos()) / 1e9;
+  }
+}
