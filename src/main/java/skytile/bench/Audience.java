@@ -25,11 +25,18 @@ final class Audience implements AutoCloseable {
   private final List<Future<Tally>> tallies = new ArrayList<>();
   private final List<Future<Boolean>> connections = new ArrayList<>();
 
-  Audience(Client client, List<URI> nodes, int firstNode, List<Interest> interests, long from, long until) {
+  Audience(
+      Client client,
+      List<URI> nodes,
+      int firstNode,
+      List<Interest> interests,
+      long from,
+      long until) {
     for (Interest interest : interests) {
       Map<String, String> query = new HashMap<>(interest.query());
       query.putAll(Map.of("from", Long.toString(from), "until", Long.toString(until)));
-      RawSubscriber subscriber = new RawSubscriber(client, nodes, firstNode + tallies.size(), query);
+      RawSubscriber subscriber =
+          new RawSubscriber(client, nodes, firstNode + tallies.size(), query);
       CompletableFuture<Boolean> connected = new CompletableFuture<>();
       connections.add(connected);
       tallies.add(

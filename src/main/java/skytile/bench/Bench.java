@@ -29,7 +29,12 @@ public final class Bench {
   private final Optional<Processes> processes;
   private final PrintWriter out;
 
-  public Bench(Case which, BenchOptions options, Client client, Optional<LocalCluster> local, PrintWriter out) {
+  public Bench(
+      Case which,
+      BenchOptions options,
+      Client client,
+      Optional<LocalCluster> local,
+      PrintWriter out) {
     this.which = which;
     this.options = options;
     this.client = client;
@@ -49,15 +54,20 @@ public final class Bench {
     int full = requireNonNullElse(options.full, which.full);
     int filtered = requireNonNullElse(options.filtered, which.filtered);
     int count = requireNonNullElse(options.exposures, which.exposures);
-    List<Interest> all = Interest.mix(full, options.parts, filtered, script.exposure(firstId), options.seed);
+    List<Interest> all =
+        Interest.mix(full, options.parts, filtered, script.exposure(firstId), options.seed);
     List<Interest> interests =
-        IntStream.range(0, all.size()).filter(i -> i % options.clients == options.client).mapToObj(all::get).toList();
+        IntStream.range(0, all.size())
+            .filter(i -> i % options.clients == options.client)
+            .mapToObj(all::get)
+            .toList();
     if (interests.isEmpty()) {
       throw new BadInput("this client has no subscriber to time");
     }
 
     out.printf("%s: timing %d exposures%n", which, count);
-    Programme programme = new Programme(which, script, options, new Stage(client, processes, options, interests));
+    Programme programme =
+        new Programme(which, script, options, new Stage(client, processes, options, interests));
     List<Round> rounds;
     List<String> lookUpLines;
     try (LookUps lookUps = options.lookUps ? new LookUps(client, script) : null) {
@@ -66,7 +76,8 @@ public final class Bench {
     }
 
     out.printf("%s: checking what was received%n", which);
-    Verifier verifier = new Verifier(processes.map(Processes::matchRadiusArcsec).orElse(DEFAULT_RADIUS_ARCSEC));
+    Verifier verifier =
+        new Verifier(processes.map(Processes::matchRadiusArcsec).orElse(DEFAULT_RADIUS_ARCSEC));
     List<Timing> timings = check(rounds, new Checker(client, script, interests, verifier));
     out.println(verifier.findings());
 
@@ -80,12 +91,14 @@ public final class Bench {
                 options.conditions(),
                 options.seed,
                 Runtime.getRuntime().availableProcessors()));
-    lines.add(Report.load(timings, interests.stream().filter(Interest.Filter.class::isInstance).count()));
+    lines.add(
+        Report.load(timings, interests.stream().filter(Interest.Filter.class::isInstance).count()));
     lines.addAll(Report.figures(which, timings, count, options.client == 0));
     processes.flatMap(Processes::memory).ifPresent(memory -> lines.add("memory: " + memory));
     lines.addAll(lookUpLines);
     if (which == Case.FAN_OUT) {
-      double floor = 0.99 * PlainSockets.seconds(full, Math.toIntExact(timings.get(count / 2).bytes()));
+      double floor =
+          0.99 * PlainSockets.seconds(full, Math.toIntExact(timings.get(count / 2).bytes()));
       lines.add(
           "plain sockets: %.3f s for 99%% of the same bytes; the median wait is %.2f times that"
               .formatted(floor, Report.waits(timings).median() / floor));
@@ -127,7 +140,9 @@ public final class Bench {
       }
     }
     Stage.awaitPublished(client, last);
-    out.printf("%s: loaded %d exposures in %.1f s%n", which, last - lastSaved, (System.nanoTime() - startNanos) / 1e9);
+    out.printf(
+        "%s: loaded %d exposures in %.1f s%n",
+        which, last - lastSaved, (System.nanoTime() - startNanos) / 1e9);
     return last;
   }
 

@@ -17,61 +17,127 @@ public final class BenchOptions {
     OTHER
   }
 
-  @Option(names = "--full", paramLabel = "N", description = "Subscribers to the whole stream. By default 1; 300 for fan-out; 20 for night.")
+  @Option(
+      names = "--full",
+      paramLabel = "N",
+      description = "Subscribers to the whole stream. By default 1; 300 for fan-out; 20 for night.")
   @Nullable Integer full;
 
-  @Option(names = "--filtered", paramLabel = "N", description = "Subscribers with a filter of their own, which takes 1%% on average. By default 0; 280 for night.")
+  @Option(
+      names = "--filtered",
+      paramLabel = "N",
+      description =
+          "Subscribers with a filter of their own, which takes 1%% on average. By default 0; 280"
+              + " for night.")
   @Nullable Integer filtered;
 
-  @Option(names = "--parts", paramLabel = "N", description = "One more whole stream, read in this many parts.")
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description = "One more whole stream, read in this many parts.")
   int parts;
 
-  @Option(names = "--exposures", paramLabel = "N", description = "How many to time. By default 5; 3 for fan-out; 40 for backlog; 100 for sustained; 1200 for night.")
+  @Option(
+      names = "--exposures",
+      paramLabel = "N",
+      description =
+          "How many to time. By default 5; 3 for fan-out; 40 for backlog; 100 for sustained; 1200"
+              + " for night.")
   @Nullable Integer exposures;
 
-  @Option(names = "--warm-ups", paramLabel = "N", description = "Exposures before those, which are shown and checked but not counted.")
+  @Option(
+      names = "--warm-ups",
+      paramLabel = "N",
+      description = "Exposures before those, which are shown and checked but not counted.")
   int warmUps = 2;
 
-  @Option(names = "--interval", paramLabel = "SECONDS", description = "The pause before each exposure; for night, the time from one to the next.")
+  @Option(
+      names = "--interval",
+      paramLabel = "SECONDS",
+      description = "The pause before each exposure; for night, the time from one to the next.")
   double intervalSeconds = 0.5;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Picks the sky, the detections and the filters.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Picks the sky, the detections and the filters.")
   long seed = 1;
 
-  @Option(names = "--history", paramLabel = "hit|all", description = "Which objects get deep histories: those that will be hit, or all, which loads six times as much.")
+  @Option(
+      names = "--history",
+      paramLabel = "hit|all",
+      description =
+          "Which objects get deep histories: those that will be hit, or all, which loads six times"
+              + " as much.")
   History history = History.HIT;
 
-  @Option(names = "--scale", paramLabel = "FACTOR", description = "Multiplies the detections and objects of a field.")
+  @Option(
+      names = "--scale",
+      paramLabel = "FACTOR",
+      description = "Multiplies the detections and objects of a field.")
   double scale = 1;
 
-  @Option(names = "--extra-objects", paramLabel = "N", description = "Objects to found elsewhere on the sky first.")
+  @Option(
+      names = "--extra-objects",
+      paramLabel = "N",
+      description = "Objects to found elsewhere on the sky first.")
   int extraObjects;
 
   @Option(names = "--fields", paramLabel = "N", description = "The fields of the night.")
   int fields = 100;
 
-  @Option(names = "--past-visits", paramLabel = "N", description = "Visits to each field before the night, four days apart.")
+  @Option(
+      names = "--past-visits",
+      paramLabel = "N",
+      description = "Visits to each field before the night, four days apart.")
   int pastVisits = 15;
 
-  @Option(names = "--cold", description = "Drop the cluster's files from the page cache before each exposure, or before a continuous run.")
+  @Option(
+      names = "--cold",
+      description =
+          "Drop the cluster's files from the page cache before each exposure, or before a"
+              + " continuous run.")
   boolean cold;
 
-  @Option(names = "--kill", paramLabel = "leader|other", description = "Kill a node during each exposure, each time a little later after the acknowledgment; or once, in the largest exposure of a continuous run's second half.")
+  @Option(
+      names = "--kill",
+      paramLabel = "leader|other",
+      description =
+          "Kill a node during each exposure, each time a little later after the acknowledgment; or"
+              + " once, in the largest exposure of a continuous run's second half.")
   @Nullable Victim kill;
 
-  @Option(names = "--pause", paramLabel = "leader|other", description = "The same, but freeze the node.")
+  @Option(
+      names = "--pause",
+      paramLabel = "leader|other",
+      description = "The same, but freeze the node.")
   @Nullable Victim pause;
 
-  @Option(names = "--look-ups", description = "Also time look-ups of alerts, light curves and 1-arcminute cones meanwhile.")
+  @Option(
+      names = "--look-ups",
+      description = "Also time look-ups of alerts, light curves and 1-arcminute cones meanwhile.")
   boolean lookUps;
 
-  @Option(names = "--after-exposure", paramLabel = "ID", description = "Use a cluster that is not empty: the benchmark's exposures are those after this one. Those already saved are not loaded again.")
+  @Option(
+      names = "--after-exposure",
+      paramLabel = "ID",
+      description =
+          "Use a cluster that is not empty: the benchmark's exposures are those after this one."
+              + " Those already saved are not loaded again.")
   @Nullable Long afterExposure;
 
-  @Option(names = "--clients", paramLabel = "N", description = "Spread the subscribers over this many machines, which all run the same command but for --client.")
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description =
+          "Spread the subscribers over this many machines, which all run the same command but for"
+              + " --client.")
   int clients = 1;
 
-  @Option(names = "--client", paramLabel = "I", description = "Which of them this is. Client 0 sends the exposures.")
+  @Option(
+      names = "--client",
+      paramLabel = "I",
+      description = "Which of them this is. Client 0 sends the exposures.")
   int client;
 
   public void validate() {
@@ -106,7 +172,12 @@ public final class BenchOptions {
         + (history == History.ALL ? ", all histories" : "")
         + (extraObjects > 0 ? ", " + extraObjects + " extra objects" : "")
         + (cold ? ", cold" : "")
-        + victim().map(who -> (kill == null ? ", pausing " : ", killing ") + (who == Victim.LEADER ? "the leader" : "another node")).orElse("");
+        + victim()
+            .map(
+                who ->
+                    (kill == null ? ", pausing " : ", killing ")
+                        + (who == Victim.LEADER ? "the leader" : "another node"))
+            .orElse("");
   }
 
   int scaled(int count) {

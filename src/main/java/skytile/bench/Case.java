@@ -35,7 +35,9 @@ public enum Case {
         .filter(each -> each.toString().equals(name))
         .findAny()
         .orElseThrow(
-            () -> new BadInput("no case '%s'; there are %s".formatted(name, Arrays.toString(values()))));
+            () ->
+                new BadInput(
+                    "no case '%s'; there are %s".formatted(name, Arrays.toString(values()))));
   }
 
   /** Whether exposures follow each other without waiting for the subscribers. */
@@ -52,7 +54,8 @@ public enum Case {
     Shape shape =
         switch (this) {
           case DEEP -> new Shape(detections / 2, detections / 2, detections / 2, 900, true, 180);
-          case YEAR_TEN -> new Shape(5 * detections, detections, detections * 4 / 5, 320, false, 3650);
+          case YEAR_TEN ->
+              new Shape(5 * detections, detections, detections * 4 / 5, 320, false, 3650);
           default -> new Shape(5 * detections, detections, detections * 4 / 5, 60, false, 180);
         };
     Position centre = new Position(360 * Seeds.uniform(seed, 0), 90 * Seeds.uniform(seed, 1) - 45);

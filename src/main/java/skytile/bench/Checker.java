@@ -69,7 +69,9 @@ final class Checker {
           .check(
               got.alerts() == expected.alerts() ? Promise.REDELIVERY : Promise.ONE_ALERT,
               got.equals(expected),
-              () -> "the timed stream of %s was %s, not %s".formatted(interest.query(), got, expected));
+              () ->
+                  "the timed stream of %s was %s, not %s"
+                      .formatted(interest.query(), got, expected));
     }
     return timings;
   }
@@ -90,7 +92,7 @@ final class Checker {
               due.entrySet().parallelStream()
                   .filter(each -> !(each.getKey() instanceof Interest.Part))
                   .forEach(each -> add(each.getKey(), alerts, seen, each.getValue()));
-seen.stream().mapToLong(Seen::nHistory).filter(n -> n > 0).forEach(histories);
+              seen.stream().mapToLong(Seen::nHistory).filter(n -> n > 0).forEach(histories);
             });
     verifier.expectAll(List.of(whole), id, id);
     checkParts(id, due);
@@ -173,7 +175,8 @@ seen.stream().mapToLong(Seen::nHistory).filter(n -> n > 0).forEach(histories);
     return batch;
   }
 
-  private static void add(Interest interest, List<StreamEvent.Alert> alerts, List<Seen> seen, Tally due) {
+  private static void add(
+      Interest interest, List<StreamEvent.Alert> alerts, List<Seen> seen, Tally due) {
     IntStream.range(0, alerts.size())
         .filter(i -> !(interest instanceof Interest.Filter f) || f.selects().test(seen.get(i)))
         .forEach(i -> due.addAlert(ByteBuffer.wrap(alerts.get(i).bytes())));
@@ -185,6 +188,14 @@ seen.stream().mapToLong(Seen::nHistory).filter(n -> n > 0).forEach(histories);
 
   private static Sent sent(Exposure e) {
     return new Sent(
-        e.id(), e.mjd(), e.band().letter(), e.keys(), e.ra(), e.dec(), e.flux(), e.fluxErr(), e.flags());
+        e.id(),
+        e.mjd(),
+        e.band().letter(),
+        e.keys(),
+        e.ra(),
+        e.dec(),
+        e.flux(),
+        e.fluxErr(),
+        e.flags());
   }
 }

@@ -44,7 +44,9 @@ final class ChunkedBody implements Closeable {
     Socket plain = socket.socket();
     plain.connect(new InetSocketAddress(node.getHost(), port), CONNECT_TIMEOUT_MILLIS);
     Socket wire =
-        tls ? cluster.tls().getSocketFactory().createSocket(plain, node.getHost(), port, true) : plain;
+        tls
+            ? cluster.tls().getSocketFactory().createSocket(plain, node.getHost(), port, true)
+            : plain;
     in = tls ? Channels.newChannel(wire.getInputStream()) : socket;
     String request = "GET " + target + " HTTP/1.1\r\nHost: " + node.getAuthority() + "\r\n\r\n";
     wire.getOutputStream().write(request.getBytes(US_ASCII));

@@ -54,7 +54,8 @@ sealed interface Interest {
             case 0 -> {
               double least = top(snrs, share / 0.75);
               yield new Filter(
-                  "snr > " + least + " AND nHistory >= 3", a -> snr(a) > least && a.nHistory() >= 3);
+                  "snr > " + least + " AND nHistory >= 3",
+                  a -> snr(a) > least && a.nHistory() >= 3);
             }
             case 1 -> {
               double least = top(snrs, share / 0.2);

@@ -50,7 +50,8 @@ final class LookUps implements AutoCloseable {
         .map(
             each ->
                 "look-up of %s: %s, of %d"
-                    .formatted(each.getKey(), Spread.of(each.getValue().doubleStream()).in(" ms"), turns))
+                    .formatted(
+                        each.getKey(), Spread.of(each.getValue().doubleStream()).in(" ms"), turns))
         .toList();
   }
 
@@ -64,7 +65,8 @@ final class LookUps implements AutoCloseable {
       JsonNode alert = timed(turn, "an alert", "/v1/alerts/" + alertId);
       String objectId = alert.required("objectId").asText();
       JsonNode object = timed(turn + 1, "a light curve", "/v1/objects/" + objectId);
-      String cone = "/v1/objects?radius=60&ra=%s&dec=%s".formatted(exposure.ra()[row], exposure.dec()[row]);
+      String cone =
+          "/v1/objects?radius=60&ra=%s&dec=%s".formatted(exposure.ra()[row], exposure.dec()[row]);
       JsonNode near = timed(turn + 2, "a cone", cone);
       if (!alert.required("alertId").asText().equals(alertId)
           || !object.required("detections").findValuesAsText("detectionId").contains(alertId)
@@ -78,8 +80,11 @@ final class LookUps implements AutoCloseable {
 
   private JsonNode timed(int turn, String what, String target) throws InterruptedException {
     long startNanos = System.nanoTime();
-    Reply reply = nodes.get(turn % nodes.size()).get(target, "application/json", Duration.ofMinutes(1));
-    millis.computeIfAbsent(what, _ -> new DoubleArrayList()).add((System.nanoTime() - startNanos) / 1e6);
+    Reply reply =
+        nodes.get(turn % nodes.size()).get(target, "application/json", Duration.ofMinutes(1));
+    millis
+        .computeIfAbsent(what, _ -> new DoubleArrayList())
+        .add((System.nanoTime() - startNanos) / 1e6);
     if (reply.status() != 200) {
       throw new Unavailable("the look-up of " + target + " failed: " + reply);
     }

@@ -17,7 +17,8 @@ final class Night implements Workload {
   private final int pastVisits;
 
   Night(long seed, int detections, int fields, int pastVisits) {
-    this.survey = new Survey(new Plan(seed, detections, fields, Math.ceilDiv(fields, 100), 1, 1, false));
+    this.survey =
+        new Survey(new Plan(seed, detections, fields, Math.ceilDiv(fields, 100), 1, 1, false));
     this.pastVisits = pastVisits;
   }
 

@@ -40,7 +40,8 @@ final class PlainSockets {
       long startNanos = System.nanoTime();
       for (Future<Long> end : threads.invokeAll(ends)) {
         if (end.get() != bytes) {
-          throw new IOException("a plain socket carried %d bytes of %d".formatted(end.get(), bytes));
+          throw new IOException(
+              "a plain socket carried %d bytes of %d".formatted(end.get(), bytes));
         }
       }
       return (System.nanoTime() - startNanos) / 1e9;

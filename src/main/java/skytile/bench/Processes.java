@@ -51,7 +51,7 @@ final class Processes {
   }
 
   double matchRadiusArcsec() {
-    return cluster.node(0).settings().charter().radiusArcsec();
+    return cluster.node(0).settings().charter().matchRadiusArcsec();
   }
 
   /** Only this cluster's files go: nobody else's cache is touched. */

@@ -34,7 +34,9 @@ record Programme(Case which, Script script, BenchOptions options, Stage stage) {
       long id = from + i;
       // Nobody knows the worst moment beforehand, so the moments sweep the usual wait.
       Duration delay = usual.multipliedBy(i).dividedBy(count);
-      rounds.add(stage.play(single(id, false, victim().map(node -> new Stage.Fault(node, id, delay, true)))));
+      rounds.add(
+          stage.play(
+              single(id, false, victim().map(node -> new Stage.Fault(node, id, delay, true)))));
     }
     return rounds;
   }
@@ -46,15 +48,20 @@ record Programme(Case which, Script script, BenchOptions options, Stage stage) {
   private Stage.Bill continuous(long from, int count) throws InterruptedException {
     long until = from + count - 1 + (which == Case.BACKLOG ? NEW_BEHIND_A_BACKLOG : 0);
     long firstPaced = which == Case.NIGHT ? from : from + count - 1;
-    LongUnaryOperator dueNanos = id -> (long) (Math.max(0, id - firstPaced) * options.intervalSeconds * 1e9);
-    LongFunction<Upload> uploads = which == Case.NIGHT ? script::upload : madeBeforehand(from, until);
+    LongUnaryOperator dueNanos =
+        id -> (long) (Math.max(0, id - firstPaced) * options.intervalSeconds * 1e9);
+    LongFunction<Upload> uploads =
+        which == Case.NIGHT ? script::upload : madeBeforehand(from, until);
     return new Stage.Bill(
         false,
         from,
         until,
         uploads,
         dueNanos,
-        victim().map(node -> new Stage.Fault(node, peak(from + count / 2, until), Duration.ZERO, false)));
+        victim()
+            .map(
+                node ->
+                    new Stage.Fault(node, peak(from + count / 2, until), Duration.ZERO, false)));
   }
 
   /** So that making them takes no cores from the cluster while it is timed. */
@@ -82,6 +89,8 @@ record Programme(Case which, Script script, BenchOptions options, Stage stage) {
     }
     int leader = stage.client().status().json().required("leader").asInt();
     int nodes = stage.client().endpoints().nodes().size();
-    return options.victim().map(who -> who == BenchOptions.Victim.LEADER ? leader : (leader + 1) % nodes);
+    return options
+        .victim()
+        .map(who -> who == BenchOptions.Victim.LEADER ? leader : (leader + 1) % nodes);
   }
 }

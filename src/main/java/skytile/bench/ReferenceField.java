@@ -44,7 +44,9 @@ final class ReferenceField implements Workload {
   private final float[] north;
   private final BitSet occupied = new BitSet();
 
-  /** Without {@code allHistories}, every timed exposure hits the same objects, the only deep ones. */
+  /**
+   * Without {@code allHistories}, every timed exposure hits the same objects, the only deep ones.
+   */
   ReferenceField(long seed, Position centre, Shape shape, boolean allHistories) {
     this.seed = seed;
     this.shape = shape;
@@ -131,7 +133,8 @@ final class ReferenceField implements Workload {
 
   /** Whether a detection here is sure to be beyond the match radius of every known object. */
   private boolean isClear(int cell) {
-    return IntStream.range(0, 9).noneMatch(i -> occupied.get(cell + (i / 3 - 1) * CELLS + i % 3 - 1));
+    return IntStream.range(0, 9)
+        .noneMatch(i -> occupied.get(cell + (i / 3 - 1) * CELLS + i % 3 - 1));
   }
 
   private static int cell(double[] place) {
@@ -147,7 +150,8 @@ final class ReferenceField implements Workload {
         Kind.VARIABLE,
         Camera.chip(x, y),
         plane
-            .direction(random.nextGaussian(x, SCATTER_ARCSEC), random.nextGaussian(y, SCATTER_ARCSEC))
+            .direction(
+                random.nextGaussian(x, SCATTER_ARCSEC), random.nextGaussian(y, SCATTER_ARCSEC))
             .position(),
         (float) ((random.nextInt(3) == 0 ? -5 : 5) * noise / random.nextDouble(0.0005, 1)),
         (float) noise,

@@ -19,7 +19,9 @@ final class Report {
             timing.detections(),
             uploaded ? "%.3f".formatted(timing.uploadSeconds()) : "",
             timing.waitSeconds(),
-            cores.isPresent() && timing.round().receipts().size() == 1 ? "%.2f".formatted(cores.getAsDouble()) : "",
+            cores.isPresent() && timing.round().receipts().size() == 1
+                ? "%.2f".formatted(cores.getAsDouble())
+                : "",
             timing.round().warmUp() ? "  warm-up" : "")
         .stripTrailing();
   }
@@ -36,28 +38,42 @@ final class Report {
             sum(timings, Timing::bytes) / alerts,
             filtered == 0
                 ? ""
-                : "; a filter takes %.2f%%".formatted(100 * sum(timings, Timing::selected) / alerts / filtered));
+                : "; a filter takes %.2f%%"
+                    .formatted(100 * sum(timings, Timing::selected) / alerts / filtered));
   }
 
   /** {@code count} leaves out the new exposures behind a backlog. */
   static List<String> figures(Case which, List<Timing> timings, int count, boolean uploaded) {
     List<String> lines = new ArrayList<>();
     if (uploaded) {
-      lines.add("upload: " + Spread.of(timings.stream().mapToDouble(Timing::uploadSeconds)).in(" s"));
+      lines.add(
+          "upload: " + Spread.of(timings.stream().mapToDouble(Timing::uploadSeconds)).in(" s"));
     }
     lines.add("wait: " + waits(timings).in(" s"));
     if (which.isContinuous()) {
       List<Timing> run = timings.subList(0, count);
-      long startNanos = run.stream().mapToLong(each -> each.receipt().sentNanos()).min().orElseThrow();
-      double seconds = (run.stream().mapToLong(Timing::heldNanos).max().orElseThrow() - startNanos) / 1e9;
+      long startNanos =
+          run.stream().mapToLong(each -> each.receipt().sentNanos()).min().orElseThrow();
+      double seconds =
+          (run.stream().mapToLong(Timing::heldNanos).max().orElseThrow() - startNanos) / 1e9;
       long detections = sum(run, Timing::detections);
       lines.add(
           "total: %.3f s for %d exposures with %,d detections, %.0f detections/s"
               .formatted(seconds, count, detections, detections / seconds));
-      timings.getFirst().round().coreSeconds().ifPresent(
-          cores -> lines.add("core-seconds: %.1f in all, %.3f an exposure".formatted(cores, cores / timings.size())));
+      timings
+          .getFirst()
+          .round()
+          .coreSeconds()
+          .ifPresent(
+              cores ->
+                  lines.add(
+                      "core-seconds: %.1f in all, %.3f an exposure"
+                          .formatted(cores, cores / timings.size())));
     } else if (timings.getFirst().round().coreSeconds().isPresent()) {
-      lines.add("core-seconds: " + Spread.of(timings.stream().mapToDouble(t -> t.round().coreSeconds().orElseThrow())).in(""));
+      lines.add(
+          "core-seconds: "
+              + Spread.of(timings.stream().mapToDouble(t -> t.round().coreSeconds().orElseThrow()))
+                  .in(""));
     }
     return lines;
   }

@@ -11,7 +11,8 @@ import skytile.survey.Player.Receipt;
  * @param tallies one for each subscriber
  * @param coreSeconds of all nodes together, if they are on this machine
  */
-record Round(boolean warmUp, List<Receipt> receipts, List<Tally> tallies, OptionalDouble coreSeconds) {
+record Round(
+    boolean warmUp, List<Receipt> receipts, List<Tally> tallies, OptionalDouble coreSeconds) {
   /** From the last acknowledgment until every subscriber had everything. */
   Duration wholeWait() {
     long savedNanos = receipts.getLast().savedNanos();

@@ -14,11 +14,13 @@ import skytile.survey.Uploads;
  *
  * @param afterExposure the id before the script's first
  */
-record Script(long seed, long afterExposure, double firstMjd, int ballastFields, Workload workload) {
+record Script(
+    long seed, long afterExposure, double firstMjd, int ballastFields, Workload workload) {
   static final int BALLAST_OBJECTS = 400_000;
   static final int MAX_BALLAST_FIELDS = 480;
   private static final int BALLAST_PER_RING = 40;
-  private static final List<Band> BANDS = List.of(Band.R, Band.G, Band.I, Band.R, Band.Z, Band.U, Band.Y);
+  private static final List<Band> BANDS =
+      List.of(Band.R, Band.G, Band.I, Band.R, Band.Z, Band.U, Band.Y);
 
   long firstOfWorkload() {
     return afterExposure + ballastFields + 1;

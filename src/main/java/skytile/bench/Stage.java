@@ -22,7 +22,8 @@ import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /** Plays one round: seats the audience, sends the exposures on time, and deals any fault. */
-record Stage(Client client, Optional<Processes> processes, BenchOptions options, List<Interest> interests) {
+record Stage(
+    Client client, Optional<Processes> processes, BenchOptions options, List<Interest> interests) {
   private static final Duration POLL = Duration.ofMillis(2);
 
   /**
@@ -47,7 +48,8 @@ record Stage(Client client, Optional<Processes> processes, BenchOptions options,
     bill.fault.filter(Fault::spareSubscribers).ifPresent(fault -> nodes.remove(fault.node));
     // Moving on by a node each round keeps a lone subscriber from always having the leader.
     int firstNode = (int) (bill.from % nodes.size()) + options.client * interests.size();
-    try (Audience audience = new Audience(client, nodes, firstNode, interests, bill.from, bill.until)) {
+    try (Audience audience =
+        new Audience(client, nodes, firstNode, interests, bill.from, bill.until)) {
       audience.awaitConnected();
       if (options.client != 0) {
         return new Round(bill.warmUp, overhear(bill), audience.awaitEnd(), OptionalDouble.empty());
@@ -118,7 +120,8 @@ record Stage(Client client, Optional<Processes> processes, BenchOptions options,
     List<Receipt> receipts = new ArrayList<>();
     long unsavedNanos = System.nanoTime();
     if (client.status().lastSaved() >= bill.from) {
-      throw new BadInput("exposure %d came before this client was ready; raise --interval".formatted(bill.from));
+      throw new BadInput(
+          "exposure %d came before this client was ready; raise --interval".formatted(bill.from));
     }
     for (long next = bill.from; next <= bill.until; Thread.sleep(POLL)) {
       long askedNanos = System.nanoTime();
@@ -131,6 +134,8 @@ record Stage(Client client, Optional<Processes> processes, BenchOptions options,
   }
 
   private OptionalDouble coreSeconds() throws IOException {
-    return processes.isEmpty() ? OptionalDouble.empty() : OptionalDouble.of(processes.get().coreSeconds());
+    return processes.isEmpty()
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(processes.get().coreSeconds());
   }
 }

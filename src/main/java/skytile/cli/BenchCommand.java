@@ -40,7 +40,10 @@ final class BenchCommand implements Callable<Integer> {
 
   @Mixin private SetOption settings = new SetOption();
 
-  @Option(names = "--scratch", paramLabel = "DIR", description = "Where a new cluster's data goes. It should be on a real disk.")
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description = "Where a new cluster's data goes. It should be on a real disk.")
   private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();

@@ -1,12 +1,12 @@
 package skytile.survey;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -23,7 +23,10 @@ import skytile.world.Unavailable;
  * @param receipts hears of each acknowledgment at once, and so perhaps out of order, one at a time
  */
 public record Player(
-    LongFunction<Upload> uploads, LongUnaryOperator dueNanos, Sender sender, Consumer<Receipt> receipts) {
+    LongFunction<Upload> uploads,
+    LongUnaryOperator dueNanos,
+    Sender sender,
+    Consumer<Receipt> receipts) {
   public static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final int AT_ONCE = 6;
 
@@ -43,7 +46,8 @@ public record Player(
   /** Returns once all are saved, and throws if one will not be. */
   public void play(long fromId, long untilId) throws InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();
-    ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("player").daemon().factory());
+    ExecutorService threads =
+        Executors.newCachedThreadPool(Thread.ofPlatform().name("player").daemon().factory());
     try {
       Queue<Future<?>> open = new ArrayDeque<>();
       for (long next = fromId; next <= untilId || !open.isEmpty(); open.remove().get()) {
@@ -57,7 +61,8 @@ public record Player(
     }
   }
 
-  private Receipt play(Upload upload, long earlierInRun, long startNanos) throws InterruptedException {
+  private Receipt play(Upload upload, long earlierInRun, long startNanos)
+      throws InterruptedException {
     long id = upload.exposureId();
     TimeUnit.NANOSECONDS.sleep(startNanos + dueNanos.applyAsLong(id) - System.nanoTime());
     long sentNanos = System.nanoTime();

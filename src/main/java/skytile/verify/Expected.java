@@ -8,7 +8,6 @@ import static skytile.verify.Promise.REDELIVERY;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /** What each alert of one saved exposure must say, and the bytes that it first came with. */
 final class Expected {
@@ -30,7 +29,7 @@ final class Expected {
     fullBytes = new long[sent.size()];
     lightBytes = new long[sent.size()];
     Comparator<Integer> order = Catalog.strongestFirst(sent);
-    Map<Catalog.Known, Integer> strongest = new IdentityHashMap<>(sent.size());
+    IdentityHashMap<Catalog.Known, Integer> strongest = new IdentityHashMap<>(sent.size());
     for (int row = 0; row < sent.size(); row++) {
       strongest.merge(objects[row], row, (a, b) -> order.compare(a, b) < 0 ? a : b);
     }
