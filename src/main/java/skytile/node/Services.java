@@ -2,6 +2,7 @@ package skytile.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.cluster.Member;
@@ -25,6 +26,7 @@ import skytile.stream.Streams;
 import skytile.tile.Shards;
 import skytile.tile.TileOwner;
 import skytile.tile.TileSettings;
+import skytile.world.Futures;
 import skytile.world.Network;
 import skytile.world.World;
 
@@ -89,11 +91,16 @@ public final class Services {
   }
 
   public void start() {
+    start(CompletableFuture.completedFuture(null));
+  }
+
+  /** Starts, but leaves the shards on disk alone until they are cleared for use. */
+  public void start(CompletableFuture<Void> shardsCleared) {
+    Futures.listen(world.loop(), shardsCleared, _ -> owner.start(), _ -> {});
     world
         .loop()
         .execute(
             () -> {
-              owner.start();
               heartbeat.start(owner.shards()::reports);
               controller.start();
             });

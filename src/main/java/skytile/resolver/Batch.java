@@ -13,11 +13,11 @@ import skytile.tile.AnchorService.Patches;
  * Consecutive exposures that are resolved on one answer from the tiles. Each is also offered the
  * objects that the earlier ones found, so the result is that of resolving them one by one.
  */
-final class Batch {
+public final class Batch {
   private final List<Association> exposures;
   private final Map<Integer, Patches> patches = new TreeMap<>();
 
-  Batch(Charter charter, List<Association> exposures) {
+  public Batch(Charter charter, List<Association> exposures) {
     this.exposures = exposures;
     long[] ranges =
         exposures.size() == 1
@@ -37,16 +37,16 @@ final class Batch {
   }
 
   /** The shards that may hold an object within the radius of some detection. */
-  List<Integer> shards() {
+  public List<Integer> shards() {
     return List.copyOf(patches.keySet());
   }
 
-  List<Patches> patches(List<Integer> shards) {
+  public List<Patches> patches(List<Integer> shards) {
     return shards.stream().map(patches::get).toList();
   }
 
   /** The object of every detection, in order, given each shard's anchors. */
-  long[] decide(List<long[]> proposed) {
+  public long[] decide(List<long[]> proposed) {
     long[] anchors = sortedDistinct(proposed);
     LongArrayList objectIds = new LongArrayList();
     for (int i = 0; i < exposures.size(); i++) {

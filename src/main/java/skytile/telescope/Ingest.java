@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
@@ -53,6 +54,23 @@ public final class Ingest {
       plan.fresh().forEach(step -> report.result(describe(staged, step)));
       report.result(summary("would save", plan));
     }
+  }
+
+  /** Reads and checks the files, then hands over what they would put into an empty cluster. */
+  public static void offline(List<Path> paths, Intake intake, Report report, Taker taker)
+      throws IOException {
+    try (Staged staged = Staged.read(tableFiles(paths, report), intake, report)) {
+      List<Step> steps = Plan.of(staged.groups(), Collections.emptyNavigableMap(), intake).fresh();
+      steps.stream()
+          .filter(Step::isRenumbered)
+          .forEach(step -> report.result(describe(staged, step)));
+      taker.take(steps.stream().map(step -> staged.exposure(step.group(), step.id())));
+    }
+  }
+
+  /** Takes exposures in the order of their ids. */
+  public interface Taker {
+    void take(Stream<Exposure> exposures) throws IOException;
   }
 
   private static List<Path> tableFiles(List<Path> paths, Report report) throws IOException {

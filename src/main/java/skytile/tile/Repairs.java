@@ -77,7 +77,7 @@ final class Repairs {
   }
 
   private CompletableFuture<Void> copy(Replica replica, long asOf, Store.Replacement into) {
-    return ShardCopy.run(peers, world.background(), replica.shard, asOf, into)
+    return ShardCopy.run(ShardCopy.from(peers), world.background(), replica.shard, asOf, into)
         .thenComposeAsync(
             _ -> shards.watch().until(() -> !replica.busy, WAIT_FOR_APPEND), world.loop())
         .thenCompose(

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import skytile.cluster.Replicas;
 import skytile.cluster.Request;
+import skytile.store.LightCurves;
 import skytile.store.Store;
 import skytile.store.Visit;
 import skytile.world.Futures;
@@ -17,70 +18,105 @@ import skytile.world.Futures;
  * each light curve is whole on one.
  */
 public final class ShardCopy {
-  private static final int FULL_PAGE = 1 << 15;
+  /** Where pages come from. A failure is in the future, and is never thrown. */
+  public interface Source {
+    CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page);
+
+    CompletableFuture<ShardPages.VisitPage> visits(ShardPages.CopyVisits page);
+  }
+
+  public static final int FULL_PAGE = 1 << 15;
   private static final Replicas.Patience PATIENCE =
       new Replicas.Patience(Duration.ofSeconds(3), Duration.ofSeconds(5));
 
-  private final Replicas replicas;
+  private final Source source;
   private final Executor writer;
   private final int shard;
   private final long asOf;
-  private final Store.Replacement into;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private int pageSize = FULL_PAGE;
 
-  private ShardCopy(
-      Replicas replicas, Executor writer, int shard, long asOf, Store.Replacement into) {
-    this.replicas = replicas;
+  private ShardCopy(Source source, Executor writer, int shard, long asOf) {
+    this.source = source;
     this.writer = writer;
     this.shard = shard;
     this.asOf = asOf;
-    this.into = into;
+  }
+
+  public static Source from(Replicas replicas) {
+    return new Source() {
+      @Override
+      public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page) {
+        return ask(page.shard(), page);
+      }
+
+      @Override
+      public CompletableFuture<ShardPages.VisitPage> visits(ShardPages.CopyVisits page) {
+        return ask(page.shard(), page);
+      }
+
+      private <R> CompletableFuture<R> ask(int shard, Request<R> request) {
+        return replicas.ask(List.of(shard), PATIENCE, _ -> request).thenApply(List::getFirst);
+      }
+    };
   }
 
   /** Fills the replacement, and leaves it to the caller to commit or close. */
   public static CompletableFuture<Void> run(
-      Replicas replicas, Executor writer, int shard, long asOf, Store.Replacement into) {
-    ShardCopy copy = new ShardCopy(replicas, writer, shard, asOf, into);
-    copy.curves(0);
+      Source source, Executor writer, int shard, long asOf, Store.Replacement into) {
+    return lightCurves(source, writer, shard, asOf, into::addLightCurves)
+        .thenCompose(
+            _ -> {
+              ShardCopy copy = new ShardCopy(source, writer, shard, asOf);
+              copy.visits(1, into::addVisit);
+              return copy.done;
+            });
+  }
+
+  /** Reads the light curves alone, by rising object id. */
+  public static CompletableFuture<Void> lightCurves(
+      Source source, Executor writer, int shard, long asOf, Consumer<LightCurves> into) {
+    ShardCopy copy = new ShardCopy(source, writer, shard, asOf);
+    copy.curves(0, into);
     return copy.done;
   }
 
-  private void curves(long from) {
+  private void curves(long from, Consumer<LightCurves> into) {
     page(
-        new ShardPages.CopyCurves(shard, asOf, from, pageSize),
-        () -> curves(from),
+        source.curves(new ShardPages.CopyCurves(shard, asOf, from, pageSize)),
+        () -> curves(from, into),
         page -> {
           if (page.next() == ShardPages.END) {
-            visits(1);
-          } else {
-            into.addLightCurves(page.curves());
-            curves(page.next());
-          }
-        });
-  }
-
-  private void visits(long from) {
-    page(
-        new ShardPages.CopyVisits(shard, asOf, from, pageSize),
-        () -> visits(from),
-        (List<Visit> page) -> {
-          page.forEach(into::addVisit);
-          if (page.isEmpty() || page.getLast().exposureId() == asOf) {
             done.complete(null);
           } else {
-            visits(page.getLast().exposureId() + 1);
+            into.accept(page.curves());
+            curves(page.next(), into);
           }
         });
   }
 
-  private <R> void page(Request<R> request, Runnable again, Consumer<R> write) {
+  private void visits(long from, Consumer<Visit> into) {
+    page(
+        source.visits(new ShardPages.CopyVisits(shard, asOf, from, pageSize)),
+        () -> visits(from, into),
+        page -> {
+          List<Visit> visits = page.visits();
+          visits.forEach(into);
+          if (visits.isEmpty() || visits.getLast().exposureId() == asOf) {
+            done.complete(null);
+          } else {
+            visits(visits.getLast().exposureId() + 1, into);
+          }
+        });
+  }
+
+  private <R> void page(CompletableFuture<R> asked, Runnable again, Consumer<R> write) {
     Futures.listen(
-        replicas.ask(List.of(shard), PATIENCE, _ -> request),
-        replies -> {
+        asked,
+        reply -> {
           pageSize = Math.min(FULL_PAGE, pageSize * 2);
           Futures.listen(
-              CompletableFuture.runAsync(() -> write.accept(replies.getFirst()), writer),
+              CompletableFuture.runAsync(() -> write.accept(reply), writer),
               _ -> {},
               done::completeExceptionally);
         },

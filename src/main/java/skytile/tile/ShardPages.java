@@ -26,7 +26,9 @@ public final class ShardPages {
 
   /** Asks for visits from an exposure on, with about this many detections. None is the end. */
   public record CopyVisits(int shard, long asOf, long fromExposureId, int detections)
-      implements Request<List<Visit>> {}
+      implements Request<VisitPage> {}
+
+  public record VisitPage(List<Visit> visits) {}
 
   public static final long END = Long.MAX_VALUE;
   private static final int PAGE_BYTES = 4 << 20;
@@ -43,13 +45,14 @@ public final class ShardPages {
         CopyVisits.class,
         page ->
             shards.read(
-                page.shard(),
-                page.asOf(),
-                world.background(),
-                store -> store.visits(page.fromExposureId(), page.asOf(), page.detections())));
+                page.shard(), page.asOf(), world.background(), store -> visits(store, page)));
   }
 
-  private static CurvePage curves(ShardStore store, CopyCurves page) {
+  public static VisitPage visits(ShardStore store, CopyVisits page) {
+    return new VisitPage(store.visits(page.fromExposureId(), page.asOf(), page.detections()));
+  }
+
+  public static CurvePage curves(ShardStore store, CopyCurves page) {
     long[] ids = store.anchors(new long[] {page.fromObjectId(), END}, page.objects());
     int[] sizes = store.lightCurveBytes(ids);
     int count = 0;

@@ -14,6 +14,7 @@ public final class TileOwner {
   private final Assignments assignments;
   private final Upkeep upkeep;
   private final List<Integer> onDisk;
+  private boolean started;
 
   public TileOwner(
       World world,
@@ -30,7 +31,7 @@ public final class TileOwner {
     Follower follower =
         new Follower(world, survey.decided(), replicas, shards, 3 * settings.flushBytes());
     Repairs repairs = new Repairs(world, survey.decided(), replicas, store, shards);
-    heartbeat.onAnswer(() -> heartbeat.map().ifPresent(assignments::follow));
+    heartbeat.onAnswer(() -> heartbeat.map().filter(_ -> started).ifPresent(assignments::follow));
     survey.decided().onAdvance(repairs::advance);
     survey.decided().onAdvance(follower::advance);
     shards.onChange(repairs::advance);
@@ -40,8 +41,9 @@ public final class TileOwner {
     ShardPages.serve(world, peers, shards);
   }
 
-  /** For the control thread. */
+  /** Until this is called, on the control thread, no shard is opened. */
   public void start() {
+    started = true;
     assignments.start(onDisk);
     upkeep.start();
   }

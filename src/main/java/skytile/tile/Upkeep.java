@@ -19,6 +19,7 @@ import skytile.world.World;
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration TICK = Duration.ofMillis(250);
+  private static final int MERGE_STEPS_A_TURN = 16;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
 
   private final World world;
@@ -40,7 +41,7 @@ final class Upkeep {
     flushedNanos = world.loop().nanoTime();
     long scrubBytes = settings.scrubBytesPerSecond() * TICK.toMillis() / 1000;
     Chore flush = new Chore("flush", this::toFlush, ShardStore::flush, () -> mergeMayBeDue = true);
-    Chore merge = new Chore("merge", this::toMerge, Upkeep::mergeAll, () -> {});
+    Chore merge = new Chore("merge", this::toMerge, this::mergeAWhile, () -> {});
     Chore scrub = new Chore("scrub", this::toScrub, store -> store.scrub(scrubBytes), () -> {});
     world.loop().every(TICK, () -> List.of(flush, merge, scrub).forEach(Chore::begin));
   }
@@ -72,11 +73,14 @@ final class Upkeep {
     return whole.isEmpty() ? whole : List.of(whole.get(Math.floorMod(scrubTurn++, whole.size())));
   }
 
-  private static void mergeAll(ShardStore store) {
-    boolean merged;
-    do {
-      merged = store.merge();
-    } while (merged);
+  /** A large merge takes long, so it goes on in the next round, after the other shards' turns. */
+  private void mergeAWhile(ShardStore store) {
+    for (int step = 0; step < MERGE_STEPS_A_TURN; step++) {
+      if (!store.merge()) {
+        return;
+      }
+    }
+    world.loop().execute(() -> mergeMayBeDue = true);
   }
 
   /** One kind of work, done in rounds over the replicas that are due. */

@@ -1,0 +1,104 @@
+package skytile.archive;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import skytile.cluster.Charter;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.sky.Healpix;
+import skytile.sky.Position;
+import skytile.world.BadInput;
+
+/**
+ * A made-up catalog for trials at scale: one star at the centre of each of the first HEALPix cells
+ * of order 15, detected once, 2^20 to an exposure. Stars are 5 arcsec or more apart, so each founds
+ * an object whatever else is on the sky. That is what lets a node make its own shards alone.
+ */
+public record StarGrid(long objects) {
+  public static final StarGrid NONE = new StarGrid(0);
+
+  private static final int ORDER = 15;
+  private static final int ROW_BITS = 20;
+  private static final double MAX_RADIUS_ARCSEC = 4;
+  private static final double FIRST_MJD = 60_000;
+
+  /** The stars of one cell of the finest tile order, which are always in the same shard. */
+  private static final int ROWS_TOGETHER = 1 << (2 * (ORDER - Charter.MAX_TILE_ORDER));
+
+  public StarGrid {
+    if (objects < 0 || objects > Healpix.cellCount(ORDER)) {
+      throw new BadInput(
+          "a grid has 0 to %,d objects, not %,d".formatted(Healpix.cellCount(ORDER), objects));
+    }
+  }
+
+  /** Their ids are 1 to this. */
+  public int exposures() {
+    return (int) Math.ceilDiv(objects, 1L << ROW_BITS);
+  }
+
+  public void check(Charter charter) {
+    if (objects > 0 && charter.matchRadiusArcsec() > MAX_RADIUS_ARCSEC) {
+      throw new BadInput("a grid needs a match radius of at most " + MAX_RADIUS_ARCSEC + " arcsec");
+    }
+  }
+
+  /** The rows of an exposure that go to the wanted shards. */
+  Exposure exposure(int id, Charter charter, IntPredicate wanted) {
+    int size = (int) Math.min(1 << ROW_BITS, objects - cell(id, 0));
+    IntArrayList rows = new IntArrayList();
+    for (int first = 0; first < size; first += ROWS_TOGETHER) {
+      if (wanted.test(charter.shardOf(objectId(cell(id, first))))) {
+        for (int row = first; row < Math.min(size, first + ROWS_TOGETHER); row++) {
+          rows.add(row);
+        }
+      }
+    }
+    int[] keys = rows.toIntArray();
+    double[] ra = new double[keys.length];
+    double[] dec = new double[keys.length];
+    float[] flux = new float[keys.length];
+    float[] fluxErr = new float[keys.length];
+    for (int row = 0; row < keys.length; row++) {
+      long cell = cell(id, keys[row]);
+      Position position = Healpix.centre(objectId(cell));
+      ra[row] = position.raDeg();
+      dec[row] = position.decDeg();
+      flux[row] = 1000 + (int) (HashCommon.mix(cell) & 0xffff);
+    }
+    Arrays.fill(fluxErr, 200);
+    return new Exposure(
+        id, FIRST_MJD + id / 2880.0, Band.R, keys, ra, dec, flux, fluxErr, new int[keys.length]);
+  }
+
+  /** The object that each row of one of its exposures founds. */
+  long[] objectIds(Exposure rows) {
+    return Arrays.stream(rows.keys()).mapToLong(key -> objectId(cell(rows.id(), key))).toArray();
+  }
+
+  /** Its objects in these ranges of ids. */
+  long[] anchors(long[] ranges) {
+    LongArrayList found = new LongArrayList();
+    for (int range = 0; range < ranges.length; range += 2) {
+      long cell = Healpix.parent(ranges[range], ORDER);
+      for (; cell < objects && objectId(cell) < ranges[range + 1]; cell++) {
+        if (objectId(cell) >= ranges[range]) {
+          found.add(objectId(cell));
+        }
+      }
+    }
+    return found.toLongArray();
+  }
+
+  private static long cell(long exposureId, int key) {
+    return ((exposureId - 1) << ROW_BITS) + key;
+  }
+
+  /** A cell's last quarter begins at its centre. */
+  private static long objectId(long cell) {
+    return Healpix.firstId(ORDER + 1, 4 * cell + 3);
+  }
+}
