@@ -1,0 +1,26 @@
+package skytile.raft;
+
+import skytile.cluster.Request;
+import skytile.rejoin.Voter;
+
+/** Raft's messages. Their bytes, and those of their replies, are Ratis's own. */
+public final class Calls {
+  private Calls() {}
+
+  /**
+   * Entries to append; with none, asks whether the follower holds the entry that they would follow.
+   * Either way, success means that it has synced all of them.
+   */
+  public record Entries(Voter from, byte[] request) implements Request<byte[]> {}
+
+  /** Says that the leader lives, and what it has committed. It waits for no disk. */
+  public record Heartbeat(Voter from, byte[] request) implements Request<byte[]> {}
+
+  public record Vote(byte[] request) implements Request<byte[]> {}
+
+  /** The leader asks a follower to stand at once. */
+  public record Stand(byte[] request) implements Request<byte[]> {}
+
+  /** For a follower that is behind the leader's trim. */
+  public record Install(String cluster, Snapshot snapshot) implements Request<Boolean> {}
+}

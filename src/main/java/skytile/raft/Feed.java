@@ -1,0 +1,77 @@
+package skytile.raft;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import skytile.log.ReplicatedLog.Listener;
+import skytile.rejoin.Position;
+import skytile.world.Invariants;
+
+/**
+ * Calls the listener, one call at a time. Ratis replays from its snapshot each time that it starts
+ * within this process, and the listener sees none of that twice.
+ */
+final class Feed {
+  private final Listener listener;
+  private final Consumer<Throwable> stopNode;
+  private Position given = Position.FOUNDING;
+  private boolean leading;
+
+  Feed(Listener listener, Consumer<Throwable> stopNode) {
+    this.listener = listener;
+    this.stopNode = stopNode;
+  }
+
+  synchronized void restore(Snapshot snapshot) {
+    give(snapshot.position(), () -> listener.restore(snapshot.position().index(), snapshot.state()));
+  }
+
+  /** The log's own entries are empty. */
+  synchronized void apply(Position at, ByteString entry) {
+    give(
+        at,
+        () -> {
+          if (!entry.isEmpty()) {
+            listener.apply(at.index(), entry.toByteArray());
+          }
+        });
+  }
+
+  private void give(Position at, Runnable call) {
+    guarded(
+        () -> {
+          if (at.index() > given.index()) {
+            call.run();
+            given = at;
+          } else {
+            Invariants.check(
+                at.term() <= given.term(),
+                "no applied entry is replaced, unless an operator gave it up: then start again");
+          }
+        });
+  }
+
+  /** The lead is checked under the lock, because its loss is announced from another thread. */
+  synchronized void leading(long term, BooleanSupplier stillLeads) {
+    if (stillLeads.getAsBoolean()) {
+      leading = true;
+      guarded(() -> listener.leading(term));
+    }
+  }
+
+  synchronized void following() {
+    if (leading) {
+      leading = false;
+      guarded(listener::following);
+    }
+  }
+
+  private void guarded(Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException | Error bug) {
+      stopNode.accept(bug);
+      throw bug;
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package skytile.raft;
+
+import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.NOT_LEADER;
+import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.SUCCESS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.cluster.Request;
+import skytile.log.ReplicatedLog;
+import skytile.rejoin.Position;
+import skytile.rejoin.Voter;
+import skytile.world.Futures;
+
+/**
+ * Sends a leader's log to one follower, from a thread of its own. Unlike Ratis's own, it tells of a
+ * commit at once, and believes a follower that says it holds less than it did.
+ *
+ * <p>It <b>probes</b>, one empty call at a time, until it knows where the two logs agree, and then
+ * <b>streams</b> a window of entries. Any failure or mismatch starts a new round of probing, and
+ * replies from earlier rounds no longer steer it.
+ */
+final class Replicator extends LogAppenderBase {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
+  private static final long BEAT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration BEAT_PATIENCE = Duration.ofSeconds(3);
+  private static final Duration ENTRIES_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration SNAPSHOT_PATIENCE = Duration.ofMinutes(10);
+  private static final int WINDOW_CALLS = 4;
+  private static final int MAX_CALL_BYTES = ReplicatedLog.MAX_ENTRY_BYTES;
+
+  private final Session session;
+  private final FollowerInfo follower;
+  private final int node;
+  private final long term;
+  private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+  private final List<CompletableFuture<?>> open = new ArrayList<>();
+  private long round;
+  private boolean probing = true;
+  private long stepBack = 1;
+  private long resumeNanos = System.nanoTime();
+  private long beatNanos = System.nanoTime() - BEAT_NANOS;
+  private int openBeats;
+  private long toldCommit;
+  private long askedRead;
+  private volatile long confirmedRead;
+
+  Replicator(Session session, RaftServer.Division server, LeaderState leader, FollowerInfo info) {
+    super(server, leader, info);
+    this.session = session;
+    this.follower = info;
+    this.node = Protos.node(info.getId());
+    this.term = server.getInfo().getCurrentTerm();
+    info.setAttemptedToInstallSnapshot(); // or Ratis never counts a new voter as caught up
+  }
+
+  /** The last quorum read after whose start this follower still took this node for its leader. */
+  long confirmedRead() {
+    return confirmedRead;
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    if (events.isEmpty()) {
+      events.add(() -> {});
+    }
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    session.lead().add(this);
+    try {
+      while (isRunning() && !session.ending().isDone()) {
+        step();
+      }
+    } finally {
+      session.lead().remove(this);
+      restartRound();
+    }
+  }
+
+  private void step() throws InterruptedException {
+    Runnable event = events.poll(beatNanos + BEAT_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
+    try {
+      for (; event != null; event = events.poll()) {
+        event.run();
+      }
+      beat();
+      while (System.nanoTime() - resumeNanos >= 0
+          && open.size() < (probing ? 1 : WINDOW_CALLS)
+          && (probing || hasAppendEntries())) {
+        sendEntries();
+        beat();
+      }
+    } catch (RuntimeException e) { // Ratis would restart this as a follower that does not count
+      LOG.debug("a step towards node {} met a change of state", node, e);
+      beatNanos = System.nanoTime();
+      pause();
+    }
+  }
+
+  private void beat() {
+    long read = session.lead().lastRead();
+    long commit = Math.min(getRaftLog().getLastCommittedIndex(), follower.getMatchIndex());
+    boolean news = openBeats == 0 && (commit > toldCommit || read > askedRead);
+    if (news || System.nanoTime() - beatNanos >= BEAT_NANOS) {
+      byte[] request = request(session.positionAt(follower.getMatchIndex()), List.of());
+      beatNanos = System.nanoTime();
+      toldCommit = commit;
+      askedRead = read;
+      openBeats++;
+      long sentIn = round;
+      var reply = call(new Calls.Heartbeat(self(), request), BEAT_PATIENCE);
+      onReply(
+          reply,
+          answer -> {
+            confirmedRead = Math.max(confirmedRead, read);
+            session.lead().settleReads();
+            if (answer.getResult() != SUCCESS && sentIn == round) {
+              mismatch(answer);
+            }
+          });
+      Futures.whenDone(reply, () -> events.add(() -> openBeats--));
+    }
+  }
+
+  private void sendEntries() {
+    long first = follower.getNextIndex();
+    Optional<Position> previous = session.positionAt(first - 1);
+    if (previous.isEmpty()) {
+      restartRound();
+      follower.setNextIndex(session.base().index() + 1);
+      return;
+    }
+    List<LogEntryProto> entries = probing ? List.of() : readFrom(first);
+    long last = first - 1 + entries.size();
+    var reply = call(new Calls.Entries(self(), request(previous, entries)), ENTRIES_PATIENCE);
+    follower.setNextIndex(last + 1);
+    long sentIn = round;
+    onReply(
+        reply,
+        answer -> {
+          if (sentIn == round && answer.getResult() == SUCCESS) {
+            matched(last);
+          } else if (sentIn == round) {
+            mismatch(answer);
+          }
+        });
+    track(reply);
+  }
+
+  private List<LogEntryProto> readFrom(long first) {
+    List<LogEntryProto> entries = new ArrayList<>();
+    long end = getRaftLog().getNextIndex();
+    for (long index = first, bytes = 0; index < end; index++) {
+      try {
+        LogEntryProto entry = getRaftLog().get(index);
+        bytes += entry.getSerializedSize();
+        if (bytes > MAX_CALL_BYTES && !entries.isEmpty()) {
+          break;
+        }
+        entries.add(entry);
+      } catch (IOException e) {
+        session.failedToRead(index, e);
+        throw new IllegalStateException(e);
+      }
+    }
+    return entries;
+  }
+
+  private void matched(long index) {
+    probing = false;
+    stepBack = 1;
+    if (follower.updateMatchIndex(index)) {
+      getLeaderState().onFollowerSuccessAppendEntries(follower);
+    }
+  }
+
+  /** Steps back ever faster over entries that differ, but never into the follower's commits. */
+  private void mismatch(AppendEntriesReplyProto reply) {
+    long guess = Math.min(reply.getNextIndex(), follower.getNextIndex() - stepBack);
+    long next = Math.max(guess, reply.getFollowerCommit() + 1);
+    boolean stuck = probing && next >= follower.getNextIndex();
+    stepBack = Math.min(2 * stepBack, 1 << 20);
+    restartRound();
+    if (next <= follower.getMatchIndex()) {
+      follower.setSnapshotIndex(-1); // the only way to lower the match
+      toldCommit = 0;
+    }
+    long base = session.base().index();
+    boolean triedBase = follower.getNextIndex() <= base + 1 || reply.getNextIndex() <= base;
+    follower.setNextIndex(Math.clamp(next, base + 1, Math.max(base + 1, getRaftLog().getNextIndex())));
+    if (next <= base && triedBase) {
+      sendSnapshot();
+    } else if (stuck) {
+      pause();
+    }
+  }
+
+  private void sendSnapshot() {
+    Optional<Snapshot> snapshot = session.parts().folder().snapshot();
+    if (snapshot.isPresent()) {
+      String cluster = session.parts().settings().cluster().toString();
+      track(call(new Calls.Install(cluster, snapshot.get()), SNAPSHOT_PATIENCE));
+    } else {
+      session.end("the snapshot is damaged");
+    }
+  }
+
+  private byte[] request(Optional<Position> previous, List<LogEntryProto> entries) {
+    var request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(
+                follower, entries, previous.map(Protos::termIndex).orElse(null), 0);
+    Position committed = session.positionAt(request.getLeaderCommit()).orElse(Position.NONE);
+    session.parts().highWater().raise(term, committed, Position.NONE);
+    return request.toByteArray();
+  }
+
+  private Voter self() {
+    return session.parts().settings().voter();
+  }
+
+  private <R> CompletableFuture<R> call(Request<R> request, Duration patience) {
+    return session.parts().peers().call(node, request, patience);
+  }
+
+  /** Runs the step on this thread, if the follower answers and takes this node for its leader. */
+  private void onReply(CompletableFuture<byte[]> reply, Consumer<AppendEntriesReplyProto> step) {
+    Futures.listen(
+        reply,
+        bytes -> {
+          follower.updateLastRpcResponseTime();
+          events.add(
+              () -> {
+                var answer = Protos.parse(AppendEntriesReplyProto.parser(), bytes);
+                if (answer.getResult() == NOT_LEADER) {
+                  onFollowerTerm(answer.getTerm());
+                  pause();
+                } else {
+                  getLeaderState().onFollowerCommitIndex(follower, answer.getFollowerCommit());
+                  step.accept(answer);
+                }
+              });
+        },
+        _ -> {});
+  }
+
+  /** Counts the call against the window until it ends. */
+  private void track(CompletableFuture<?> call) {
+    open.add(call);
+    Futures.whenDone(
+        call,
+        () ->
+            events.add(
+                () -> {
+                  if (open.remove(call) && call.isCompletedExceptionally()) {
+                    pause();
+                  }
+                }));
+  }
+
+  private void pause() {
+    restartRound();
+    resumeNanos = System.nanoTime() + BEAT_NANOS / 2;
+  }
+
+  private void restartRound() {
+    round++;
+    probing = true;
+    open.forEach(call -> call.cancel(false));
+    open.clear();
+  }
+
+  @Override
+  public long getCallId() {
+    return 0; // only Ratis's own quorum reads need one
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return Comparator.naturalOrder();
+  }
+}

@@ -1,0 +1,214 @@
+package skytile.raft;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import skytile.rejoin.Position;
+import skytile.rejoin.Standing;
+import skytile.rejoin.Verdict;
+import skytile.world.Unavailable;
+
+/**
+ * One run of Ratis, from being let in by the guard until the first trouble. Nothing is mended
+ * within a session: it ends, and the {@link Keeper} starts the next from what is on disk.
+ */
+final class Session {
+  /** Why a session ended, and the snapshot that the next one must start from, if any. */
+  record Ending(String reason, Optional<Snapshot> replacement) {}
+
+  private static final int MAX_SYNC_WAIT_MILLIS = 2000;
+
+  private final Parts parts;
+  private final Verdict.Enter entry;
+  private final CompletableFuture<Ending> ending = new CompletableFuture<>();
+  private final Machine machine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final Lead lead;
+  private final Inbound inbound;
+  private final Object voteLock = new Object();
+  private @Nullable RaftStorageMetadata syncedVote;
+
+  Session(Parts parts, Verdict.Enter entry, Snapshot base) throws IOException {
+    this.parts = parts;
+    this.entry = entry;
+    this.machine = new Machine(this, parts, base);
+    RaftGroupId group = RaftGroupId.valueOf(parts.settings().cluster());
+    this.server =
+        RaftServer.newBuilder()
+            .setServerId(Protos.id(parts.settings().self().id()))
+            .setGroup(RaftGroup.valueOf(group, List.of()))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.forFolder(parts.folder().ratisRoot()))
+            .setParameters(new RatisRpc(this).parameters())
+            .setStateMachine(machine)
+            .build();
+    this.division = server.getDivision(group);
+    this.lead = new Lead(this, machine);
+    this.inbound = new Inbound(this);
+  }
+
+  void start() {
+    try {
+      server.start();
+    } catch (IOException | CompletionException e) {
+      end("the log cannot be opened: " + e);
+    }
+  }
+
+  Parts parts() {
+    return parts;
+  }
+
+  RaftServer.Division division() {
+    return division;
+  }
+
+  RaftLog log() {
+    return division.getRaftLog();
+  }
+
+  Lead lead() {
+    return lead;
+  }
+
+  Inbound inbound() {
+    return inbound;
+  }
+
+  CompletableFuture<Ending> ending() {
+    return ending;
+  }
+
+  void end(String reason) {
+    ending.complete(new Ending(reason, Optional.empty()));
+  }
+
+  boolean leads() {
+    return !ending.isDone() && division.getInfo().isLeader() && division.getInfo().isLeaderReady();
+  }
+
+  /** What the guard set, or what has been committed since. */
+  Position floor() {
+    return entry.floor().max(parts.highWater().mark().committed());
+  }
+
+  boolean isBelowFloor() {
+    return last().isBelow(floor());
+  }
+
+  Position base() {
+    return machine.base();
+  }
+
+  Position last() {
+    TermIndex last = log().getLastEntryTermIndex();
+    return last == null ? base() : base().max(Protos.position(last));
+  }
+
+  /** Empty if the log does not reach the index, or has been trimmed past it. */
+  Optional<Position> positionAt(long index) {
+    Position base = base();
+    return index == base.index()
+        ? Optional.of(base)
+        : Optional.ofNullable(log().getTermIndex(index)).map(Protos::position);
+  }
+
+  /** Waits for the sync: a floor set by an entry that a power cut then drops is never reached. */
+  Standing standing() throws InterruptedException {
+    Position floor = floor();
+    Position last = last();
+    long term = division.getInfo().getCurrentTerm();
+    for (int waited = 0; log().getFlushIndex() < last.index(); waited++) {
+      if (waited == MAX_SYNC_WAIT_MILLIS) {
+        throw new Unavailable("the log's disk is slow");
+      }
+      Thread.sleep(1);
+    }
+    int node = parts.settings().self().id();
+    return new Standing(
+        node, term, last, floor, Protos.voters(division.getRaftConf()), entry.starts());
+  }
+
+  /** Comes before any message that tells of this node's term or vote, or of entries it holds. */
+  void promise(long term, Position held) throws IOException {
+    synchronized (voteLock) {
+      RaftStorageMetadata vote = log().loadMetadata();
+      if (vote.getTerm() < term) {
+        throw new IOException("term " + term + " is not on disk");
+      }
+      if (!vote.equals(syncedVote)) {
+        parts.folder().syncNames();
+        syncedVote = vote;
+      }
+    }
+    parts.highWater().raise(term, held, Position.NONE);
+  }
+
+  /** Ratis may close itself, or fail to record a term and carry on. */
+  void checkHealth() throws IOException {
+    if (!division.getInfo().isAlive() || !log().isOpened()) {
+      end("Raft has closed itself");
+      return;
+    }
+    synchronized (division) { // Ratis changes and records its term under this lock
+      if (log().loadMetadata().getTerm() < division.getInfo().getCurrentTerm()) {
+        end("the term cannot be written");
+      }
+    }
+  }
+
+  byte[] read(long index) {
+    try {
+      var found = index <= log().getLastCommittedIndex() ? log().get(index) : null;
+      if (found != null) {
+        return found.getStateMachineLogEntry().getLogData().toByteArray();
+      }
+    } catch (IOException | RuntimeException e) {
+      failedToRead(index, e);
+    }
+    throw new Unavailable("this node's log does not hold entry " + index + " now");
+  }
+
+  /** A read also fails when its segment is trimmed under it, or its thread is interrupted. */
+  void failedToRead(long index, Exception failure) {
+    if (index > base().index() && !Thread.currentThread().isInterrupted()) {
+      end("entry " + index + " cannot be read: " + failure.getMessage());
+    }
+  }
+
+  synchronized void trim(long index, byte[] state) {
+    if (ending.isDone() || index <= base().index() || index > log().getLastCommittedIndex()) {
+      return;
+    }
+    try {
+      machine.saveSnapshot(positionAt(index).orElseThrow(), state);
+    } catch (UncheckedIOException e) {
+      throw new Unavailable("the log's snapshot cannot be written: " + e.getMessage());
+    }
+    var _ = log().purge(index);
+  }
+
+  /** Returns once nothing more is written to the folder. The session must have ended. */
+  synchronized void close() throws IOException, InterruptedException {
+    inbound.close();
+    parts.feed().following();
+    server.close();
+    while (division.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED) {
+      Thread.sleep(10); // Ratis was already closing itself, on another thread
+    }
+    lead.close();
+  }
+}
