@@ -23,7 +23,8 @@ final class Feed {
   }
 
   synchronized void restore(Snapshot snapshot) {
-    give(snapshot.position(), () -> listener.restore(snapshot.position().index(), snapshot.state()));
+    give(
+        snapshot.position(), () -> listener.restore(snapshot.position().index(), snapshot.state()));
   }
 
   /** The log's own entries are empty. */

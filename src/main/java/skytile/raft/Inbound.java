@@ -9,10 +9,7 @@ import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -149,7 +146,8 @@ final class Inbound {
   CompletableFuture<byte[]> stand(Calls.Stand call) {
     var request = Protos.parse(StartLeaderElectionRequestProto.parser(), call.request());
     return lane.submit(
-        () -> CompletableFuture.completedFuture(ratis().startLeaderElection(request).toByteArray()));
+        () ->
+            CompletableFuture.completedFuture(ratis().startLeaderElection(request).toByteArray()));
   }
 
   /** A snapshot is committed, so a log that lacks its position holds nothing more of worth. */

@@ -144,7 +144,10 @@ final class Keeper implements Inquiry.Subject {
     Thread scrub = Thread.ofPlatform().name("log-scrub").daemon().start(new Scrub(running));
     try {
       watch(running, entry);
-    } catch (IOException | UncheckedIOException | IllegalStateException | IllegalArgumentException e) {
+    } catch (IOException
+        | UncheckedIOException
+        | IllegalStateException
+        | IllegalArgumentException e) {
       running.end(e.toString()); // Ratis throws the last two once its log has closed
     } finally {
       running.end("the node is stopping");

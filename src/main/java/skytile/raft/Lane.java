@@ -13,12 +13,13 @@ final class Lane {
 
   Lane(Session session, String name) {
     this.session = session;
-    this.thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+    this.thread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
   }
 
   <T> CompletableFuture<T> submit(Callable<CompletableFuture<T>> step) {
     return attempt(
-        () -> CompletableFuture.supplyAsync(() -> attempt(step), thread).thenCompose(it -> it));
+        () -> CompletableFuture.completedFuture(step).thenComposeAsync(this::attempt, thread));
   }
 
   /** Runs it here. Ratis throws all kinds of things at a call that meets a change of its state. */

@@ -12,8 +12,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;
@@ -136,10 +134,12 @@ final class Lead {
 
   private boolean hasMajority(Predicate<Replicator> agrees) {
     List<RaftPeerId> agreed =
-        new ArrayList<>(replicators.stream().filter(agrees).map(Replicator::getFollowerId).toList());
+        new ArrayList<>(
+            replicators.stream().filter(agrees).map(Replicator::getFollowerId).toList());
     agreed.add(division.getId());
     RaftConfiguration conf = division.getRaftConf();
-    return isMajority(agreed, conf.getCurrentPeers()) && isMajority(agreed, conf.getPreviousPeers());
+    return isMajority(agreed, conf.getCurrentPeers())
+        && isMajority(agreed, conf.getPreviousPeers());
   }
 
   private static boolean isMajority(List<RaftPeerId> agreed, Collection<RaftPeer> voters) {
@@ -201,8 +201,9 @@ final class Lead {
   }
 
   /**
-   * Gives up a lead that holds the others up, and is called ten times a second. Ratis notices a lost
-   * majority only when it is idle, and commits nothing that the leader's own disk has not synced.
+   * Gives up a lead that holds the others up, and is called ten times a second. Ratis notices a
+   * lost majority only when it is idle, and commits nothing that the leader's own disk has not
+   * synced.
    */
   void tick() {
     if (!division.getInfo().isLeader() || replicators.isEmpty()) {

@@ -101,8 +101,7 @@ final class LogFolder {
     boolean hasLog = stored.isPresent() || base.position().isBelow(read.end());
     Position end = hasLog ? read.end() : Position.NONE;
     List<Voter> voters = Protos.voters(read.conf().orElseGet(base::confEntry));
-    Matcher stated =
-        TERM.matcher(new String(ratis.read(TERM_AND_VOTE).orElse(new byte[0]), UTF_8));
+    Matcher stated = TERM.matcher(new String(ratis.read(TERM_AND_VOTE).orElse(new byte[0]), UTF_8));
     long term = Math.max(end.term(), stated.find() ? Long.parseLong(stated.group(1)) : 0);
     Owner owner = owner();
     return new Inspection(

@@ -170,7 +170,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     if (running == null) {
       return Futures.unavailable("this node is still starting");
     }
-    return running.keeper().standing().thenCompose(inquiry::askAll).thenCompose(guard -> goOn(running.keeper(), guard));
+    return running
+        .keeper()
+        .standing()
+        .thenCompose(inquiry::askAll)
+        .thenCompose(guard -> goOn(running.keeper(), guard));
   }
 
   private CompletableFuture<String> goOn(Keeper keeper, Guard guard) {

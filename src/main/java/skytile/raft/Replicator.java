@@ -205,7 +205,8 @@ final class Replicator extends LogAppenderBase {
     }
     long base = session.base().index();
     boolean triedBase = follower.getNextIndex() <= base + 1 || reply.getNextIndex() <= base;
-    follower.setNextIndex(Math.clamp(next, base + 1, Math.max(base + 1, getRaftLog().getNextIndex())));
+    follower.setNextIndex(
+        Math.clamp(next, base + 1, Math.max(base + 1, getRaftLog().getNextIndex())));
     if (next <= base && triedBase) {
       sendSnapshot();
     } else if (stuck) {

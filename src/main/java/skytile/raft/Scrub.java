@@ -25,7 +25,9 @@ final class Scrub implements Runnable {
       if (!isSound() && !isSound() && !isSound()) {
         session.end("the scrub found damage");
       }
-      restNanos = Math.clamp(REST_FACTOR * (System.nanoTime() - start), MIN_REST_NANOS, TimeUnit.HOURS.toNanos(1));
+      restNanos =
+          Math.clamp(
+              REST_FACTOR * (System.nanoTime() - start), MIN_REST_NANOS, TimeUnit.HOURS.toNanos(1));
     }
   }
 

@@ -134,7 +134,8 @@ final class Segments {
         try (FileChannel file = FileChannel.open(segment.path, WRITE)) {
           file.truncate(segment.soundBytes).force(true);
         }
-        Path closed = segment.path.resolveSibling("log_" + segment.first + "-" + (segment.next - 1));
+        Path closed =
+            segment.path.resolveSibling("log_" + segment.first + "-" + (segment.next - 1));
         Files.move(segment.path, closed, StandardCopyOption.ATOMIC_MOVE);
       }
     }
@@ -161,7 +162,8 @@ final class Segments {
           found.add(
               name.group(1) != null
                   ? new Segment(path, Long.parseLong(name.group(1)), OPEN)
-                  : new Segment(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+                  : new Segment(
+                      path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
         }
       }
     }

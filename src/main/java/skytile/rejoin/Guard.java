@@ -163,7 +163,10 @@ public final class Guard {
   }
 
   private Position highest(Function<Standing, Position> of) {
-    return everyone().filter(it -> best.counts(it.node())).map(of).reduce(own.floor(), Position::max);
+    return everyone()
+        .filter(it -> best.counts(it.node()))
+        .map(of)
+        .reduce(own.floor(), Position::max);
   }
 
   private List<Voter> silent() {
