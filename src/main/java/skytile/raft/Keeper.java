@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +30,6 @@ import skytile.world.Unavailable;
  * it ends, and begin again. A first start, a repair and a full disk all take this one way.
  */
 final class Keeper implements Inquiry.Subject {
-  /** A follower that has not been called for this long has no leader. */
-  static final Duration LEADERLESS = Duration.ofSeconds(2);
 
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
   private static final long TICK_MILLIS = 100;
@@ -43,7 +40,7 @@ final class Keeper implements Inquiry.Subject {
   private final Parts parts;
   private final Inquiry inquiry;
   private final Semaphore wanted = new Semaphore(0);
-  private final AtomicBoolean overruled = new AtomicBoolean();
+  private final AtomicReference<Verdict.@Nullable Enter> order = new AtomicReference<>();
   private volatile boolean stopped;
   private volatile @Nullable Session session;
   private volatile @Nullable Standing outside;
@@ -99,7 +96,7 @@ final class Keeper implements Inquiry.Subject {
             parts.folder().replace(Optional.empty());
             return;
           }
-          long patience = found.standing().hasLog() ? LEADERLESS.toMillis() : Long.MAX_VALUE;
+          long patience = found.standing().hasLog() ? TICK_MILLIS * TICKS_A_SECOND : Long.MAX_VALUE;
           var _ = stopped || wanted.tryAcquire(patience, MILLISECONDS);
         }
       }
@@ -108,16 +105,17 @@ final class Keeper implements Inquiry.Subject {
   }
 
   private Verdict judge(LogFolder.Inspection found) {
-    boolean byOperator = overruled.getAndSet(false);
+
     Guard guard = inquiry.askAll(found.standing()).join();
     long free = parts.folder().freeBytes();
     if (free < MIN_FREE_BYTES && guard.dismissal().isEmpty()) {
       return new Verdict.Wait("the log's disk is full: it needs 32 MiB free");
     }
     Optional<Position> entry = inquiry.askForEntry(guard).join();
-    return byOperator && entry.isEmpty()
-        ? guard.overrule()
-        : guard.decide(found.identity(), found.damaged(), parts.highWater().mark(), entry);
+    return Optional.ofNullable(order.getAndSet(null))
+        .flatMap(guard::obey)
+        .orElseGet(
+            () -> guard.decide(found.identity(), found.damaged(), parts.highWater().mark(), entry));
   }
 
   private void takePart(LogFolder.Inspection found, Verdict.Enter entry)
@@ -168,12 +166,11 @@ final class Keeper implements Inquiry.Subject {
     for (long tick = 0; !stopped && !running.ending().isDone(); tick++) {
       running.checkHealth();
       running.lead().tick();
-      boolean leaderless =
-          !running.leads() && running.inbound().silence().compareTo(LEADERLESS) > 0;
-      if (overruled.get() && leaderless) {
+      boolean leaderless = running.isLeaderless();
+      if (order.get() != null) {
         running.end("an operator said to go on");
       } else if (!leaderless) {
-        overruled.set(false);
+
         say(running.isBelowFloor() ? "catching up with " + entry.floor() : "");
       }
       if (tick == 0 || (leaderless && tick % TICKS_A_SECOND == 0)) {
@@ -195,7 +192,7 @@ final class Keeper implements Inquiry.Subject {
         guard -> {
           if (guard.dismissal().isPresent()) {
             running.end("this node is no longer a voter");
-          } else if (!running.leads() && running.inbound().silence().compareTo(LEADERLESS) > 0) {
+          } else if (running.isLeaderless()) {
             say(guard.whyNoLeader());
           }
         },
@@ -266,8 +263,8 @@ final class Keeper implements Inquiry.Subject {
   }
 
   @Override
-  public void overruled() {
-    overruled.set(true);
+  public void overruled(Verdict.Enter given) {
+    order.set(given);
   }
 
   private static <T> CompletableFuture<T> onOwnThread(Callable<T> step) {

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
@@ -148,11 +147,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public OptionalInt leader() {
-    return session()
-        .filter(it -> it.leads() || it.inbound().silence().compareTo(Keeper.LEADERLESS) < 0)
-        .<RaftPeerId>map(it -> it.division().getInfo().getLeaderId())
-        .map(id -> OptionalInt.of(Protos.node(id)))
-        .orElse(OptionalInt.empty());
+    return session().flatMap(Session::leader).map(OptionalInt::of).orElse(OptionalInt.empty());
   }
 
   @Override
@@ -183,8 +178,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
     return switch (guard.overrule()) {
       case Verdict.Enter entry -> {
-        keeper.overruled();
-        yield inquiry.overruleAll().thenApply(_ -> "the log goes on from " + entry.floor());
+        keeper.overruled(entry);
+        yield inquiry.overruleAll(entry).thenApply(_ -> "the log goes on from " + entry.floor());
       }
       case Verdict.Wait(String reason) -> throw new BadInput("the log cannot go on: " + reason);
       case Verdict.Idle _ -> throw new BadInput("this node is no voter");

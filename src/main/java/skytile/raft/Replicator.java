@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +52,8 @@ final class Replicator extends LogAppenderBase {
   private final int node;
   private final long term;
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
-  private final List<CompletableFuture<?>> open = new ArrayList<>();
+  private final Map<Long, CompletableFuture<?>> open = new HashMap<>();
+  private long calls;
   private long round;
   private boolean probing = true;
   private long stepBack = 1;
@@ -265,15 +268,18 @@ final class Replicator extends LogAppenderBase {
 
   /** Counts the call against the window until it ends. */
   private void track(CompletableFuture<?> call) {
-    open.add(call);
+    long number = ++calls;
+    open.put(number, call);
+    long sentIn = round;
     Futures.whenDone(
         call,
         () ->
             events.add(
                 () -> {
-                  if (open.remove(call) && call.isCompletedExceptionally()) {
+                  if (sentIn == round && call.isCompletedExceptionally()) {
                     pause();
                   }
+                  open.remove(number);
                 }));
   }
 
@@ -285,7 +291,7 @@ final class Replicator extends LogAppenderBase {
   private void restartRound() {
     round++;
     probing = true;
-    open.forEach(call -> call.cancel(false));
+    open.values().forEach(call -> call.cancel(false));
     open.clear();
   }
 

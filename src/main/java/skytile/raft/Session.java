@@ -2,6 +2,7 @@ package skytile.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ final class Session {
   /** Why a session ended, and the snapshot that the next one must start from, if any. */
   record Ending(String reason, Optional<Snapshot> replacement) {}
 
+  private static final Duration MAX_LEADER_SILENCE = Duration.ofSeconds(2);
   private static final int MAX_SYNC_WAIT_MILLIS = 2000;
 
   private final Parts parts;
@@ -98,6 +100,17 @@ final class Session {
 
   boolean leads() {
     return !ending.isDone() && division.getInfo().isLeader() && division.getInfo().isLeaderReady();
+  }
+
+  /** The leader, unless it has been silent for a while. */
+  Optional<Integer> leader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId())
+        .filter(_ -> !isLeaderless())
+        .map(Protos::node);
+  }
+
+  boolean isLeaderless() {
+    return !leads() && inbound.silence().compareTo(MAX_LEADER_SILENCE) > 0;
   }
 
   /** What the guard set, or what has been committed since. */

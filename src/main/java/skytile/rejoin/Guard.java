@@ -129,6 +129,13 @@ public final class Guard {
     return enter(Way.OPERATOR, highestTerm() + OPERATOR_TERM_LEAP, best.log());
   }
 
+  /** Follows another node's {@link #overrule}, unless the cluster has since moved past it. */
+  public Optional<Verdict> obey(Verdict.Enter order) {
+    return highestTerm() > order.term()
+        ? Optional.empty()
+        : Optional.of(enter(Way.OPERATOR, order.term(), order.floor()));
+  }
+
   /** Why a voter that is in has no leader. */
   public String whyNoLeader() {
     Position floor = highest(Standing::floor);

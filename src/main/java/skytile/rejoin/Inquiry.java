@@ -21,7 +21,7 @@ public final class Inquiry {
   public record Admit() implements Request<Position> {}
 
   /** Passes on an operator's command to go on. */
-  public record GoOn() implements Request<Boolean> {}
+  public record GoOn(Verdict.Enter order) implements Request<Boolean> {}
 
   /** This node, as its peers ask about it. None of it blocks. */
   public interface Subject {
@@ -33,7 +33,7 @@ public final class Inquiry {
     /** A peer takes this node for a voter. */
     void wanted();
 
-    void overruled();
+    void overruled(Verdict.Enter order);
   }
 
   private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -54,8 +54,8 @@ public final class Inquiry {
     peers.handle(Admit.class, _ -> subject.commitEntry());
     peers.handle(
         GoOn.class,
-        _ -> {
-          subject.overruled();
+        goOn -> {
+          subject.overruled(goOn.order());
           return CompletableFuture.completedFuture(true);
         });
   }
@@ -92,8 +92,8 @@ public final class Inquiry {
         .orElse(CompletableFuture.completedFuture(Optional.empty()));
   }
 
-  public CompletableFuture<List<Boolean>> overruleAll() {
-    return fromAll(node -> peers.call(node, new GoOn(), PATIENCE));
+  public CompletableFuture<List<Boolean>> overruleAll(Verdict.Enter order) {
+    return fromAll(node -> peers.call(node, new GoOn(order), PATIENCE));
   }
 
   /** An old log may hold an old address, so it replaces none. */
