@@ -1,6 +1,7 @@
 package skytile.rejoin;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
@@ -60,7 +61,7 @@ public final class Guard {
 
   /** A leader that could commit an entry for this node. */
   public Optional<Integer> leader() {
-    return withRole(Role.LEADER).max(comparing(Standing::term)).map(Standing::node);
+    return withRole(Role.LEADER).max(comparingLong(Standing::term)).map(Standing::node);
   }
 
   /** Present if this node is no voter, and nobody is making it one. */
