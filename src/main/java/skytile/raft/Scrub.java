@@ -3,6 +3,7 @@ package skytile.raft;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Reads the snapshot and the log again and again, to find rot while peers can still mend it. */
 final class Scrub implements Runnable {
@@ -22,7 +23,7 @@ final class Scrub implements Runnable {
     for (long restNanos = MIN_REST_NANOS; rest(restNanos); ) {
       long start = System.nanoTime();
       // One reading may meet a segment that is being renamed or trimmed; rot stays.
-      if (!isSound() && !isSound() && !isSound()) {
+      if (IntStream.range(0, 3).noneMatch(_ -> isSound())) {
         session.end("the scrub found damage");
       }
       restNanos =
