@@ -14,13 +14,16 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import skytile.node.Address;
 import skytile.node.ClusterFolder;
-import skytile.node.DataFolder;
 import skytile.node.LocalCluster;
 import skytile.node.LocalNode;
 import skytile.node.Settings;
+import skytile.node.Wiring;
 import skytile.world.BadInput;
 
-@Command(name = "cluster", description = "Set up, start and stop clusters.")
+@Command(
+    name = "cluster",
+    description = "Set up, start, stop and resize clusters.",
+    subcommands = {MemberCommands.Add.class, MemberCommands.Remove.class})
 final class ClusterCommand {
   private static final int USUAL_NODES = 3;
   private static final int USUAL_PORT = 7400;
@@ -44,9 +47,12 @@ final class ClusterCommand {
       @Mixin SetOption settings)
       throws IOException, InterruptedException {
     if (folder.get().exists()) {
-      List<Settings> known = folder.get().nodes();
-      refuseChange("--nodes", nodes, known.size());
-      refuseChange("--base-port", basePort, known.getFirst().self().port());
+      Settings known = folder.get().nodes().getFirst();
+      // A script may give the founding size for ever, or the size that the cluster has now.
+      if (!nodes.equals(Optional.of(known.founders().size()))) {
+        refuseChange("--nodes", nodes, folder.get().nodes().size());
+      }
+      refuseChange("--base-port", basePort, known.founders().getFirst().port());
       LocalCluster.change(folder.dir, settings.values);
     } else {
       LocalCluster.create(
@@ -98,6 +104,7 @@ final class ClusterCommand {
     List<Settings> nodes =
         cluster.draft(hosts.stream().map(ClusterCommand::address).toList(), settings.values);
     cluster.create(nodes);
+    cluster.describe();
     for (Settings node : nodes) {
       out().println("Copy " + node.file().getParent() + " to " + node.self().host());
     }
@@ -118,8 +125,8 @@ final class ClusterCommand {
         "Never run it for a node that has lost its disk: such a node just starts, and catches up."
       })
   void found(@Mixin SettingsOption settings) throws IOException {
-    DataFolder.allowFounding(settings.read());
-    out().println("At its next start, this node founds the cluster with the others.");
+    Wiring.found(settings.read());
+    out().println("Done. The cluster begins once all its nodes have started.");
   }
 
   static Address address(String text) {

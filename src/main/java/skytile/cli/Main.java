@@ -30,6 +30,7 @@ import skytile.world.Unavailable;
       ClusterCommand.class,
       NodeCommand.class,
       IngestCommand.class,
+      StatusCommand.class,
       TokenCommand.class,
       BenchCommand.class,
       HelpCommand.class,

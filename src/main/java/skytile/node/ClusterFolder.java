@@ -1,5 +1,7 @@
 package skytile.node;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -37,7 +40,7 @@ public record ClusterFolder(Path dir) {
   }
 
   public boolean exists() {
-    return Files.exists(settingsFile(0));
+    return Files.exists(dir.resolve("cluster.json"));
   }
 
   /** Each node's settings for a new cluster. Nothing is written yet. */
@@ -61,33 +64,77 @@ public record ClusterFolder(Path dir) {
     return IntStream.range(0, nodes.size()).mapToObj(id -> forNode(id, values)).toList();
   }
 
-  /** Writes a draft, with new certificates and tokens. */
+  /** Writes a draft, with new certificates and tokens. The cluster exists once it is described. */
   public void create(List<Settings> draft) throws IOException {
-    if (exists() || Files.exists(dir.resolve("cluster.json"))) {
-      throw new BadInput(dir + " already holds a cluster, or what is left of one");
+    if (exists()) {
+      throw new BadInput(dir + " already holds a cluster");
+    } else if (Files.exists(secrets()) || !ids().isEmpty()) {
+      throw new BadInput(dir + " holds parts of a cluster, but no cluster.json. Use a new folder.");
     }
     Authority authority = Authority.create(secrets());
     Tokens.create(secrets());
-    for (Settings node : draft.reversed()) { // node 0 last: its settings mean that all is there
+    for (Settings node : draft) {
       equip(node, authority);
+    }
+  }
+
+  /** The settings for one more node. An address that is already listed keeps its id. */
+  public Settings draftNode(Optional<Address> given) throws IOException {
+    Settings newest = nodes().getLast();
+    List<Address> addresses = new ArrayList<>(newest.get(Setting.NODES));
+    if (given.isEmpty() && !newest.isOnThisMachine()) {
+      throw new BadInput("give the new node's address, as the other machines will reach it");
+    }
+    Address last = addresses.getLast();
+    Address address = given.orElse(new Address(last.host(), last.port() + Ports.A_NODE));
+    if (Settings.isLoopback(address.host()) != newest.isOnThisMachine()) {
+      throw new BadInput(
+          "a cluster's nodes are all on loopback or none is, so " + address + " cannot join");
+    }
+    if (!addresses.contains(address)) {
+      addresses.add(address);
+    }
+    Map<String, String> values = newest.values();
+    values.put(Setting.NODES.key(), join(addresses));
+    Settings node = forNode(addresses.indexOf(address), values);
+    if (node.isOnThisMachine() && !ids().contains(node.nodeId())) {
+      Ports.requireFree(node);
+    }
+    return node;
+  }
+
+  /** Writes a drafted node's folder, and lists its address in the other nodes' settings. */
+  public void add(Settings node) throws IOException {
+    if (!ids().contains(node.nodeId())) {
+      equip(node, Authority.load(secrets()));
+    }
+    for (Settings other : nodes()) {
+      other.with(Map.of(Setting.NODES.key(), join(node.get(Setting.NODES)))).write();
     }
     describe();
   }
 
-  public Settings node(int id) throws IOException {
-    if (!exists()) {
-      throw new BadInput(dir + " holds no cluster. Make one with: skytile cluster up --dir " + dir);
-    }
-    if (id < 0 || !Files.exists(settingsFile(id))) {
-      throw new BadInput("the cluster in " + dir + " has no node " + id);
-    }
-    return Settings.read(settingsFile(id));
+  /** Sets a node's settings aside, so that it is not started again. Its data stays. */
+  public void remove(Settings node) throws IOException {
+    Files.move(node.file(), node.file().resolveSibling("removed.properties"), REPLACE_EXISTING);
+    describe();
   }
 
+  public Settings node(int id) throws IOException {
+    return nodes().stream()
+        .filter(node -> node.nodeId() == id)
+        .findAny()
+        .orElseThrow(() -> new BadInput("the cluster in " + dir + " has no node " + id));
+  }
+
+  /** At least one, by id. */
   public List<Settings> nodes() throws IOException {
-    List<Settings> nodes = new ArrayList<>(List.of(node(0)));
-    while (Files.exists(settingsFile(nodes.size()))) {
-      nodes.add(node(nodes.size()));
+    List<Settings> nodes = new ArrayList<>();
+    for (int id : ids()) {
+      nodes.add(Settings.read(settingsFile(id)));
+    }
+    if (nodes.isEmpty()) {
+      throw new BadInput(dir + " holds no cluster. Make one with: skytile cluster up --dir " + dir);
     }
     return nodes;
   }
@@ -126,7 +173,7 @@ public record ClusterFolder(Path dir) {
   }
 
   /** Writes cluster.json afresh. */
-  void describe() throws IOException {
+  public void describe() throws IOException {
     List<Settings> nodes = nodes();
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("ingestToken", tokens().current(Tokens.Role.INGEST));
@@ -174,6 +221,13 @@ public record ClusterFolder(Path dir) {
 
   private static String join(List<Address> nodes) {
     return nodes.stream().map(Address::toString).collect(Collectors.joining(","));
+  }
+
+  private List<Integer> ids() {
+    return IntStream.range(0, Setting.MAX_NODES)
+        .filter(id -> Files.exists(settingsFile(id)))
+        .boxed()
+        .toList();
   }
 
   private Path secrets() {

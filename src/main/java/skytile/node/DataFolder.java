@@ -49,41 +49,17 @@ public final class DataFolder implements AutoCloseable {
     return root.resolve("log");
   }
 
-  public Path tiles() {
-    return root.resolve("tiles");
+  public Path shards() {
+    return root.resolve("shards");
   }
 
-  /** For files that may be lost at any time. */
-  public Path scratch() {
-    return root.resolve("scratch");
-  }
-
-  /** Allows the node's next start, and no later one, to begin a new log. */
-  public static void allowFounding(Settings settings) throws IOException {
-    try (DataFolder folder = open(settings)) {
-      if (Files.exists(folder.log())) {
-        throw new BadInput(
-            folder.root + " already holds a log, and a cluster is founded only once");
-      }
-      PrivateFiles.write(folder.ticket(), "");
-    }
-  }
-
-  boolean isFounding() {
-    return Files.exists(ticket());
-  }
-
-  void endFounding() throws IOException {
-    Files.deleteIfExists(ticket());
+  Path rehearsal() {
+    return root.resolve("rehearsal");
   }
 
   @Override
   public void close() throws IOException {
     lock.close();
-  }
-
-  private Path ticket() {
-    return root.resolve("founding");
   }
 
   private void claim(String cluster, String node) throws IOException {

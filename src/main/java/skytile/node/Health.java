@@ -1,28 +1,75 @@
 package skytile.node;
 
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import skytile.feed.Status;
+import skytile.feed.Survey;
+import skytile.http.Call;
 import skytile.http.Response;
 import skytile.http.Route;
+import skytile.world.Scheduler;
+import skytile.world.Unavailable;
 
-/** The routes that monitors and load balancers poll. */
+/** The routes that supervisors and load balancers poll. Each answers 200, or 503 and the reason. */
 final class Health {
   static final String LIVE = "/healthz";
   static final String READY = "/readyz";
 
-  private Health() {}
+  private static final int STUCK_SECONDS = 10;
 
-  /** The checks throw {@code Unavailable} with the reason when they fail. */
-  static List<Route> routes(
-      Runnable requireLive, Runnable requireReady, PrometheusMeterRegistry meters) {
-    return List.of(
-        Route.get(LIVE, _ -> passing(requireLive)),
-        Route.get(READY, _ -> passing(requireReady)),
-        Route.get("/metrics", _ -> Response.text("text/plain; version=0.0.4", meters.scrape())));
+  private final int self;
+  private final Scheduler loop;
+  private final Survey survey;
+  private final CompletableFuture<?> warm;
+  private CompletableFuture<Status> asked =
+      CompletableFuture.failedFuture(new Unavailable("not asked yet"));
+
+  Health(int self, Scheduler loop, Survey survey, CompletableFuture<?> warm) {
+    this.self = self;
+    this.loop = loop;
+    this.survey = survey;
+    this.warm = warm;
   }
 
-  private static Response passing(Runnable check) {
-    check.run();
+  List<Route> routes() {
+    return List.of(Route.get(LIVE, _ -> live()), Route.get(READY, _ -> ready()));
+  }
+
+  /** It does not depend on other nodes: a restart cures nothing that is wrong with them. */
+  private Response live() {
+    boolean turning =
+        CompletableFuture.supplyAsync(() -> true, loop)
+            .completeOnTimeout(false, STUCK_SECONDS, TimeUnit.SECONDS)
+            .join();
+    return answer(turning, "the control thread is stuck");
+  }
+
+  private Response ready() {
+    if (!warm.isDone()) {
+      throw new Unavailable("warming up");
+    }
+    Status.Node node =
+        Call.await(status()).nodes().stream()
+            .filter(each -> each.member().id() == self)
+            .findAny()
+            .orElseThrow(() -> new Unavailable("node " + self + " is not a member of the cluster"));
+    return answer(
+        node.reachable(), node.connected() ? node.waitingFor() : "the leader does not hear it");
+  }
+
+  /** However many clients poll, the leader has one question from here at a time. */
+  private synchronized CompletableFuture<Status> status() {
+    if (asked.isDone()) {
+      asked = survey.status();
+    }
+    return asked;
+  }
+
+  private static Response answer(boolean well, String otherwise) {
+    if (!well) {
+      throw new Unavailable(otherwise);
+    }
     return Response.text("text/plain", "ok\n");
   }
 }

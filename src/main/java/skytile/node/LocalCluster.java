@@ -34,6 +34,12 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(ClusterFolder folder, Lifetime lifetime) throws IOException {
     this.folder = folder;
     this.nodes = folder.nodes().stream().map(LocalNode::new).toList();
+    if (!nodes.getFirst().settings().isOnThisMachine()) {
+      throw new BadInput(
+          "the cluster in "
+              + dir()
+              + " is planned for several machines: start and stop each node on its own");
+    }
     this.javaOptions =
         List.of(
             switch (lifetime) {
@@ -70,8 +76,9 @@ public final class LocalCluster implements AutoCloseable {
     draft.forEach(Ports::requireFree);
     folder.create(draft);
     for (Settings node : draft) {
-      DataFolder.allowFounding(node);
+      Wiring.found(node);
     }
+    folder.describe();
   }
 
   /** Changes settings of the stopped cluster in a folder. Giving the same values again is fine. */
@@ -161,11 +168,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public LocalNode node(int id) {
-    if (id < 0 || id >= nodes.size()) {
-      throw new BadInput(
-          "there is no node %d: ids go from 0 to %d".formatted(id, nodes.size() - 1));
-    }
-    return nodes.get(id);
+    return nodes.stream()
+        .filter(node -> node.settings().nodeId() == id)
+        .findAny()
+        .orElseThrow(() -> new BadInput("the cluster in " + dir() + " has no node " + id));
   }
 
   public List<URI> urls() {

@@ -5,41 +5,139 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.cluster.Charter;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Member;
+import skytile.feed.Status;
+import skytile.feed.Survey;
 import skytile.http.HttpLimits;
 import skytile.http.HttpServer;
+import skytile.http.MemberRoutes;
+import skytile.http.PublicApi;
+import skytile.http.Route;
+import skytile.http.StreamRoutes;
+import skytile.lookup.Lookups;
+import skytile.raft.RatisLog;
 import skytile.security.NodeIdentity;
 import skytile.security.Tls;
+import skytile.store.SegmentStore;
+import skytile.transport.TlsNetwork;
+import skytile.world.BadInput;
+import skytile.world.FolderDisk;
 import skytile.world.World;
 
-/** One running node: its logic, joined to real disks, sockets and threads. */
+/**
+ * One running node: its logic, joined to real disks, sockets and threads. Nothing is closed at the
+ * end. A crash must be safe anyway, so it is the only way of stopping, and the best tested.
+ */
 final class Node {
-  private final DataFolder data;
-  private final HttpServer http;
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(1);
+  private static final Duration CHARTER_POLL = Duration.ofMillis(100);
 
-  Node(Settings settings, Consumer<Throwable> onBug) throws IOException {
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Settings settings;
+  private final World world;
+  private final RatisLog log;
+  private final Services services;
+
+  Node(Settings settings, DataFolder data, Consumer<Throwable> onBug) throws IOException {
+    this.settings = settings;
     settings.tokens().check();
-    data = DataFolder.open(settings);
+    Optional<SslContext> https = https();
     Ports.requireFree(settings);
-    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    Metrics.addRegistry(meters);
-    World world = RealWorld.create(onBug);
-    http =
-        new HttpServer(
-            settings.listenAt(settings.self().port()),
-            https(settings),
-            settings.tokens(),
-            Health.routes(() -> world.loop().execute(() -> {}), () -> {}, meters),
-            HttpLimits.DEFAULT);
+    CompletableFuture<Void> warm =
+        settings.get(Setting.WARM_UP)
+            ? CompletableFuture.runAsync(
+                () -> warmUp(data), Thread.ofPlatform().name("warm-up")::start)
+            : CompletableFuture.completedFuture(null);
+    Metrics.addRegistry(registry);
+    Member self = settings.self();
+    world = new RealWorld("", onBug).world();
+    log = new RatisLog(world, network(self.logPort()), Wiring.log(settings, data));
+    services =
+        new Services(
+            world,
+            network(self.peerPort()),
+            new SegmentStore(new FolderDisk(data.shards())),
+            _ -> log,
+            Wiring.services(settings));
+    services.start();
+    world.loop().execute(this::checkCharter);
+    new HttpServer(
+        settings.listenAt(self.port()), https, settings.tokens(), routes(warm), HttpLimits.DEFAULT);
+    LOG.info("node {} listens at {}", self.id(), settings.url());
   }
 
-  void stop() throws IOException {
-    http.close();
-    data.close();
+  /** Hands over the lead before a planned stop, which spares the others an election. */
+  void standDown() {
+    LOG.info("stopping");
+    Status status = services.survey().lastStatus();
+    if (status.leader() == settings.nodeId()) {
+      status.nodes().stream()
+          .filter(node -> node.voter() && node.reachable() && node.member().id() != status.leader())
+          .findFirst()
+          .ifPresent(
+              heir ->
+                  log.handOver(heir.member().id())
+                      .orTimeout(HAND_OVER_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+                      .exceptionally(_ -> null)
+                      .join());
+    }
   }
 
-  private static Optional<SslContext> https(Settings settings) throws IOException {
+  /** A node that cannot rehearse, as on a full disk, is only slower at first. */
+  private static void warmUp(DataFolder data) {
+    try {
+      LOG.info("warmed up on {} made-up alerts", Rehearsal.play(data.rehearsal()));
+    } catch (ExecutionException | TimeoutException | InterruptedException | RuntimeException e) {
+      LOG.warn("the warm-up was cut short: {}", e.toString());
+    }
+  }
+
+  private List<Route> routes(CompletableFuture<Void> warm) {
+    Survey survey = services.survey();
+    Lookups lookups = new Lookups(survey, services.replicas(), services.streams(), world.workers());
+    return Stream.of(
+            new Health(settings.nodeId(), world.loop(), survey, warm).routes(),
+            List.of(
+                new Meters(registry, settings, world.loop(), survey, services.streams()).route()),
+            new MemberRoutes(survey).routes(),
+            new StreamRoutes(services.streams()).routes(),
+            PublicApi.routes(survey, lookups))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** The log has the last word, so a file that says otherwise would mislead its operator. */
+  private void checkCharter() {
+    Optional<Charter> founded = services.survey().map().map(ClusterMap::charter);
+    if (founded.isEmpty()) {
+      world.loop().schedule(CHARTER_POLL, this::checkCharter);
+    } else if (!founded.get().equals(settings.charter())) {
+      throw new BadInput(
+          "%s says %s, but the cluster was founded with %s, which cannot change"
+              .formatted(settings.file(), settings.charter(), founded.get()));
+    }
+  }
+
+  private TlsNetwork network(int port) throws IOException {
+    return new TlsNetwork(settings.listenAt(port), settings.identity());
+  }
+
+  private Optional<SslContext> https() throws IOException {
     NodeIdentity shown = settings.httpsIdentity();
     return settings.usesHttps()
         ? Optional.of(Tls.https(shown.certificate(), shown.key()))

@@ -34,12 +34,7 @@ public final class NodeMain {
       Posix.detach();
     }
     Optional.ofNullable(Long.getLong(OWNER)).ifPresent(NodeMain::endWith);
-    try {
-      run(Settings.read(Path.of(args[0])));
-    } catch (BadInput mistake) {
-      System.err.println("skytile: " + mistake.getMessage());
-      System.exit(EXIT_BAD_SETTINGS);
-    }
+    run(Settings.read(Path.of(args[0])));
   }
 
   static Path pidFile(Settings settings) {
@@ -49,20 +44,13 @@ public final class NodeMain {
   private static void run(Settings settings) throws IOException, InterruptedException {
     Files.createDirectories(settings.path(Setting.RUN_DIR));
     String taken = "node " + settings.nodeId() + " is already running";
-    try (FileChannel pid = HeldFile.hold(pidFile(settings), taken)) {
+    try (FileChannel pid = HeldFile.hold(pidFile(settings), taken);
+        DataFolder data = DataFolder.open(settings)) {
       pid.truncate(0)
           .write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(UTF_8)));
-      Node node = new Node(settings, NodeMain::halt);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+      Node node = new Node(settings, data, NodeMain::halt);
+      Runtime.getRuntime().addShutdownHook(new Thread(node::standDown, "stand-down"));
       new CountDownLatch(1).await();
-    }
-  }
-
-  private static void stop(Node node) {
-    try {
-      node.stop();
-    } catch (IOException e) {
-      LOG.warn("did not stop cleanly", e);
     }
   }
 
@@ -78,11 +66,16 @@ public final class NodeMain {
   }
 
   /** State that a bug has touched is not to be trusted, and a restart rebuilds it from the log. */
-  private static void halt(Throwable bug) {
+  private static void halt(Throwable failure) {
+    boolean mistake = failure instanceof BadInput;
     try {
-      LOG.error("stopping at once, after a failure that should never happen", bug);
+      if (mistake) {
+        System.err.println("skytile: " + failure.getMessage());
+      } else {
+        LOG.error("stopping at once, after a failure that this node cannot work around", failure);
+      }
     } finally {
-      Runtime.getRuntime().halt(EXIT_BUG);
+      Runtime.getRuntime().halt(mistake ? EXIT_BAD_SETTINGS : EXIT_BUG);
     }
   }
 }

@@ -1,58 +1,72 @@
 package skytile.node;
 
-import io.micrometer.core.instrument.Metrics;
-import io.micrometer.core.instrument.Timer;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import skytile.world.Scheduler;
 import skytile.world.World;
 
 /** The machine's own clock, threads and chance. */
-public final class RealWorld {
-  private RealWorld() {}
+public final class RealWorld implements AutoCloseable {
+  private final Consumer<Throwable> onBug;
+  private final ScheduledThreadPoolExecutor control;
+  private final ExecutorService workers;
+  private final ExecutorService background;
 
   /**
-   * Starts the threads.
+   * Makes the threads.
    *
+   * @param prefix for their names
    * @param onBug is given whatever a task throws, and is expected to stop the node
    */
-  public static World create(Consumer<Throwable> onBug) {
+  public RealWorld(String prefix, Consumer<Throwable> onBug) {
+    this.onBug = onBug;
     int cores = Runtime.getRuntime().availableProcessors();
-    return new World(
-        new ControlThread(onBug),
-        // Workers also wait for the disk, so even one core needs a few.
-        pool("worker-", Math.max(4, cores), onBug),
-        pool("background-", Math.clamp(cores / 4, 3, 6), onBug),
-        new SecureRandom());
+    control = new ScheduledThreadPoolExecutor(1, threads(prefix + "control"), new DiscardPolicy());
+    control.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    // Workers also wait for the disk, so even one core needs a few.
+    workers = pool(prefix + "worker", Math.max(4, cores));
+    background = pool(prefix + "background", Math.clamp(cores / 4, 3, 6));
   }
 
-  private static Executor pool(String name, int size, Consumer<Throwable> onBug) {
-    ThreadFactory threads =
-        Thread.ofPlatform()
-            .name(name, 0)
-            .daemon()
-            .uncaughtExceptionHandler((_, bug) -> onBug.accept(bug))
-            .factory();
-    return Executors.newFixedThreadPool(size, threads);
+  public World world() {
+    return new World(new ControlThread(), workers, background, new SecureRandom());
   }
 
-  private static final class ControlThread implements Scheduler {
-    private final ScheduledExecutorService thread =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("control").daemon().factory());
-    private final Timer busy = Metrics.timer("skytile.control.task");
-    private final Consumer<Throwable> onBug;
+  /** Waits for the tasks that are due, and drops all later ones. */
+  @Override
+  public void close() {
+    List.of(control, workers, background).forEach(ExecutorService::close);
+  }
 
-    ControlThread(Consumer<Throwable> onBug) {
-      this.onBug = onBug;
-    }
+  private ExecutorService pool(String name, int size) {
+    return new ThreadPoolExecutor(
+        size,
+        size,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        threads(name),
+        new DiscardPolicy());
+  }
 
+  private ThreadFactory threads(String name) {
+    return Thread.ofPlatform()
+        .name(name + "-", 0)
+        .daemon()
+        .uncaughtExceptionHandler((_, bug) -> onBug.accept(bug))
+        .factory();
+  }
+
+  private final class ControlThread implements Scheduler {
     @Override
     public long nanoTime() {
       return System.nanoTime();
@@ -60,17 +74,18 @@ public final class RealWorld {
 
     @Override
     public void execute(Runnable task) {
-      thread.execute(() -> run(task));
+      schedule(Duration.ZERO, task);
     }
 
     @Override
     public void schedule(Duration delay, Runnable task) {
-      var _ = thread.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      var _ = control.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /** A scheduled executor would keep the failure in a future that nobody reads. */
     private void run(Runnable task) {
       try {
-        busy.record(task);
+        task.run();
       } catch (Throwable bug) {
         onBug.accept(bug);
       }

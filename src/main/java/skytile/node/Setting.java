@@ -49,6 +49,13 @@ public record Setting<T>(
 
   public static final Setting<Integer> MAX_BACKLOG_EXPOSURES =
       whole("max-backlog-exposures", "120", 1, 100_000);
+  public static final Setting<Integer> DEAD_AFTER_SECONDS =
+      whole("dead-after-seconds", "1800", 5, Integer.MAX_VALUE);
+  public static final Setting<Integer> LOG_SLACK_MIB = whole("log-slack-mib", "256", 0, 1 << 20);
+  public static final Setting<Integer> FLUSH_MIB = whole("flush-mib", "96", 1, 1 << 16);
+  public static final Setting<Integer> FLUSH_SECONDS = whole("flush-seconds", "60", 1, 86_400);
+  public static final Setting<Integer> SCRUB_MIB_PER_SECOND =
+      whole("scrub-mib-per-second", "16", 1, 1 << 16);
   public static final Setting<String> KAFKA =
       of("kafka", "", "'embedded', or HOST:PORT addresses of brokers", Setting::kafka);
 
@@ -58,6 +65,7 @@ public record Setting<T>(
   public static final Setting<Path> HTTPS_KEY = path("https-key", null);
   public static final Setting<Path> DATA_DIR = path("data-dir", "data");
   public static final Setting<Path> RUN_DIR = path("run-dir", ".");
+  public static final Setting<Path> MARKS_DIR = path("marks-dir", null);
   public static final Setting<Path> SECRETS_DIR = path("secrets-dir", "secrets");
   public static final Setting<Integer> MEMORY_MIB = whole("memory-mib", "4096", 512, 1 << 20);
   public static final Setting<List<String>> JAVA_OPTIONS =

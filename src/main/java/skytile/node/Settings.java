@@ -113,6 +113,11 @@ public final class Settings {
         find(Setting.REPLICAS).orElse(Math.min(USUAL_REPLICAS, owners)));
   }
 
+  /** Whether the cluster lives on loopback, so that all its nodes are here. */
+  public boolean isOnThisMachine() {
+    return isLoopback(self().host());
+  }
+
   public InetSocketAddress listenAt(int port) {
     return new InetSocketAddress(get(Setting.LISTEN), port);
   }
@@ -186,8 +191,9 @@ public final class Settings {
         "nothing could reach %s, because listen is a loopback address. Set listen=0.0.0.0"
             .formatted(own));
     require(
-        !path(Setting.RUN_DIR).startsWith(path(Setting.DATA_DIR)),
-        "run-dir must be outside data-dir: it is how a node notices that its data was replaced");
+        find(Setting.MARKS_DIR).isEmpty()
+            || !path(Setting.MARKS_DIR).startsWith(path(Setting.DATA_DIR)),
+        "marks-dir must be outside data-dir: it is how a node notices that its data was replaced");
   }
 
   private static void require(boolean holds, String mistake) {

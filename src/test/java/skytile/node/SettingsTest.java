@@ -65,7 +65,7 @@ class SettingsTest {
           https               | yes      | true or false
           https-key           | key.pem  | set together
           kafka               | embeded  | 'embedded', or HOST:PORT
-          run-dir             | data/run | outside data-dir
+          marks-dir           | data/run | outside data-dir
           node-id             | 1        | cannot be given
           """)
   void aMistakeIsExplained(String key, String value, String explanation) {

@@ -27,7 +27,8 @@ public final class TestCluster implements AutoCloseable {
   /** Returns once exposures are accepted. Nodes skip their warm-up, unless the settings ask. */
   public static TestCluster start(Path dir, int nodes, Map<String, String> settings)
       throws IOException, InterruptedException {
-    Map<String, String> all = new HashMap<>(Map.of(Setting.WARM_UP.key(), "false"));
+    Map<String, String> all =
+        new HashMap<>(Map.of(Setting.WARM_UP.key(), "false", Setting.MARKS_DIR.key(), "marks"));
     all.putAll(settings);
     return new TestCluster(LocalCluster.up(dir, nodes, Ports.freeBase(nodes), all));
   }
@@ -77,7 +78,7 @@ public final class TestCluster implements AutoCloseable {
   /** Kills the node if it runs, and makes it take its next start for one after a reboot. */
   public void reboot(int id) throws IOException, InterruptedException {
     kill(id);
-    delete(cluster.node(id).settings().path(Setting.RUN_DIR).resolve("marks"));
+    delete(cluster.node(id).settings().path(Setting.MARKS_DIR));
   }
 
   @Override

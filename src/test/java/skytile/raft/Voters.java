@@ -42,7 +42,7 @@ final class Voters implements AutoCloseable {
   private final UUID cluster = UUID.randomUUID();
   private final List<Member> first;
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
-  private final World world = RealWorld.create(bugs::add);
+  private final World world = new RealWorld("", bugs::add).world();
   private final Executor wire = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   private final Map<Integer, Function<byte[], CompletableFuture<byte[]>>> listening =

@@ -1,0 +1,59 @@
+# Example Prometheus rules. They expect every node to be scraped under the job name "skytile".
+# docs/operations.md says what to do about each.
+groups:
+  - name: skytile
+    rules:
+      - alert: SkytileAlertsAreWaiting
+        expr: max(skytile_oldest_unpublished_seconds) > 20
+        labels: {severity: page}
+        annotations:
+          summary: A saved exposure has waited {{ $value | humanizeDuration }}, of the 60 s promised.
+
+      - alert: SkytilePromiseBroken
+        expr: >
+          sum(increase(skytile_alerts_late_total[1h]))
+          > 0.01 * sum(increase(skytile_alerts_published_total[1h]))
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of the last hour's alerts took more than 60 s.
+
+      - alert: SkytileNoLeader
+        expr: (max(skytile_is_leader) or vector(0)) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No node leads the log, so no exposure can be saved.
+
+      - alert: SkytileShardsUnavailable
+        expr: skytile_shards_unavailable > 0 and skytile_is_leader == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have no replica that answers, so publishing has stopped."
+
+      - alert: SkytileBacklogNearItsBound
+        expr: max(skytile_backlog_exposures / skytile_backlog_max_exposures) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The backlog is past half of the bound at which exposures are refused.
+
+      - alert: SkytileNodeAway
+        expr: skytile_nodes_unreachable > 0 and skytile_is_leader == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes are down or catching up, so the next failure may delay alerts."
+
+      - alert: SkytileNodeRestarting
+        expr: changes(process_start_time_seconds{job="skytile"}[15m]) > 2
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting."
+
+      - alert: SkytileDiskFilling
+        expr: skytile_disk_free_bytes < 0.15 * skytile_disk_size_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk left."

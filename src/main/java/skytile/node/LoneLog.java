@@ -1,0 +1,65 @@
+package skytile.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import skytile.cluster.Member;
+import skytile.log.ReplicatedLog;
+
+/** The log of a {@link Rehearsal}: one voter that always leads, and keeps everything in memory. */
+final class LoneLog implements ReplicatedLog {
+  private final List<byte[]> entries = new CopyOnWriteArrayList<>();
+  private @Nullable Listener listener;
+
+  @Override
+  public synchronized void start(Listener fed) {
+    listener = fed;
+    fed.leading(1);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Long> append(byte[] entry) {
+    entries.add(entry);
+    long index = entries.size();
+    Objects.requireNonNull(listener).apply(index, entry);
+    return completedFuture(index);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLead() {
+    return completedFuture(null);
+  }
+
+  @Override
+  public byte[] read(long index) {
+    return entries.get((int) index - 1);
+  }
+
+  @Override
+  public void trim(long index, byte[] snapshot) {}
+
+  @Override
+  public CompletableFuture<Void> handOver(int node) {
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> setVoters(List<Member> voters) {
+    return completedFuture(null);
+  }
+
+  @Override
+  public OptionalInt leader() {
+    return OptionalInt.of(0);
+  }
+
+  @Override
+  public String waitingFor() {
+    return "";
+  }
+}

@@ -1,0 +1,91 @@
+package skytile.node;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.File;
+import java.time.Duration;
+import java.util.function.Supplier;
+import skytile.feed.Status;
+import skytile.feed.Survey;
+import skytile.http.Response;
+import skytile.http.Route;
+import skytile.stream.Streams;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/** What a node tells Prometheus. A scrape reads only what the node has already heard. */
+final class Meters {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  private final PrometheusMeterRegistry registry;
+  private final PromiseWatch promise;
+  private final int self;
+  private final Scheduler loop;
+  private final Survey survey;
+  private volatile Status status;
+
+  Meters(
+      PrometheusMeterRegistry registry,
+      Settings settings,
+      Scheduler loop,
+      Survey survey,
+      Streams streams) {
+    this.registry = registry;
+    this.promise = new PromiseWatch(registry);
+    this.self = settings.nodeId();
+    this.loop = loop;
+    this.survey = survey;
+    this.status = survey.lastStatus();
+
+    new JvmMemoryMetrics().bindTo(registry);
+    new JvmGcMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+
+    File disk = settings.path(Setting.DATA_DIR).toFile();
+    int maxBacklog = settings.get(Setting.MAX_BACKLOG_EXPOSURES);
+    gauge("last.saved", () -> status.marks().lastSaved());
+    gauge("last.published", () -> status.marks().lastPublished());
+    gauge("backlog.exposures", () -> status.marks().backlog());
+    gauge("backlog.max.exposures", () -> maxBacklog);
+    gauge("has.leader", () -> status.leader() >= 0 ? 1 : 0);
+    gauge("is.leader", () -> status.leader() == self ? 1 : 0);
+    gauge("nodes.unreachable", () -> status.nodes().stream().filter(n -> !n.reachable()).count());
+    gauge("shards.degraded", () -> status.tiles().degraded());
+    gauge("shards.unavailable", () -> status.tiles().unavailable());
+    gauge("streams.open", streams::openStreams);
+    gauge("disk.free.bytes", disk::getUsableSpace);
+    gauge("disk.size.bytes", disk::getTotalSpace);
+    loop.execute(() -> loop.every(PERIOD, this::refresh));
+  }
+
+  Route route() {
+    return Route.get(
+        "/metrics", _ -> Response.text("text/plain; version=0.0.4", registry.scrape()));
+  }
+
+  /** The leader alone knows every node's health and every wait, so it alone reports them. */
+  private void refresh() {
+    Status heard = survey.lastStatus();
+    promise.see(heard.marks(), loop.nanoTime());
+    if (heard.leader() == self) {
+      Futures.listen(loop, survey.status(), fresh -> status = fresh, _ -> status = heard);
+      Futures.listen(loop, survey.recentWaits(), promise::count, _ -> {});
+    } else {
+      status = heard;
+      if (heard.leader() >= 0) {
+        promise.skipThrough(heard.marks().lastPublished());
+      }
+    }
+  }
+
+  private void gauge(String name, Supplier<Number> value) {
+    Gauge.builder("skytile." + name, value).register(registry);
+  }
+}

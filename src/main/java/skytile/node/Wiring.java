@@ -1,0 +1,66 @@
+package skytile.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Member;
+import skytile.cluster.Placement;
+import skytile.control.Controller;
+import skytile.raft.LogSettings;
+import skytile.raft.RatisLog;
+import skytile.stream.StreamLimits;
+import skytile.tile.TileSettings;
+import skytile.world.BadInput;
+
+/** What a node's settings mean for each of its parts. */
+public final class Wiring {
+  private static final long MIB = 1 << 20;
+
+  private Wiring() {}
+
+  /** Writes the empty log that a new cluster starts from. A node never does this by itself. */
+  public static void found(Settings settings) throws IOException {
+    try (DataFolder data = DataFolder.open(settings)) {
+      if (Files.exists(data.log())) {
+        throw new BadInput(data.log() + " exists already, and a cluster is founded only once");
+      }
+      if (firstMap(settings).voters().contains(settings.nodeId())) {
+        RatisLog.found(log(settings, data));
+      }
+    }
+  }
+
+  static LogSettings log(Settings settings, DataFolder data) {
+    List<Member> voters =
+        firstMap(settings).voters().stream().map(settings.members()::get).toList();
+    return new LogSettings(
+        settings.get(Setting.CLUSTER_ID),
+        settings.self(),
+        voters,
+        data.log(),
+        settings.find(Setting.MARKS_DIR).isPresent()
+            ? settings.path(Setting.MARKS_DIR)
+            : LogSettings.MARKS_IN_MEMORY);
+  }
+
+  static Services.Config services(Settings settings) {
+    return new Services.Config(
+        settings.nodeId(),
+        settings.members(),
+        () -> new Controller.Founding(firstMap(settings), List.of()),
+        settings.get(Setting.MAX_BACKLOG_EXPOSURES),
+        settings.get(Setting.LOG_SLACK_MIB) * MIB,
+        Duration.ofSeconds(settings.get(Setting.DEAD_AFTER_SECONDS)),
+        new TileSettings(
+            settings.get(Setting.FLUSH_MIB) * MIB,
+            Duration.ofSeconds(settings.get(Setting.FLUSH_SECONDS)),
+            settings.get(Setting.SCRUB_MIB_PER_SECOND) * MIB),
+        StreamLimits.forHeap(Runtime.getRuntime().maxMemory()));
+  }
+
+  private static ClusterMap firstMap(Settings settings) {
+    return Placement.found(settings.charter(), settings.founders());
+  }
+}
