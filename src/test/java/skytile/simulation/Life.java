@@ -1,0 +1,94 @@
+package skytile.simulation;
+
+import static skytile.simulation.Timeline.MILLI;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import skytile.world.Scheduler;
+import skytile.world.World;
+
+/** One run of a node's process, from its start until it is killed: its threads and its clock. */
+final class Life implements Scheduler {
+  private final Timeline timeline;
+  private final Queue<Runnable> ready = new ArrayDeque<>();
+  private long clockOffset;
+  private long extraDiskNanos;
+  private boolean paused;
+  private boolean dead;
+  private boolean draining;
+
+  Life(Timeline timeline) {
+    this.timeline = timeline;
+    clockOffset = timeline.random.nextLong(-1L << 60, 1L << 60);
+  }
+
+  World world() {
+    return new World(this, pool(2 * MILLI), pool(50 * MILLI), timeline.random.split());
+  }
+
+  boolean isRunning() {
+    return !dead && !paused;
+  }
+
+  boolean isDead() {
+    return dead;
+  }
+
+  void kill() {
+    dead = true;
+    ready.clear();
+  }
+
+  void pause(boolean isPaused) {
+    paused = isPaused;
+    drainSoon();
+  }
+
+  void slowDisk(long extraNanos) {
+    extraDiskNanos = extraNanos;
+  }
+
+  void jumpClock(long nanos) {
+    clockOffset += nanos;
+  }
+
+  @Override
+  public long nanoTime() {
+    return timeline.now() + clockOffset;
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    timeline.after(delay.toNanos(), () -> execute(task));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!dead) {
+      ready.add(task);
+      drainSoon();
+    }
+  }
+
+  /** Tasks in a pool overtake each other. */
+  private Executor pool(long delayNanos) {
+    return task -> timeline.after(timeline.delay(delayNanos + extraDiskNanos), () -> execute(task));
+  }
+
+  private void drainSoon() {
+    if (!draining && isRunning() && !ready.isEmpty()) {
+      draining = true;
+      timeline.after(timeline.delay(MILLI / 10), this::runOne);
+    }
+  }
+
+  private void runOne() {
+    draining = false;
+    if (isRunning()) {
+      ready.remove().run();
+      drainSoon();
+    }
+  }
+}

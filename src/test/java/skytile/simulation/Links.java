@@ -1,0 +1,106 @@
+package skytile.simulation;
+
+import static skytile.simulation.Timeline.MILLI;
+import static skytile.simulation.Timeline.SECOND;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import skytile.world.Futures;
+import skytile.world.Network;
+
+/** A network that delays, reorders, repeats and loses messages, and is cut one way or both. */
+final class Links {
+  private record Server(Life life, Function<byte[], CompletableFuture<byte[]>> handler) {}
+
+  private final Timeline timeline;
+  private final Map<Integer, Server> servers = new HashMap<>();
+  private final boolean[][] cut;
+  private final long[] extraNanos;
+  private double mishapRate;
+
+  Links(Timeline timeline, int nodes) {
+    this.timeline = timeline;
+    cut = new boolean[nodes][nodes];
+    extraNanos = new long[nodes];
+  }
+
+  /** A node's host name is its id. */
+  Network of(int node, Life life) {
+    return new Network() {
+      @Override
+      public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        send(node, life, Integer.parseInt(host), request, reply);
+        if (timeline.random.nextDouble() < mishapRate) {
+          timeline.after(timeline.delay(3 * SECOND), () -> send(node, life, Integer.parseInt(host), request, new CompletableFuture<>()));
+        }
+        return reply;
+      }
+
+      @Override
+      public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {
+        servers.put(node, new Server(life, handler));
+      }
+    };
+  }
+
+  boolean bothWays(int one, int other) {
+    return !cut[one][other] && !cut[other][one];
+  }
+
+  void cut(int from, int to) {
+    cut[from][to] = from != to;
+  }
+
+  void slow(int node, long nanos) {
+    extraNanos[node] = nanos;
+  }
+
+  void mishaps(double rate) {
+    mishapRate = rate;
+  }
+
+  void heal() {
+    Arrays.stream(cut).forEach(row -> Arrays.fill(row, false));
+    Arrays.fill(extraNanos, 0);
+  }
+
+  private void send(int from, Life caller, int to, byte[] request, CompletableFuture<byte[]> reply) {
+    Runnable reset = () -> caller.execute(() -> reply.completeExceptionally(new IOException("connection reset")));
+    carry(
+        from,
+        to,
+        reset,
+        () -> {
+          Server server = servers.get(to);
+          if (server == null || server.life().isDead()) {
+            reset.run();
+            return;
+          }
+          server.life().execute(
+              () -> Futures.listen(
+                  server.handler().apply(request),
+                  bytes -> carry(to, from, reset, () -> caller.execute(() -> reply.complete(bytes))),
+                  failure -> timeline.after(0, () -> {
+                    throw new AssertionError("a handler's future does not fail", failure);
+                  })));
+        });
+  }
+
+  /** A lost message is never heard of again across a cut, and otherwise breaks its connection. */
+  private void carry(int from, int to, Runnable reset, Runnable arrive) {
+    timeline.after(
+        timeline.delay(2 * MILLI + extraNanos[from] + extraNanos[to]),
+        () -> {
+          if (!cut[from][to]) {
+            (timeline.random.nextDouble() < mishapRate ? reset : arrive).run();
+          } else if (timeline.random.nextBoolean()) {
+            timeline.after(3 * SECOND, reset);
+          }
+        });
+  }
+}

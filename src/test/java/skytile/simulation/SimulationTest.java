@@ -1,0 +1,31 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** {@code -Dsimulation.from=SEED -Dsimulation.seeds=COUNT} runs other seeds. */
+class SimulationTest {
+  @Test
+  void everyPromiseHoldsUnderFaults() {
+    long from = Long.getLong("simulation.from", 0);
+    long seeds = Long.getLong("simulation.seeds", 1000);
+    List<Simulation.Outcome> outcomes = LongStream.range(from, from + seeds).parallel().mapToObj(Simulation::run).toList();
+
+    assertThat(outcomes).allMatch(outcome -> outcome.alerts() > 0);
+    if (seeds >= 100) {
+      assertThat(outcomes).filteredOn(outcome -> outcome.terms() > 2).hasSizeGreaterThan((int) seeds / 4);
+      assertThat(outcomes).filteredOn(outcome -> outcome.trims() > 0).hasSizeGreaterThan((int) seeds / 4);
+      assertThat(outcomes).filteredOn(outcome -> outcome.mapVersion() > 2).hasSizeGreaterThan((int) seeds / 10);
+    }
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    for (long seed = 0; seed < 10; seed++) {
+      assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed)).isNotEqualTo(Simulation.run(seed + 1));
+    }
+  }
+}
