@@ -48,7 +48,7 @@ public final class Heartbeat {
     this.loop = loop;
     this.peers = peers;
     this.log = log;
-    this.answeredNanos = loop.nanoTime();
+    this.sentNanos = loop.nanoTime() - PERIOD.toNanos();
   }
 
   public void start(Supplier<List<Report.Replica>> localReplicas) {

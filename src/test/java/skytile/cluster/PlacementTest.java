@@ -13,7 +13,10 @@ class PlacementTest {
   private static final Charter CHARTER = new Charter(10, 2, 256, 3);
 
   private static List<Member> members(int count, int zones) {
-    return IntStream.range(0, count).mapToObj(id -> new Member(id, "host" + id, 7400, zones == 0 ? "" : "zone" + id % zones, true)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(
+            id -> new Member(id, "host" + id, 7400, zones == 0 ? "" : "zone" + id % zones, true))
+        .toList();
   }
 
   @ParameterizedTest
@@ -22,8 +25,11 @@ class PlacementTest {
     ClusterMap map = Placement.found(CHARTER, members(nodes, 0));
 
     assertThat(map.voters()).hasSize(nodes >= 5 ? 5 : Math.min(3, nodes));
-    assertThat(map.replicas()).allSatisfy(replicas -> assertThat(replicas).hasSize(Math.min(3, nodes)).doesNotHaveDuplicates());
-    IntSummaryStatistics load = IntStream.range(0, nodes).map(node -> map.shardsOf(node).size()).summaryStatistics();
+    assertThat(map.replicas())
+        .allSatisfy(
+            replicas -> assertThat(replicas).hasSize(Math.min(3, nodes)).doesNotHaveDuplicates());
+    IntSummaryStatistics load =
+        IntStream.range(0, nodes).map(node -> map.shardsOf(node).size()).summaryStatistics();
     assertThat(load.getMax() - load.getMin()).isLessThanOrEqualTo(1);
     for (int one : map.voters()) {
       for (int other : map.voters()) {
@@ -36,7 +42,10 @@ class PlacementTest {
   void losingAZoneLeavesEveryShardAReplicaAndTheLogItsMajority() {
     ClusterMap map = Placement.found(CHARTER, members(12, 3));
 
-    List<Long> zonesOfShards = map.replicas().stream().map(nodes -> nodes.stream().map(node -> node % 3).distinct().count()).toList();
+    List<Long> zonesOfShards =
+        map.replicas().stream()
+            .map(nodes -> nodes.stream().map(node -> node % 3).distinct().count())
+            .toList();
     assertThat(zonesOfShards).allMatch(zones -> zones >= 2);
     // The exceptions are the shards that two voters of one zone share.
     assertThat(zonesOfShards).filteredOn(zones -> zones < 3).hasSize(2);
@@ -50,10 +59,16 @@ class PlacementTest {
     ClusterMap map = Placement.found(CHARTER, members(11, 0));
     Placement placement = new Placement(members(12, 0));
 
-    List<List<Integer>> next = placement.replicas(CHARTER, placement.voters(map.voters()), map.replicas());
+    List<List<Integer>> next =
+        placement.replicas(CHARTER, placement.voters(map.voters()), map.replicas());
 
     assertThat(placement.voters(map.voters())).isEqualTo(map.voters());
-    assertThat(map.allShards().stream().flatMap(shard -> next.get(shard).stream().filter(node -> !map.replicas().get(shard).contains(node))))
+    assertThat(
+            map.allShards().stream()
+                .flatMap(
+                    shard ->
+                        next.get(shard).stream()
+                            .filter(node -> !map.replicas().get(shard).contains(node))))
         .containsOnly(11)
         .hasSize(256 * 3 / 12);
     assertThat(placement.replicas(CHARTER, map.voters(), next)).isEqualTo(next);

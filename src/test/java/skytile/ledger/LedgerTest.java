@@ -23,12 +23,15 @@ class LedgerTest {
 
   @BeforeEach
   void found() {
-    ledger.found(Placement.found(new Charter(10, 2, 4, 1), List.of(new Member(0, "a", 1, "", true))), List.of());
+    ledger.found(
+        Placement.found(new Charter(10, 2, 4, 1), List.of(new Member(0, "a", 1, "", true))),
+        List.of());
   }
 
   private static Command.Save save(long id, long previous, double mjd, boolean jump) {
     ContentHash hash = new ContentHash(id, (long) mjd);
-    return new Command.Save(new ExposureRecord(id, mjd, Band.R, 1, hash, new Footprint(0, 0, 0), 1), previous, jump, 2);
+    return new Command.Save(
+        new ExposureRecord(id, mjd, Band.R, 1, hash, new Footprint(0, 0, 0), 1), previous, jump, 2);
   }
 
   private Admission apply(Command.Save save) {
@@ -44,11 +47,16 @@ class LedgerTest {
 
     assertThat(apply(save(5_000_000, 7, 61_000, false))).isEqualTo(new Admission.AlreadySaved());
     assertThat(apply(save(5_000_000, 0, 61_001, false))).isInstanceOf(Admission.Conflict.class);
-    assertThat(apply(save(5_000_001, 5_000_000, 61_000, false))).isInstanceOf(Admission.Conflict.class);
-    assertThat(apply(save(7_000_000, 5_000_009, 61_000, false))).isInstanceOf(Admission.Conflict.class);
-    assertThat(apply(save(5_000_003, 5_000_002, 60_999, false))).isInstanceOf(Admission.Conflict.class);
-    assertThat(apply(save(5_000_004, 5_000_003, 61_000, false))).isEqualTo(new Admission.TooEarly(5_000_002));
-    assertThat(apply(save(7_000_000, 5_000_002, 60_999, true))).isEqualTo(new Admission.Backlogged(2, 2));
+    assertThat(apply(save(5_000_001, 5_000_000, 61_000, false)))
+        .isInstanceOf(Admission.Conflict.class);
+    assertThat(apply(save(7_000_000, 5_000_009, 61_000, false)))
+        .isInstanceOf(Admission.Conflict.class);
+    assertThat(apply(save(5_000_003, 5_000_002, 60_999, false)))
+        .isInstanceOf(Admission.Conflict.class);
+    assertThat(apply(save(5_000_004, 5_000_003, 61_000, false)))
+        .isEqualTo(new Admission.TooEarly(5_000_002));
+    assertThat(apply(save(7_000_000, 5_000_002, 60_999, true)))
+        .isEqualTo(new Admission.Backlogged(2, 2));
 
     ledger.decide(new Command.Decide(0, 5_000_000), ONE_OBJECT);
     ledger.publish(5_000_000);
@@ -66,7 +74,9 @@ class LedgerTest {
     ledger.decide(new Command.Decide(0, 1), ONE_OBJECT);
     ledger.decide(new Command.Decide(0, 2), late);
 
-    assertThat(ledger.held(0, 2, 9, 9)).extracting(Held::decision).containsExactly(Optional.of(new Held.Decision(ONE_OBJECT, 0)), Optional.empty());
+    assertThat(ledger.held(0, 2, 9, 9))
+        .extracting(Held::decision)
+        .containsExactly(Optional.of(new Held.Decision(ONE_OBJECT, 0)), Optional.empty());
   }
 
   @Test

@@ -40,18 +40,34 @@ final class Faults {
     List.of(
             new Kind("kill", machine -> stop(machine, () -> {})),
             new Kind("power cut", machine -> stop(machine, machine.disk::powerCut)),
-            new Kind("power cut of all, as well as", _ -> site.machines.forEach(machine -> stop(machine, machine.disk::powerCut))),
+            new Kind(
+                "power cut of all, as well as",
+                _ -> site.machines.forEach(machine -> stop(machine, machine.disk::powerCut))),
             new Kind("power cut in mid-write", this::cutInMidWrite),
             new Kind("pause", this::pause),
             new Kind("partition around", this::partition),
-            new Kind("slow links of", machine -> lasting(() -> site.links.slow(machine.member.id(), 2 * SECOND), site.links::heal)),
-            new Kind("slow disk of", machine -> lasting(() -> machine.life.slowDisk(4 * SECOND), () -> machine.life.slowDisk(0))),
-            new Kind("full disk of", machine -> lasting(() -> machine.disk.fillUp(random.nextInt(2000)), machine.disk::heal)),
-            new Kind("clock jump of", machine -> machine.life.jumpClock(timeline.delay(3600 * SECOND))),
+            new Kind(
+                "slow links of",
+                machine ->
+                    lasting(
+                        () -> site.links.slow(machine.member.id(), 2 * SECOND), site.links::heal)),
+            new Kind(
+                "slow disk of",
+                machine ->
+                    lasting(
+                        () -> machine.life.slowDisk(4 * SECOND), () -> machine.life.slowDisk(0))),
+            new Kind(
+                "full disk of",
+                machine ->
+                    lasting(() -> machine.disk.fillUp(random.nextInt(2000)), machine.disk::heal)),
+            new Kind(
+                "clock jump of", machine -> machine.life.jumpClock(timeline.delay(3600 * SECOND))),
             new Kind("wipe", machine -> wound(machine, () -> wipe(machine))),
             new Kind("old disk for", this::restoreLater),
             new Kind("rot in", machine -> wound(machine, machine.disk::flipBit)),
-            new Kind("lost file of", machine -> wound(machine, () -> stop(machine, machine.disk::loseFile))),
+            new Kind(
+                "lost file of",
+                machine -> wound(machine, () -> stop(machine, machine.disk::loseFile))),
             new Kind("change of membership for", this::changeMembership))
         .stream()
         .filter(_ -> random.nextInt(3) > 0)
@@ -91,7 +107,8 @@ final class Faults {
       return;
     }
     Kind kind = kinds.get(random.nextInt(kinds.size()));
-    Machine machine = random.nextInt(3) == 0 ? site.machines.get(site.log.leader().orElse(0)) : site.any();
+    Machine machine =
+        random.nextInt(3) == 0 ? site.machines.get(site.log.leader().orElse(0)) : site.any();
     timeline.note(kind.name() + " node " + machine.member.id());
     kind.strike().accept(machine);
     timeline.after(random.nextLong(2 * meanGapNanos), this::strike);
@@ -141,8 +158,10 @@ final class Faults {
         () -> {
           for (Machine other : site.machines) {
             if (fromAll || random.nextBoolean()) {
-              site.links.cut(ways == 0 ? other.member.id() : machine.member.id(), other.member.id());
-              site.links.cut(ways == 1 ? machine.member.id() : other.member.id(), machine.member.id());
+              site.links.cut(
+                  ways == 0 ? other.member.id() : machine.member.id(), other.member.id());
+              site.links.cut(
+                  ways == 1 ? machine.member.id() : other.member.id(), machine.member.id());
             }
           }
         },
@@ -156,7 +175,9 @@ final class Faults {
 
   private void restoreLater(Machine machine) {
     SimulatedDisk copy = machine.disk.copy();
-    later(random.nextLong(20 * SECOND), () -> wound(machine, () -> stop(machine, () -> machine.disk.restore(copy))));
+    later(
+        random.nextLong(20 * SECOND),
+        () -> wound(machine, () -> stop(machine, () -> machine.disk.restore(copy))));
   }
 
   private void wound(Machine machine, Runnable harm) {
@@ -175,11 +196,17 @@ final class Faults {
     }
     later(
         SECOND,
-        () -> site.ask(
-            machine,
-            services -> services.survey().status(),
-            status -> awaitHealing(machine, status.nodes().stream().allMatch(Status.Node::reachable) ? calmChecks + 1 : 0),
-            _ -> awaitHealing(machine, 0)));
+        () ->
+            site.ask(
+                machine,
+                services -> services.survey().status(),
+                status ->
+                    awaitHealing(
+                        machine,
+                        status.nodes().stream().allMatch(Status.Node::reachable)
+                            ? calmChecks + 1
+                            : 0),
+                _ -> awaitHealing(machine, 0)));
   }
 
   /** An operator's request may be refused, or fail, and is then not repeated. */
@@ -188,8 +215,19 @@ final class Faults {
     int change = random.nextInt(3);
     site.ask(
         site.any(),
-        services -> change == 0 ? services.survey().dropMember(member.id()) : services.survey().putMember(new Member(member.id(), member.host(), member.port(), member.zone(), change == 1)),
-        _ -> timeline.note("node " + member.id() + List.of(" is dropped", " holds tiles", " is drained").get(change)),
+        services ->
+            change == 0
+                ? services.survey().dropMember(member.id())
+                : services
+                    .survey()
+                    .putMember(
+                        new Member(
+                            member.id(), member.host(), member.port(), member.zone(), change == 1)),
+        _ ->
+            timeline.note(
+                "node "
+                    + member.id()
+                    + List.of(" is dropped", " holds tiles", " is drained").get(change)),
         _ -> {});
   }
 }

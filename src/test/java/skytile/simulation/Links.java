@@ -36,7 +36,9 @@ final class Links {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         send(node, life, Integer.parseInt(host), request, reply);
         if (timeline.random.nextDouble() < mishapRate) {
-          timeline.after(timeline.delay(3 * SECOND), () -> send(node, life, Integer.parseInt(host), request, new CompletableFuture<>()));
+          timeline.after(
+              timeline.delay(3 * SECOND),
+              () -> send(node, life, Integer.parseInt(host), request, new CompletableFuture<>()));
         }
         return reply;
       }
@@ -69,8 +71,11 @@ final class Links {
     Arrays.fill(extraNanos, 0);
   }
 
-  private void send(int from, Life caller, int to, byte[] request, CompletableFuture<byte[]> reply) {
-    Runnable reset = () -> caller.execute(() -> reply.completeExceptionally(new IOException("connection reset")));
+  private void send(
+      int from, Life caller, int to, byte[] request, CompletableFuture<byte[]> reply) {
+    Runnable reset =
+        () ->
+            caller.execute(() -> reply.completeExceptionally(new IOException("connection reset")));
     carry(
         from,
         to,
@@ -81,13 +86,25 @@ final class Links {
             reset.run();
             return;
           }
-          server.life().execute(
-              () -> Futures.listen(
-                  server.handler().apply(request),
-                  bytes -> carry(to, from, reset, () -> caller.execute(() -> reply.complete(bytes))),
-                  failure -> timeline.after(0, () -> {
-                    throw new AssertionError("a handler's future does not fail", failure);
-                  })));
+          server
+              .life()
+              .execute(
+                  () ->
+                      Futures.listen(
+                          server.handler().apply(request),
+                          bytes ->
+                              carry(
+                                  to,
+                                  from,
+                                  reset,
+                                  () -> caller.execute(() -> reply.complete(bytes))),
+                          failure ->
+                              timeline.after(
+                                  0,
+                                  () -> {
+                                    throw new AssertionError(
+                                        "a handler's future does not fail", failure);
+                                  })));
         });
   }
 

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import skytile.alert.Recipe;
 import skytile.client.StreamEvent;
 import skytile.exposure.Ids;
+import skytile.lookup.Lookups;
+import skytile.node.Services;
 import skytile.stream.Selection;
 import skytile.stream.Subscriber;
 import skytile.stream.Subscription;
@@ -42,7 +44,10 @@ final class Listener {
   }
 
   private void connect() {
-    Selection selection = Ids.exposureOf(lastAlert) > completeThrough ? Selection.all(Selection.Bounds.after(lastAlert)) : Selection.from(completeThrough + 1);
+    Selection selection =
+        Ids.exposureOf(lastAlert) > completeThrough
+            ? Selection.all(Selection.Bounds.after(lastAlert))
+            : Selection.from(completeThrough + 1);
     Site.Machine machine = site.any();
     Life life = machine.life;
     site.ask(
@@ -56,15 +61,29 @@ final class Listener {
   }
 
   private void got(byte[] bytes, long alertId) {
-    assertThat(firstBytes.computeIfAbsent(alertId, _ -> bytes)).as("a redelivery is byte-identical").isEqualTo(bytes);
-    Seen seen = checked.got(List.of(new StreamEvent.Alert(alertId, Recipe.of(Recipe.CURRENT).schema(), bytes))).getFirst();
+    assertThat(firstBytes.computeIfAbsent(alertId, _ -> bytes))
+        .as("a redelivery is byte-identical")
+        .isEqualTo(bytes);
+    Seen seen =
+        checked
+            .got(List.of(new StreamEvent.Alert(alertId, Recipe.of(Recipe.CURRENT).schema(), bytes)))
+            .getFirst();
     lastAlert = alertId;
     if (site.timeline.random.nextInt(40) == 0) {
-      site.insist(services -> services.lookups().alert(alertId), found -> assertThat(found.orElseThrow().bytes()).isEqualTo(bytes));
       site.insist(
-          services -> services.lookups().lightCurve(seen.objectId()),
-          curve -> assertThat(curve.orElseThrow().asOf()).as("no look-up lacks what was published").isGreaterThanOrEqualTo(seen.exposureId()));
+          services -> lookups(services).alert(alertId),
+          found -> assertThat(found.orElseThrow().bytes()).isEqualTo(bytes));
+      site.insist(
+          services -> lookups(services).lightCurve(seen.objectId()),
+          curve ->
+              assertThat(curve.orElseThrow().asOf())
+                  .as("no look-up lacks what was published")
+                  .isGreaterThanOrEqualTo(seen.exposureId()));
     }
+  }
+
+  private static Lookups lookups(Services services) {
+    return new Lookups(services.survey(), services.replicas(), services.streams(), Runnable::run);
   }
 
   private final class Connection implements Subscriber {

@@ -91,7 +91,9 @@ final class ModelLog {
   }
 
   private boolean canLead(Voter voter) {
-    return voters.contains(voter.id) && voter.folder.lastIndex == committed.size() && hasMajority(voter);
+    return voters.contains(voter.id)
+        && voter.folder.lastIndex == committed.size()
+        && hasMajority(voter);
   }
 
   private boolean hasMajority(Voter voter) {
@@ -99,7 +101,11 @@ final class ModelLog {
   }
 
   private List<Voter> inTouchWith(Voter voter) {
-    return voters.stream().map(nodes::get).filter(other -> other != null && other.life.isRunning() && links.bothWays(voter.id, other.id)).toList();
+    return voters.stream()
+        .map(nodes::get)
+        .filter(
+            other -> other != null && other.life.isRunning() && links.bothWays(voter.id, other.id))
+        .toList();
   }
 
   private void elect(Voter voter) {
@@ -119,10 +125,12 @@ final class ModelLog {
     leader.ifPresent(
         old -> {
           long oldTerm = term;
-          timeline.after(timeline.delay(2 * SECOND), () -> old.life.execute(() -> old.stepDown(oldTerm)));
+          timeline.after(
+              timeline.delay(2 * SECOND), () -> old.life.execute(() -> old.stepDown(oldTerm)));
         });
     leader = Optional.empty();
-    proposals.forEach(proposal -> proposal.from().life.execute(() -> proposal.outcome().accept(false)));
+    proposals.forEach(
+        proposal -> proposal.from().life.execute(() -> proposal.outcome().accept(false)));
     proposals.clear();
   }
 
@@ -211,7 +219,10 @@ final class ModelLog {
           new Proposal(
               this,
               succeeded -> {
-                var _ = succeeded ? result.complete(null) : result.completeExceptionally(new Unavailable("deposed"));
+                var _ =
+                    succeeded
+                        ? result.complete(null)
+                        : result.completeExceptionally(new Unavailable("deposed"));
               },
               entry));
       timeline.after(timeline.delay(30 * MILLI), ModelLog.this::commit);

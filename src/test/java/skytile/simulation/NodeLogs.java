@@ -27,16 +27,26 @@ final class NodeLogs extends TurboFilter {
   }
 
   @Override
-  public FilterReply decide(Marker marker, Logger logger, Level level, String format, Object[] values, Throwable thrown) {
+  public FilterReply decide(
+      Marker marker, Logger logger, Level level, String format, Object[] values, Throwable thrown) {
     if (!CURRENT.isBound() || format == null || !level.isGreaterOrEqual(Level.INFO)) {
       return FilterReply.NEUTRAL;
+    }
+    if (!logger.getName().startsWith("skytile")) {
+      // Netty takes the buffers of a killed node for leaks.
+      return FilterReply.DENY;
     }
     FormattingTuple line = MessageFormatter.arrayFormat(format, values);
     CURRENT.get().note("  " + line.getMessage());
     if (level.equals(Level.ERROR)) {
-      CURRENT.get().after(0, () -> {
-        throw new AssertionError(line.getMessage(), thrown != null ? thrown : line.getThrowable());
-      });
+      CURRENT
+          .get()
+          .after(
+              0,
+              () -> {
+                throw new AssertionError(
+                    line.getMessage(), thrown != null ? thrown : line.getThrowable());
+              });
     }
     return FilterReply.DENY;
   }

@@ -50,7 +50,17 @@ final class Simulation {
     lastId = telescope.exposures.getLast().id();
     verifier = new Verifier(site.first.charter().matchRadiusArcsec());
     for (Exposure e : telescope.exposures) {
-      verifier.saved(new Sent(e.id(), e.mjd(), e.band().letter(), e.keys(), e.ra(), e.dec(), e.flux(), e.fluxErr(), e.flags()));
+      verifier.saved(
+          new Sent(
+              e.id(),
+              e.mjd(),
+              e.band().letter(),
+              e.keys(),
+              e.ra(),
+              e.dec(),
+              e.flux(),
+              e.fluxErr(),
+              e.flags()));
     }
   }
 
@@ -59,7 +69,8 @@ final class Simulation {
     try {
       return NodeLogs.heard(timeline, () -> new Simulation(timeline).run());
     } catch (RuntimeException | AssertionError e) {
-      throw new AssertionError("seed " + seed + " failed: " + e.getMessage() + "\n" + timeline.story(), e);
+      throw new AssertionError(
+          "seed " + seed + " failed: " + e.getMessage() + "\n" + timeline.story(), e);
     }
   }
 
@@ -81,12 +92,22 @@ final class Simulation {
     demand("a replay gives everything", this::allHaveEverything);
     listeners.forEach(listener -> verifier.expectAll(List.of(listener.checked), 1, lastId));
     status = Optional.empty();
-    demand("every node is whole again", () -> status.filter(now -> now.marks().backlog() == 0 && now.nodes().stream().allMatch(Status.Node::reachable)).isPresent());
-    return new Outcome(timeline.trace(), firstBytes.size(), site.log.terms(), site.log.trims(), compareReplicas());
+    demand(
+        "every node is whole again",
+        () ->
+            status
+                .filter(
+                    now ->
+                        now.marks().backlog() == 0
+                            && now.nodes().stream().allMatch(Status.Node::reachable))
+                .isPresent());
+    return new Outcome(
+        timeline.trace(), firstBytes.size(), site.log.terms(), site.log.trims(), compareReplicas());
   }
 
   private void listen() {
-    listeners.add(new Listener(site, verifier.subscriber("listener " + listeners.size(), false), firstBytes));
+    listeners.add(
+        new Listener(site, verifier.subscriber("listener " + listeners.size(), false), firstBytes));
   }
 
   private boolean allHaveEverything() {
@@ -107,7 +128,9 @@ final class Simulation {
         services -> services.survey().status(),
         now -> {
           assertThat(now.marks().lastSaved()).as("last saved").isGreaterThanOrEqualTo(acknowledged);
-          assertThat(now.marks().lastPublished()).as("last published").isGreaterThanOrEqualTo(before.lastPublished());
+          assertThat(now.marks().lastPublished())
+              .as("last published")
+              .isGreaterThanOrEqualTo(before.lastPublished());
           seen = now.marks();
           status = Optional.of(now);
           timeline.after(SECOND / 2, this::watchStatus);
@@ -120,7 +143,11 @@ final class Simulation {
     List<ClusterMap> settled = new ArrayList<>();
     readAll(contents, settled);
     demand("every replica can be read", () -> !settled.isEmpty());
-    contents.forEach((shard, digests) -> assertThat(digests).as("the replicas of shard " + shard).containsOnly(digests.getFirst()));
+    contents.forEach(
+        (shard, digests) ->
+            assertThat(digests)
+                .as("the replicas of shard " + shard)
+                .containsOnly(digests.getFirst()));
     return settled.getFirst().version();
   }
 
@@ -130,11 +157,13 @@ final class Simulation {
         map -> {
           int[] left = {map.replicas().stream().mapToInt(List::size).sum()};
           for (int shard : map.allShards()) {
-            assertThat(map.replicas().get(shard)).hasSizeGreaterThanOrEqualTo(map.charter().replicas());
+            assertThat(map.replicas().get(shard))
+                .hasSizeGreaterThanOrEqualTo(map.charter().replicas());
             for (int node : map.replicas().get(shard)) {
               site.ask(
                   site.machines.get(node),
-                  services -> services.shards().read(shard, lastId, Runnable::run, Simulation::digest),
+                  services ->
+                      services.shards().read(shard, lastId, Runnable::run, Simulation::digest),
                   digest -> {
                     contents.computeIfAbsent(shard, _ -> new ArrayList<>()).add(digest);
                     if (--left[0] == 0) {
@@ -150,7 +179,10 @@ final class Simulation {
 
   private static int digest(ShardStore store) {
     long[] objects = store.anchors(new long[] {0, Long.MAX_VALUE}, Integer.MAX_VALUE);
-    Object[] visits = store.visits(1, Long.MAX_VALUE, Integer.MAX_VALUE).stream().map(visit -> new Object[] {visit.exposureId(), visit.objectIds(), visit.keys()}).toArray();
+    Object[] visits =
+        store.visits(1, Long.MAX_VALUE, Integer.MAX_VALUE).stream()
+            .map(visit -> new Object[] {visit.exposureId(), visit.objectIds(), visit.keys()})
+            .toArray();
     return Arrays.deepHashCode(new Object[] {objects, store.lightCurves(objects).bytes(), visits});
   }
 }

@@ -12,20 +12,29 @@ class SimulationTest {
   void everyPromiseHoldsUnderFaults() {
     long from = Long.getLong("simulation.from", 0);
     long seeds = Long.getLong("simulation.seeds", 1000);
-    List<Simulation.Outcome> outcomes = LongStream.range(from, from + seeds).parallel().mapToObj(Simulation::run).toList();
+    List<Simulation.Outcome> outcomes =
+        LongStream.range(from, from + seeds).parallel().mapToObj(Simulation::run).toList();
 
     assertThat(outcomes).allMatch(outcome -> outcome.alerts() > 0);
     if (seeds >= 100) {
-      assertThat(outcomes).filteredOn(outcome -> outcome.terms() > 2).hasSizeGreaterThan((int) seeds / 4);
-      assertThat(outcomes).filteredOn(outcome -> outcome.trims() > 0).hasSizeGreaterThan((int) seeds / 4);
-      assertThat(outcomes).filteredOn(outcome -> outcome.mapVersion() > 2).hasSizeGreaterThan((int) seeds / 10);
+      assertThat(outcomes)
+          .filteredOn(outcome -> outcome.terms() > 2)
+          .hasSizeGreaterThan((int) seeds / 4);
+      assertThat(outcomes)
+          .filteredOn(outcome -> outcome.trims() > 0)
+          .hasSizeGreaterThan((int) seeds / 4);
+      assertThat(outcomes)
+          .filteredOn(outcome -> outcome.mapVersion() > 2)
+          .hasSizeGreaterThan((int) seeds / 10);
     }
   }
 
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 0; seed < 10; seed++) {
-      assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed)).isNotEqualTo(Simulation.run(seed + 1));
+      assertThat(Simulation.run(seed))
+          .isEqualTo(Simulation.run(seed))
+          .isNotEqualTo(Simulation.run(seed + 1));
     }
   }
 }

@@ -52,26 +52,44 @@ final class Site {
     int founders = List.of(1, 3, 3, 3, 4, 5, 5, 6).get(random.nextInt(8));
     int zones = random.nextInt(4);
     for (int id = 0, count = founders + (founders == 1 ? 0 : random.nextInt(3)); id < count; id++) {
-      Member member = new Member(id, String.valueOf(id), 7400, zones < 2 ? "" : "zone " + id % zones, true);
+      Member member =
+          new Member(id, String.valueOf(id), 7400, zones < 2 ? "" : "zone " + id % zones, true);
       machines.add(new Machine(member, new SimulatedDisk(random.nextLong())));
     }
-    Charter charter = new Charter(random.nextInt(6, 14), random.nextInt(4) == 0 ? 10 : 2, random.nextInt(1, 13), Math.min(3, founders));
-    first = Placement.found(charter, IntStream.range(0, founders).mapToObj(id -> machines.get(id).member).toList());
+    Charter charter =
+        new Charter(
+            random.nextInt(6, 14),
+            random.nextInt(4) == 0 ? 10 : 2,
+            random.nextInt(1, 13),
+            Math.min(3, founders));
+    first =
+        Placement.found(
+            charter, IntStream.range(0, founders).mapToObj(id -> machines.get(id).member).toList());
     links = new Links(timeline, machines.size());
     log = new ModelLog(timeline, links, first.voters());
     int maxBacklog = random.nextBoolean() ? 120 : random.nextInt(1, 6);
     long slackBytes = 1L << random.nextInt(10, 18);
     Duration deadAfter = Duration.ofSeconds(random.nextBoolean() ? 6 : 1800);
-    TileSettings tiles = new TileSettings(1L << random.nextInt(12, 20), Duration.ofMillis(random.nextInt(300, 8000)), 1 << 20);
+    TileSettings tiles =
+        new TileSettings(
+            1L << random.nextInt(12, 20), Duration.ofMillis(random.nextInt(300, 8000)), 1 << 20);
     StreamLimits.Budget budget = new StreamLimits.Budget(1 << 14, 1 << 14, random.nextInt(1, 5), 1);
-    StreamLimits streams = new StreamLimits(64, 64, 1 << 20, 1 << random.nextInt(9, 16), budget, budget);
+    StreamLimits streams =
+        new StreamLimits(64, 64, 1 << 20, 1 << random.nextInt(9, 16), budget, budget);
     config =
-        self -> new Services.Config(
-            self.id(),
-            Stream.concat(first.members().stream(), Stream.of(self)).distinct().toList(),
-            () -> new Controller.Founding(first, List.of()),
-            maxBacklog, slackBytes, deadAfter, tiles, streams);
-    timeline.note("%d of %d machines found %s, backlog %d, dead after %s".formatted(founders, machines.size(), charter, maxBacklog, deadAfter));
+        self ->
+            new Services.Config(
+                self.id(),
+                Stream.concat(first.members().stream(), Stream.of(self)).distinct().toList(),
+                () -> new Controller.Founding(first, List.of()),
+                maxBacklog,
+                slackBytes,
+                deadAfter,
+                tiles,
+                streams);
+    timeline.note(
+        "%d of %d machines found %s, backlog %d, dead after %s"
+            .formatted(founders, machines.size(), charter, maxBacklog, deadAfter));
     machines.forEach(this::start);
   }
 
@@ -83,20 +101,36 @@ final class Site {
     int id = machine.member.id();
     Life life = new Life(timeline);
     machine.life = life;
-    machine.services = new Services(life.world(), links.of(id, life), new SegmentStore(machine.disk), _ -> log.of(id, life), config.apply(machine.member));
+    machine.services =
+        new Services(
+            life.world(),
+            links.of(id, life),
+            new SegmentStore(machine.disk),
+            _ -> log.of(id, life),
+            config.apply(machine.member));
     machine.services.start();
   }
 
   /** Makes a request of a node as a client would, and calls back once, outside the node. */
-  <T> void ask(Machine machine, Function<Services, CompletableFuture<T>> request, Consumer<T> onAnswer, Consumer<Throwable> onFailure) {
+  <T> void ask(
+      Machine machine,
+      Function<Services, CompletableFuture<T>> request,
+      Consumer<T> onAnswer,
+      Consumer<Throwable> onFailure) {
     CompletableFuture<T> answer = new CompletableFuture<>();
     Services services = machine.services;
-    machine.life.execute(() -> Futures.listen(request.apply(services), answer::complete, answer::completeExceptionally));
-    timeline.after(machine.life.isDead() ? Timeline.MILLI : CLIENT_PATIENCE, () -> answer.completeExceptionally(new Unavailable("no answer")));
+    machine.life.execute(
+        () ->
+            Futures.listen(
+                request.apply(services), answer::complete, answer::completeExceptionally));
+    timeline.after(
+        machine.life.isDead() ? Timeline.MILLI : CLIENT_PATIENCE,
+        () -> answer.completeExceptionally(new Unavailable("no answer")));
     Futures.listen(
         answer,
         value -> timeline.after(0, () -> onAnswer.accept(value)),
-        failure -> timeline.after(timeline.delay(200 * Timeline.MILLI), () -> onFailure.accept(failure)));
+        failure ->
+            timeline.after(timeline.delay(200 * Timeline.MILLI), () -> onFailure.accept(failure)));
   }
 
   /** The same of any node, until one answers. Only a passing fault may get in the way. */

@@ -57,7 +57,11 @@ final class Telescope {
   }
 
   private Exposure observe(long id, List<Position> sources) {
-    List<Position> seen = IntStream.range(0, random.nextInt(12)).mapToObj(_ -> AwkwardSky.within(sources.get(random.nextInt(sources.size())), 1.5, random)).toList();
+    List<Position> seen =
+        IntStream.range(0, random.nextInt(12))
+            .mapToObj(
+                _ -> AwkwardSky.within(sources.get(random.nextInt(sources.size())), 1.5, random))
+            .toList();
     int size = seen.size();
     float[] flux = new float[size];
     float[] fluxErr = new float[size];
@@ -66,8 +70,15 @@ final class Telescope {
       fluxErr[row] = 10;
     }
     return new Exposure(
-        id, 61_000 + 0.4 * id, Band.ofCode(random.nextInt(6)), IntStream.range(0, size).toArray(),
-        seen.stream().mapToDouble(Position::raDeg).toArray(), seen.stream().mapToDouble(Position::decDeg).toArray(), flux, fluxErr, new int[size]);
+        id,
+        61_000 + 0.4 * id,
+        Band.ofCode(random.nextInt(6)),
+        IntStream.range(0, size).toArray(),
+        seen.stream().mapToDouble(Position::raDeg).toArray(),
+        seen.stream().mapToDouble(Position::decDeg).toArray(),
+        flux,
+        fluxErr,
+        new int[size]);
   }
 
   private void sendMore() {
@@ -85,7 +96,9 @@ final class Telescope {
             case Admission.Saved _, Admission.AlreadySaved _ -> acknowledge(index);
             case Admission.Conflict conflict -> throw new AssertionError(conflict.reason());
             case Admission.TooEarly early -> {
-              assertThat(early.lastSaved()).as("nothing acknowledged is lost").isGreaterThanOrEqualTo(knownSaved);
+              assertThat(early.lastSaved())
+                  .as("nothing acknowledged is lost")
+                  .isGreaterThanOrEqualTo(knownSaved);
               send(index);
             }
             case Admission.Backlogged _ -> site.timeline.after(300 * MILLI, () -> send(index));
@@ -98,10 +111,23 @@ final class Telescope {
     sendMore();
     if (random.nextInt(8) == 0) {
       Exposure saved = exposures.get(index);
-      Exposure other = new Exposure(saved.id(), saved.mjd() + 0.1, saved.band(), saved.keys(), saved.ra(), saved.dec(), saved.flux(), saved.fluxErr(), saved.flags());
+      Exposure other =
+          new Exposure(
+              saved.id(),
+              saved.mjd() + 0.1,
+              saved.band(),
+              saved.keys(),
+              saved.ra(),
+              saved.dec(),
+              saved.flux(),
+              saved.fluxErr(),
+              saved.flags());
       site.insist(
           services -> services.survey().save(other, previous(index), false),
-          admission -> assertThat(admission).as("what is saved is never overwritten").isInstanceOf(Admission.Conflict.class));
+          admission ->
+              assertThat(admission)
+                  .as("what is saved is never overwritten")
+                  .isInstanceOf(Admission.Conflict.class));
     }
   }
 

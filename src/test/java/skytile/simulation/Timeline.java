@@ -10,7 +10,9 @@ final class Timeline {
   private record Event(long nanos, long sequence, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
-      return nanos != other.nanos ? Long.compare(nanos, other.nanos) : Long.compare(sequence, other.sequence);
+      return nanos != other.nanos
+          ? Long.compare(nanos, other.nanos)
+          : Long.compare(sequence, other.sequence);
     }
   }
 

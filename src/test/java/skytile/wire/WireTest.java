@@ -18,16 +18,29 @@ public class WireTest {
     record Disc(float radius, Band band) implements Shape {}
   }
 
-  public record Sample(boolean flag, int count, String name, Optional<Long> id, List<Shape> shapes, List<long[]> ids, double[] ra, byte[] bytes) {}
+  public record Sample(
+      boolean flag,
+      int count,
+      String name,
+      Optional<Long> id,
+      List<Shape> shapes,
+      List<long[]> ids,
+      double[] ra,
+      byte[] bytes) {}
 
   private static Sample sample(SplittableRandom random) {
     byte[] bytes = new byte[random.nextInt(9)];
     random.nextBytes(bytes);
     return new Sample(
-        random.nextBoolean(), random.nextInt(), "α Cen " + random.nextInt(),
+        random.nextBoolean(),
+        random.nextInt(),
+        "α Cen " + random.nextInt(),
         random.nextBoolean() ? Optional.empty() : Optional.of(random.nextLong()),
-        List.of(new Shape.Dot(), new Shape.Disc(random.nextFloat(), Band.ofCode(random.nextInt(6)))),
-        List.of(random.longs(random.nextInt(5)).toArray()), random.doubles(random.nextInt(5)).toArray(), bytes);
+        List.of(
+            new Shape.Dot(), new Shape.Disc(random.nextFloat(), Band.ofCode(random.nextInt(6)))),
+        List.of(random.longs(random.nextInt(5)).toArray()),
+        random.doubles(random.nextInt(5)).toArray(),
+        bytes);
   }
 
   @Test
@@ -35,7 +48,9 @@ public class WireTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int i = 0; i < 200; i++) {
       Sample sample = sample(random);
-      assertThat(Wire.decode(Sample.class, Wire.encode(Sample.class, sample))).usingRecursiveComparison().isEqualTo(sample);
+      assertThat(Wire.decode(Sample.class, Wire.encode(Sample.class, sample)))
+          .usingRecursiveComparison()
+          .isEqualTo(sample);
     }
   }
 
@@ -51,7 +66,8 @@ public class WireTest {
     for (int length = 0; length < whole.length + 3; length++) {
       byte[] other = Arrays.copyOf(whole, length);
       if (length != whole.length) {
-        assertThatThrownBy(() -> Wire.decode(Sample.class, other)).isInstanceOf(Wire.Malformed.class);
+        assertThatThrownBy(() -> Wire.decode(Sample.class, other))
+            .isInstanceOf(Wire.Malformed.class);
       }
     }
   }
@@ -64,7 +80,8 @@ public class WireTest {
       byte[] bytes = Wire.encode(Sample.class, sample(random));
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       try {
-        assertThat(Wire.encode(Sample.class, Wire.decode(Sample.class, bytes))).hasSizeLessThan(2 * bytes.length);
+        assertThat(Wire.encode(Sample.class, Wire.decode(Sample.class, bytes)))
+            .hasSizeLessThan(2 * bytes.length);
       } catch (Wire.Malformed e) {
         refused++;
       }
