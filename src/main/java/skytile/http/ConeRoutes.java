@@ -79,7 +79,7 @@ final class ConeRoutes {
   /** The protocol puts a user's mistake in a table, under a 200, where its clients look for it. */
   private Response simpleConeSearch(Call call) {
     try {
-      return turnstile.guard(this::voResult).handle(call);
+      return turnstile.pass(() -> voResult(call));
     } catch (BadInput mistake) {
       return Response.of(VO_TYPE, VoTable.error(String.valueOf(mistake.getMessage())));
     }

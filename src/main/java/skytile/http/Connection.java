@@ -26,7 +26,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Server server;
   private final ArrayDeque<Object> unread = new ArrayDeque<>();
-  private int unreadRequests;
   private @Nullable Exchange current;
   private @Nullable Future<?> deadline;
 
@@ -43,7 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     unread.add(message);
-    if (message instanceof HttpRequest && ++unreadRequests > HttpLimits.MAX_PIPELINED) {
+    if (unread.size() > HttpLimits.MAX_PIPELINED) {
       var _ = context.close();
     }
     advance(context);
@@ -77,7 +76,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         closeAfter(context, server.limits().idle());
       } else if (current == null && unread.peek() instanceof HttpRequest request) {
         unread.remove();
-        unreadRequests--;
         keepOpen();
         current = new Exchange(server, this, context, request);
         current.start();

@@ -29,6 +29,9 @@ final class Exchange implements Dispatcher.Client {
   /** After malformed framing nothing says where the request ends, so the client gets this long. */
   private static final Duration LINGER = Duration.ofSeconds(2);
 
+  /** Each time that so much more of a refused body has come, its client gets more time. */
+  private static final int PROGRESS_BYTES = 1 << 20;
+
   private final Connection.Server server;
   private final Connection connection;
   private final ChannelHandlerContext context;
@@ -40,6 +43,7 @@ final class Exchange implements Dispatcher.Client {
   private boolean malformed;
   private boolean bodyEnded;
   private boolean sent;
+  private long droppedBytes;
 
   Exchange(
       Connection.Server server,
@@ -75,6 +79,11 @@ final class Exchange implements Dispatcher.Client {
       content.release();
       body.discard("the body's chunks are malformed or cut short");
     } else {
+      droppedBytes += sent ? content.content().readableBytes() : 0;
+      if (droppedBytes >= PROGRESS_BYTES) {
+        droppedBytes = 0;
+        connection.closeAfter(context, server.limits().idle());
+      }
       bodyEnded = content instanceof LastHttpContent;
       body.add(content.content(), bodyEnded);
     }

@@ -23,7 +23,7 @@ import skytile.security.Tokens;
 
 /** A node's HTTP/1.1 server. */
 public final class HttpServer implements AutoCloseable {
-  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int MAX_READ_BYTES = 64 << 10;
 
   private final EventLoopGroup loops;
   private final Dispatcher dispatcher;

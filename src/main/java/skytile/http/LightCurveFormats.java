@@ -2,8 +2,10 @@ package skytile.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.StringWriter;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skytile.alert.AlertJson;
 import skytile.exposure.Band;
@@ -45,12 +47,12 @@ final class LightCurveFormats {
         });
   }
 
-  /** Cells are numbers and band letters, so none needs quoting. */
   static byte[] csv(LightCurve curve) {
-    return Stream.concat(Stream.of(COLUMNS.stream().map(Column::name).toList()), rows(curve))
-        .map(row -> String.join(",", row))
-        .collect(Collectors.joining("\n", "", "\n"))
-        .getBytes(UTF_8);
+    StringWriter text = new StringWriter();
+    CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).bufferSize(0).build(text);
+    csv.writeRecord(COLUMNS.stream().map(Column::name).toList());
+    rows(curve).forEach(csv::writeRecord);
+    return text.toString().getBytes(UTF_8);
   }
 
   static byte[] voTable(LightCurve curve) {

@@ -2,6 +2,7 @@ package skytile.http;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import skytile.alert.AlertJson;
 import skytile.lookup.Lookups;
 import skytile.sky.Healpix;
@@ -11,6 +12,7 @@ import skytile.stream.AvroContainer;
 final class LookupRoutes {
   static final long MAX_OBJECT_ID = Healpix.cellCount(Healpix.MAX_ORDER) - 1;
 
+  private static final int LARGE_BYTES = 128 << 10;
   private static final String AVRO = AvroContainer.MEDIA_TYPE;
   private static final String CSV = "text/csv";
   private static final String VOTABLE = "application/x-votable+xml";
@@ -19,6 +21,7 @@ final class LookupRoutes {
 
   private final Lookups lookups;
   private final Turnstile turnstile = new Turnstile("look-ups", 32);
+  private final Turnstile largeTurns = new Turnstile("look-ups of very long histories", 1);
 
   LookupRoutes(Lookups lookups) {
     this.lookups = lookups;
@@ -36,9 +39,7 @@ final class LookupRoutes {
     Lookups.Alert alert =
         Call.await(lookups.alert(id))
             .orElseThrow(() -> new HttpError(404, "no alert " + id + " has been published"));
-    return Response.of(
-        type,
-        type.equals(AVRO)
+    return render(type, alert.bytes(), () -> type.equals(AVRO)
             ? AvroContainer.single(alert.recipe(), alert.bytes())
             : Json.write(json -> AlertJson.writeAlert(json, alert.bytes(), 0)));
   }
@@ -49,13 +50,16 @@ final class LookupRoutes {
     Lookups.LightCurve curve =
         Call.await(lookups.lightCurve(id))
             .orElseThrow(() -> new HttpError(404, "there is no object " + id));
-    return Response.of(
-        type,
-        switch (type) {
+    return render(type, curve.records(), () -> switch (type) {
           case CSV -> LightCurveFormats.csv(curve);
           case VOTABLE -> LightCurveFormats.voTable(curve);
           default -> LightCurveFormats.json(curve);
         });
+  }
+
+  /** Text takes over ten times the memory of the records, while it is being made. */
+  private Response render(String type, byte[] records, Supplier<byte[]> body) {
+    return Response.of(type, records.length > LARGE_BYTES ? largeTurns.pass(body) : body.get());
   }
 
   /** The parameter is for links, and for tools that cannot set a header. */

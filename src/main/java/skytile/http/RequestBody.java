@@ -1,9 +1,9 @@
 package skytile.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import skytile.world.Unavailable;
@@ -13,15 +13,17 @@ import skytile.world.Unavailable;
  * while this is full, so a body that nobody asks for costs little memory.
  */
 final class RequestBody extends InputStream {
-  private static final int BYTES_BEFORE_FIRST_READ = 16 << 10;
-  private static final int BYTES_WHILE_READ = 2 << 20;
-  private static final int MAX_BUFFERS = 64;
+  private static final int NARROW_BYTES = 16 << 10;
+  private static final int WIDE_BYTES = 1 << 20;
   private static final long MIN_BYTES_A_SECOND = 64 << 10;
 
   private final Duration silence;
   private final Runnable wantsMore;
-  private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
-  private long bufferedBytes;
+
+  /** A copy on the heap, so that tiny chunks cannot pin the large buffers that they came in. */
+  private final ByteBuf unread = Unpooled.buffer(0);
+
+  private int windowBytes = NARROW_BYTES;
   private long readBytes;
   private long waitedNanos;
   private boolean wanted;
@@ -40,12 +42,10 @@ final class RequestBody extends InputStream {
 
   /** Takes over the buffer. */
   synchronized void add(ByteBuf buffer, boolean last) {
-    if (failure == null && buffer.isReadable()) {
-      buffers.add(buffer);
-      bufferedBytes += buffer.readableBytes();
-    } else {
-      buffer.release();
-    }
+    if (failure == null) {
+ unread.discardSomeReadBytes().writeBytes(buffer);
+}
+ buffer.release();
     ended = last;
     notifyAll();
   }
@@ -53,16 +53,19 @@ final class RequestBody extends InputStream {
   /** Drops what is here and what is still to come, and fails any read. */
   synchronized void discard(String reason) {
     failure = new HttpError(400, reason);
-    buffers.forEach(ByteBuf::release);
-    buffers.clear();
-    bufferedBytes = 0;
+    unread.clear().capacity(0);
     notifyAll();
   }
 
   synchronized boolean isFull() {
-    return bufferedBytes >= (wanted ? BYTES_WHILE_READ : BYTES_BEFORE_FIRST_READ)
-        || buffers.size() >= MAX_BUFFERS;
+    return unread.readableBytes() >= windowBytes;
   }
+
+  /** Reads further ahead, once a budget of memory has admitted the body. */
+  synchronized void widen() {
+ windowBytes = WIDE_BYTES;
+ wantsMore.run();
+}
 
   @Override
   public int read() {
@@ -80,13 +83,8 @@ final class RequestBody extends InputStream {
       return -1;
     }
     boolean wasFull = isFull();
-    ByteBuf first = buffers.getFirst();
-    int count = Math.min(length, first.readableBytes());
-    first.readBytes(out, offset, count);
-    if (!first.isReadable()) {
-      buffers.removeFirst().release();
-    }
-    bufferedBytes -= count;
+    int count = Math.min(length, unread.readableBytes());
+ unread.readBytes(out, offset, count);
     readBytes += count;
     if (wasFull && !isFull()) {
       wantsMore.run();
@@ -97,13 +95,13 @@ final class RequestBody extends InputStream {
   /** Waits to know, because a gzip reader takes 0 to mean that no further member follows. */
   @Override
   public synchronized int available() {
-    return awaitBytes() ? buffers.getFirst().readableBytes() : 0;
+    return awaitBytes() ? unread.readableBytes() : 0;
   }
 
   private boolean awaitBytes() {
     long earnedNanos = TimeUnit.SECONDS.toNanos(readBytes / MIN_BYTES_A_SECOND);
     long allowedNanos = silence.toNanos() + Math.min(0, earnedNanos - waitedNanos);
-    while (buffers.isEmpty() && !ended && failure == null) {
+    while (!unread.isReadable() && !ended && failure == null) {
       if (allowedNanos <= 0) {
         throw new HttpError(
             408,
@@ -124,6 +122,6 @@ final class RequestBody extends InputStream {
     if (failure != null) {
       throw failure;
     }
-    return !buffers.isEmpty();
+    return unread.isReadable();
   }
 }

@@ -84,18 +84,17 @@ final class StatusRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/status", this::status),
+        Route.get("/v1/status", _ -> status()),
         Route.get("/v1/exposures", registerTurns.guard(this::exposures))
             .taking("from", "fromMjd", "limit", "next"),
         Route.get("/v1/exposures/{exposureId}", registerTurns.guard(this::exposure)),
         Route.get("/v1/waits", registerTurns.guard(_ -> waits())));
   }
 
-  private Response status(Call call) {
-    Route.Handler fresh =
-        _ -> Response.json(200, StatusView.of(Call.await(survey.status()), Optional.empty()));
+  private Response status() {
     try {
-      return statusTurns.guard(fresh).handle(call);
+      Status fresh = statusTurns.pass(() -> Call.await(survey.status()));
+      return Response.json(200, StatusView.of(fresh, Optional.empty()));
     } catch (Unavailable why) {
       return Response.json(
               503, StatusView.of(survey.lastStatus(), Optional.ofNullable(why.getMessage())))

@@ -3,31 +3,34 @@ package skytile.http;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import skytile.world.Unavailable;
 
 /** Lets a few handlers work at once. The others wait their turn briefly, and then get a 503. */
 final class Turnstile {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  private final String work;
+  private final String kind;
   private final int limit;
   private final Semaphore places;
 
-  Turnstile(String work, int limit) {
-    this.work = work;
+  Turnstile(String kind, int limit) {
+    this.kind = kind;
     this.limit = limit;
     this.places = new Semaphore(limit, true);
   }
 
   Route.Handler guard(Route.Handler handler) {
-    return call -> {
-      enter();
-      try {
-        return handler.handle(call);
-      } finally {
-        places.release();
-      }
-    };
+    return call -> pass(() -> handler.handle(call));
+  }
+
+  <T> T pass(Supplier<T> work) {
+    enter();
+    try {
+      return work.get();
+    } finally {
+      places.release();
+    }
   }
 
   private void enter() {
@@ -39,6 +42,6 @@ final class Turnstile {
       Thread.currentThread().interrupt();
     }
     throw new Unavailable(
-        "this node runs %d %s at once, and no turn came; try again".formatted(limit, work));
+        "this node runs %d %s at once, and no turn came; try again".formatted(limit, kind));
   }
 }

@@ -1,6 +1,5 @@
 package skytile.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -17,8 +16,9 @@ import skytile.world.Unavailable;
  */
 public final class Uploads {
   /** So small that the bound on requests in progress is bound enough. */
-  private static final int UNCOUNTED_BYTES = 64 << 10;
+  private static final int UNCOUNTED_BYTES = 32 << 10;
 
+  private static final int GZIP_BUFFER_BYTES = 8 << 10;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   private final int maxBodyBytes;
@@ -46,7 +46,7 @@ public final class Uploads {
       throw new HttpError(415, "Content-Encoding '" + encoding + "' is not gzip or identity");
     }
     long declaredBytes =
-        call.header(HttpHeaderNames.CONTENT_LENGTH.toString()).map(Long::parseLong).orElse(-1L);
+        call.header("Content-Length").map(Long::parseLong).orElse(-1L);
     if (declaredBytes > maxBodyBytes) {
       throw tooLarge();
     }
@@ -116,7 +116,7 @@ public final class Uploads {
         reserve(knownBytes);
       }
       InputStream sent = new Metered(call.body());
-      return gzip ? new Metered(new GZIPInputStream(sent, UNCOUNTED_BYTES)) : sent;
+      return gzip ? new Metered(new GZIPInputStream(sent, GZIP_BUFFER_BYTES)) : sent;
     }
 
     private void reserve(long bytes) {
@@ -124,6 +124,7 @@ public final class Uploads {
         throw new Unavailable("other uploads fill this node's memory for them; send it again");
       }
       heldBytes = bytes;
+ call.body().widen();
     }
 
     /** A body of unknown size is charged as the largest, once it proves not to be tiny. */
