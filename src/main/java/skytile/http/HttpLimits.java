@@ -23,7 +23,7 @@ public record HttpLimits(
   public static final HttpLimits DEFAULT =
       new HttpLimits(4096, 2560, 256, 128 << 20, Duration.ofSeconds(60), Duration.ofSeconds(20));
 
-  static final int MAX_LINE_BYTES = 32 << 10 ;
+  static final int MAX_LINE_BYTES = 32 << 10;
   static final int MAX_HEADER_BYTES = 16 << 10;
 
   /** Heads and pieces of bodies that may wait behind the request in progress. */

@@ -34,7 +34,8 @@ final class IngestRoute {
     CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump);
   }
 
-  private static final long BUDGET_BYTES = Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 4);
+  private static final long BUDGET_BYTES =
+      Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 4);
   static final int MAX_BODY_BYTES = (int) (BUDGET_BYTES * 3 / 4);
 
   /** Its columns, and as much again for its form on the way to the log. */

@@ -39,9 +39,13 @@ final class LookupRoutes {
     Lookups.Alert alert =
         Call.await(lookups.alert(id))
             .orElseThrow(() -> new HttpError(404, "no alert " + id + " has been published"));
-    return render(type, alert.bytes(), () -> type.equals(AVRO)
-            ? AvroContainer.single(alert.recipe(), alert.bytes())
-            : Json.write(json -> AlertJson.writeAlert(json, alert.bytes(), 0)));
+    return render(
+        type,
+        alert.bytes(),
+        () ->
+            type.equals(AVRO)
+                ? AvroContainer.single(alert.recipe(), alert.bytes())
+                : Json.write(json -> AlertJson.writeAlert(json, alert.bytes(), 0)));
   }
 
   private Response lightCurve(Call call) {
@@ -50,11 +54,15 @@ final class LookupRoutes {
     Lookups.LightCurve curve =
         Call.await(lookups.lightCurve(id))
             .orElseThrow(() -> new HttpError(404, "there is no object " + id));
-    return render(type, curve.records(), () -> switch (type) {
-          case CSV -> LightCurveFormats.csv(curve);
-          case VOTABLE -> LightCurveFormats.voTable(curve);
-          default -> LightCurveFormats.json(curve);
-        });
+    return render(
+        type,
+        curve.records(),
+        () ->
+            switch (type) {
+              case CSV -> LightCurveFormats.csv(curve);
+              case VOTABLE -> LightCurveFormats.voTable(curve);
+              default -> LightCurveFormats.json(curve);
+            });
   }
 
   /** Text takes over ten times the memory of the records, while it is being made. */

@@ -43,9 +43,9 @@ final class RequestBody extends InputStream {
   /** Takes over the buffer. */
   synchronized void add(ByteBuf buffer, boolean last) {
     if (failure == null) {
- unread.discardSomeReadBytes().writeBytes(buffer);
-}
- buffer.release();
+      unread.discardSomeReadBytes().writeBytes(buffer);
+    }
+    buffer.release();
     ended = last;
     notifyAll();
   }
@@ -63,9 +63,9 @@ final class RequestBody extends InputStream {
 
   /** Reads further ahead, once a budget of memory has admitted the body. */
   synchronized void widen() {
- windowBytes = WIDE_BYTES;
- wantsMore.run();
-}
+    windowBytes = WIDE_BYTES;
+    wantsMore.run();
+  }
 
   @Override
   public int read() {
@@ -84,7 +84,7 @@ final class RequestBody extends InputStream {
     }
     boolean wasFull = isFull();
     int count = Math.min(length, unread.readableBytes());
- unread.readBytes(out, offset, count);
+    unread.readBytes(out, offset, count);
     readBytes += count;
     if (wasFull && !isFull()) {
       wantsMore.run();

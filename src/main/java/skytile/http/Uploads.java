@@ -45,8 +45,7 @@ public final class Uploads {
     if (!List.of("identity", "gzip", "x-gzip").contains(encoding)) {
       throw new HttpError(415, "Content-Encoding '" + encoding + "' is not gzip or identity");
     }
-    long declaredBytes =
-        call.header("Content-Length").map(Long::parseLong).orElse(-1L);
+    long declaredBytes = call.header("Content-Length").map(Long::parseLong).orElse(-1L);
     if (declaredBytes > maxBodyBytes) {
       throw tooLarge();
     }
@@ -124,7 +123,7 @@ public final class Uploads {
         throw new Unavailable("other uploads fill this node's memory for them; send it again");
       }
       heldBytes = bytes;
- call.body().widen();
+      call.body().widen();
     }
 
     /** A body of unknown size is charged as the largest, once it proves not to be tiny. */
