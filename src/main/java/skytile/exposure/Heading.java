@@ -14,7 +14,7 @@ public record Heading(long id, double mjd, Band band) {
   public static double checkMjd(double mjd) {
     if (!(mjd >= 15_000 && mjd < 100_000)) {
       throw new BadInput(
-          "mjd " + mjd + " is not a Modified Julian Date from 15000 to below 100000");
+          "mjd must be a Modified Julian Date from 15000 to below 100000, not " + mjd);
     }
     return mjd;
   }

@@ -3,7 +3,6 @@ package skytile.table;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +20,7 @@ public final class Binding {
   private static final Set<String> KNOWN_NAMES =
       Arrays.stream(Field.values())
           .flatMap(field -> Stream.concat(Stream.of(field.label()), field.aliases().stream()))
-          .map(name -> name.toLowerCase(Locale.ROOT))
+          .map(ColumnNames::key)
           .collect(Collectors.toUnmodifiableSet());
 
   private final Table table;
@@ -125,7 +124,7 @@ public final class Binding {
     int known = 0;
     for (Column column : columns) {
       String name = column.name();
-      if (KNOWN_NAMES.contains(name.toLowerCase(Locale.ROOT))
+      if (KNOWN_NAMES.contains(ColumnNames.key(name))
           || (!name.isEmpty()
               && mapping.columns().values().stream().anyMatch(name::equalsIgnoreCase))) {
         known++;

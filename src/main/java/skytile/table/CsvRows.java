@@ -88,7 +88,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
       return null;
     }
     if (fields < width || lastFilledField > width) {
-      return row.complete("it has " + fields + " values, and the header names " + width);
+      return row.complete("the header names " + width + " columns, and this row has " + fields);
     }
     return row.complete(null);
   }

@@ -6,15 +6,15 @@ import skytile.world.BadInput;
 
 /** What a column of a table of detections can mean, with the other names that it usually has. */
 public enum Field {
-  CHIP(0, "chip", "detector ccd ccdnum ccdid ccd_id chip_id chipId"),
+  CHIP(0, "chip", "chipId detector ccd ccdId ccdNum"),
   SOURCE(1, "source", ""),
-  RA(2, "ra", "ra_deg raDeg RAJ2000 _RAJ2000 RA_ICRS ALPHA_J2000 coord_ra"),
-  DEC(3, "dec", "decl de dec_deg decDeg DEJ2000 _DEJ2000 DECJ2000 DE_ICRS DELTA_J2000 coord_dec"),
-  FLUX(4, "flux", "psfFlux psf_flux psFlux"),
-  FLUX_ERR(5, "fluxErr", "flux_err flux_error fluxError e_flux psfFluxErr psf_flux_err psFluxErr"),
+  RA(2, "ra", "raDeg RAJ2000 RA_ICRS ALPHA_J2000 coord_ra"),
+  DEC(3, "dec", "decDeg decl de DEJ2000 DECJ2000 DE_ICRS DELTA_J2000 coord_dec"),
+  FLUX(4, "flux", "psfFlux psFlux"),
+  FLUX_ERR(5, "fluxErr", "fluxError e_flux psfFluxErr psFluxErr"),
   FLAGS(6, "flags", ""),
-  EXPOSURE_ID(7, "exposureId", "exposure_id visit visitId visit_id expid exp_id"),
-  MJD(8, "mjd", "midpointMjdTai midPointTai mjd_tai mjd_mid MJD-AVG"),
+  EXPOSURE_ID(7, "exposureId", "expId visit visitId"),
+  MJD(8, "mjd", "midpointMjdTai midPointTai mjdTai mjdMid MJD-AVG"),
   BAND(9, "band", "filter filterName passband");
 
   /** The fields of a row in a request. The others are the exposure's own. */

@@ -16,6 +16,7 @@ public final class Row {
   public static final int ABSENT = -1;
 
   private static final int QUOTED_CHARS = 40;
+  private static final char MINUS_SIGN = '\u2212';
   private static final int DIGITS_THAT_FIT = 18;
   private static final double EXACT_INTEGERS = 0x1p53;
 
@@ -89,7 +90,13 @@ public final class Row {
       case REAL -> reals[slot];
       case INT32, INTEGER -> (double) integers[slot];
       case EMPTY -> Double.NaN;
-      case TEXT -> throw new BadInput(quote(texts[slot]) + " is not a number");
+      case TEXT ->
+          throw new BadInput(
+              quote(texts[slot])
+                  + " is not a number"
+                  + (texts[slot].contains(",")
+                      ? "; write it with a decimal point and no commas"
+                      : ""));
     };
   }
 
@@ -173,7 +180,7 @@ public final class Row {
     } else if (at == end && length <= DIGITS_THAT_FIT) {
       setInteger(slot, whole);
     } else if (at == end || !parseReal(slot, chars, offset, length)) {
-      parseUnusual(slot, new String(chars, offset, length).strip());
+      parseUnusual(slot, new String(chars, offset, length).strip().replace(MINUS_SIGN, '-'));
     }
   }
 
@@ -194,7 +201,7 @@ public final class Row {
   private void parseUnusual(int slot, String text) {
     switch (text.toLowerCase(Locale.ROOT)) {
       case "" -> setEmpty(slot);
-      case "nan", "-nan", "+nan" -> setReal(slot, Double.NaN);
+      case "nan", "-nan", "+nan", "na", "null", "--" -> setReal(slot, Double.NaN);
       default -> {
         if (fitsLong(text)) {
           setInteger(slot, Long.parseLong(text));
