@@ -27,11 +27,15 @@ import skytile.world.Unavailable;
     sortOptions = false,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       IngestCommand.class,
       StatusCommand.class,
       TokenCommand.class,
+      ListenCommand.class,
+      SimulateCommand.class,
+      VerifyCommand.class,
       BenchCommand.class,
       HelpCommand.class,
     })

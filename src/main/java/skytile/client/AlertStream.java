@@ -9,8 +9,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +77,11 @@ public final class AlertStream implements AutoCloseable {
     StreamEvent event = ready.remove();
     position.pass(event);
     return Optional.of(event);
+  }
+
+  /** The schema of the alerts on the connection that gave the last event. */
+  public Schema alertSchema() {
+    return Objects.requireNonNull(container, "no event has come yet").alertSchema();
   }
 
   /** How often a connection has failed so far. */

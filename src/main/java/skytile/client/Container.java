@@ -22,6 +22,11 @@ public final class Container implements Closeable {
     this.blocks = new DataFileStream<>(bytes, new GenericDatumReader<>());
   }
 
+  public Schema alertSchema() {
+    Schema schema = blocks.getSchema();
+    return schema.isUnion() ? schema.getTypes().getFirst() : schema;
+  }
+
   /** The events of the next block, or none at the end. */
   public List<StreamEvent> nextBlock() throws IOException {
     try {

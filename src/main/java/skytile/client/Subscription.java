@@ -1,9 +1,13 @@
 package skytile.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /**
  * What a subscriber asks of {@code /v1/alerts}.
@@ -20,7 +24,22 @@ public record Subscription(
     int firstNode,
     Duration silence,
     Duration patience) {
-  public record Body(String contentType, byte[] bytes) {}
+  public record Body(String contentType, byte[] bytes) {
+    /** Files by their parts' names: {@code watchlist}, {@code region} or both. */
+    public static Body multipart(Map<String, byte[]> parts) {
+      String boundary = UUID.randomUUID().toString();
+      ByteArrayOutputStream body = new ByteArrayOutputStream();
+      parts.forEach(
+          (name, bytes) -> {
+            String head = "--" + boundary + "\r\nContent-Disposition: form-data; name=" + name;
+            body.writeBytes((head + "\r\n\r\n").getBytes(UTF_8));
+            body.writeBytes(bytes);
+            body.writeBytes("\r\n".getBytes(UTF_8));
+          });
+      body.writeBytes(("--" + boundary + "--\r\n").getBytes(UTF_8));
+      return new Body("multipart/form-data; boundary=" + boundary, body.toByteArray());
+    }
+  }
 
   /** All alerts from now on, for ever. Nodes send a heartbeat every 10 s. */
   public static Subscription live() {

@@ -18,6 +18,8 @@ public record Plan(
     int exposuresPerNight,
     int daysBetweenNights,
     boolean awkward) {
+  public static final int AWKWARD_FIELDS = AwkwardSources.FIELDS.size();
+
   public Plan {
     within("detections", detections, 0, 150_000);
     within("fields", fields, 1, 2000);

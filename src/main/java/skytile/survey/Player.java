@@ -1,5 +1,6 @@
 package skytile.survey;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -32,7 +33,7 @@ public record Player(
 
   /** Sends one exposure until its fate is known. */
   public interface Sender {
-    Outcome save(Upload upload, Duration patience) throws InterruptedException;
+    Outcome save(Upload upload, Duration patience) throws IOException, InterruptedException;
   }
 
   /** When an exposure set out and when it was acknowledged, by {@link System#nanoTime}. */
@@ -62,7 +63,7 @@ public record Player(
   }
 
   private Receipt play(Upload upload, long earlierInRun, long startNanos)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     long id = upload.exposureId();
     TimeUnit.NANOSECONDS.sleep(startNanos + dueNanos.applyAsLong(id) - System.nanoTime());
     long sentNanos = System.nanoTime();

@@ -1,0 +1,119 @@
+package skytile.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import skytile.client.Client;
+import skytile.survey.Plan;
+import skytile.survey.Player;
+import skytile.survey.Survey;
+import skytile.survey.TruthTable;
+import skytile.survey.Uploads;
+import skytile.verify.Recorder;
+import skytile.world.BadInput;
+
+@Command(
+    name = "simulate",
+    description = {
+      "Plays a seeded survey to a cluster; or, if none is named, prints it as CSV with its truth.",
+      "The same options give the same exposures, so running it twice changes nothing."
+    })
+final class SimulateCommand implements Callable<Integer> {
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Option(names = "--exposures", paramLabel = "N", description = "How many.")
+  private int exposures = 10;
+
+  @Option(names = "--from", paramLabel = "ID", description = "The first one's id.")
+  private long from = 1;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Picks the sky and the noise.")
+  private long seed = 1;
+
+  @Option(
+      names = "--detections",
+      paramLabel = "N",
+      description = "In an exposure off the galactic plane. One on it has ten times as many.")
+  private int detections = 40_000;
+
+  @Option(names = "--fields", paramLabel = "N", description = "Fields, which are visited in turn.")
+  private int fields = 5;
+
+  @Option(names = "--crowded-fields", paramLabel = "N", description = "How many are on the plane.")
+  private int crowdedFields = 1;
+
+  @Option(
+      names = "--per-night",
+      paramLabel = "N",
+      description = "Exposures a night, 30 s apart. By default, one of each field.")
+  private Optional<Integer> perNight = Optional.empty();
+
+  @Option(names = "--days-between-nights", paramLabel = "N", description = "The survey's cadence.")
+  private int daysBetweenNights = 3;
+
+  @Option(
+      names = "--awkward",
+      description = "Add five fields with stars on the poles, RA 0, and tiles' edges and corners.")
+  private boolean awkward;
+
+  @Option(
+      names = "--interval",
+      paramLabel = "SECONDS",
+      description = "Real time from one upload to the next; 0 is as fast as they are taken.")
+  private double intervalSeconds;
+
+  @Option(
+      names = "--record",
+      paramLabel = "DIR",
+      description = "Keep each upload and its answers here, for 'verify'.")
+  private Optional<Path> record = Optional.empty();
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (from < 1 || exposures < 0 || !(intervalSeconds >= 0)) {
+      throw new BadInput("--from must be at least 1, and --exposures and --interval at least 0");
+    }
+    int nightly = perNight.orElse(fields + (awkward ? Plan.AWKWARD_FIELDS : 0));
+    Survey survey =
+        new Survey(
+            new Plan(seed, detections, fields, crowdedFields, nightly, daysBetweenNights, awkward));
+    PrintWriter out = spec.commandLine().getOut();
+    if (cluster.isGiven() || record.isPresent()) {
+      send(survey, out);
+      return 0;
+    }
+    TruthTable table = new TruthTable(out);
+    for (long id = from; id < from + exposures && !Terminal.isGone(out); id++) {
+      table.write(survey.observe(id));
+    }
+    return 0;
+  }
+
+  private void send(Survey survey, PrintWriter out)
+      throws IOException, InterruptedException, ExecutionException {
+    try (Client client = cluster.client();
+        Recorder recorder = record.isPresent() ? new Recorder(record.get()) : null) {
+      new Player(
+              id -> Uploads.avro(survey.observe(id).exposure()),
+              id -> (long) ((id - from) * intervalSeconds * 1e9),
+              recorder == null
+                  ? client::save
+                  : (upload, patience) -> recorder.save(client, upload, patience),
+              saved ->
+                  out.printf(
+                      "exposure %d saved in %.3f s%n",
+                      saved.exposureId(), (saved.savedNanos() - saved.sentNanos()) / 1e9))
+          .play(from, from + exposures - 1);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package skytile.cli;
+
+import java.io.PrintWriter;
+import org.apache.avro.generic.GenericRecord;
+import skytile.exposure.Exposure;
+
+/** Alerts as lines for a person to read. */
+final class Terminal {
+  static final String ALERT_HEADING =
+      "%-15s %-19s %11s %4s %9s %9s %10s %6s %8s %5s %8s"
+          .formatted(
+              "alertId",
+              "objectId",
+              "mjd",
+              "band",
+              "ra",
+              "dec",
+              "flux",
+              "snr",
+              "nHistory",
+              "score",
+              "outburst");
+
+  private Terminal() {}
+
+  static String line(GenericRecord alert) {
+    GenericRecord detection = (GenericRecord) alert.get("detection");
+    float flux = (Float) detection.get("flux");
+    return "%-15s %-19s %11.5f %4s %9.5f %9.5f %10.0f %6.1f %8s %5.2f %8.2f"
+        .formatted(
+            alert.get("alertId"),
+            alert.get("objectId"),
+            (Double) detection.get("mjd"),
+            detection.get("band"),
+            (Double) detection.get("ra"),
+            (Double) detection.get("dec"),
+            flux,
+            Exposure.strength(flux, (Float) detection.get("fluxErr")),
+            alert.get("nHistory"),
+            (Float) alert.get("score"),
+            (Float) alert.get("outburst"));
+  }
+
+  /** Flushes, and says whether the reader has left, as {@code head} does. */
+  static boolean isGone(PrintWriter out) {
+    return out.checkError() || System.out.checkError();
+  }
+}
