@@ -38,6 +38,10 @@ final class Copy implements ReplicatedLog.Listener {
     return term;
   }
 
+  long lastIndex() {
+    return names.lastKey();
+  }
+
   long restoredAt() {
     return restoredAt;
   }

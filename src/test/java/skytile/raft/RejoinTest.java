@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -114,7 +113,7 @@ class RejoinTest {
       Node leader = voters.leader();
       voters.stop(voters.others(leader.id())[0]);
       Path segment = voters.segments(leader.id()).getFirst();
-      flip(segment, 50_000);
+      Voters.flip(segment, 50_000);
 
       voters.await("the scrub", () -> leader.copy().term() == 0);
       voters.assertNothingLost(voters.others(-1));
@@ -130,18 +129,18 @@ class RejoinTest {
       voters.stop(0);
       voters.reboot(0);
       Path segment = voters.segments(0).getFirst();
-      flip(segment, Files.size(segment) + 100);
+      Voters.flip(segment, Files.size(segment) + 100);
       voters.start(0);
       voters.assertNothingLost(0);
 
       voters.stop(0);
       voters.reboot(0);
       segment = voters.segments(0).getFirst();
-      flip(segment, 50_000);
+      Voters.flip(segment, 50_000);
       Node rotten = voters.start(0);
       voters.await("the wait", () -> rotten.log().waitingFor().contains("once reached"));
       voters.stop(0);
-      flip(segment, 50_000);
+      Voters.flip(segment, 50_000);
       voters.start(0);
       voters.assertNothingLost(0);
 
@@ -167,14 +166,5 @@ class RejoinTest {
                 new LogFolder(
                     new LogSettings(UUID.randomUUID(), members.get(0), members, root, root)))
         .hasMessageContaining("of cluster " + cluster);
-  }
-
-  private static void flip(Path path, long position) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.seek(position);
-      int old = file.read();
-      file.seek(position);
-      file.write(old ^ 4);
-    }
   }
 }

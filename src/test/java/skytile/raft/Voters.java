@@ -3,6 +3,7 @@ package skytile.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,6 +116,15 @@ final class Voters implements AutoCloseable {
     }
   }
 
+  static void flip(Path path, long position) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(position);
+      int old = file.read();
+      file.seek(position);
+      file.write(old ^ 4);
+    }
+  }
+
   static List<Path> files(Path folder) throws IOException {
     Files.createDirectories(folder);
     try (Stream<Path> all = Files.walk(folder)) {
@@ -183,10 +193,12 @@ final class Voters implements AutoCloseable {
   /** The cluster takes a new entry, and then these nodes hold all that was ever acknowledged. */
   void assertNothingLost(int... ids) {
     String last = "check-" + UUID.randomUUID();
+    List<String> owed = List.copyOf(acknowledged);
     save(last, 100);
     for (int id : ids) {
       await("node " + id + " to catch up", () -> node(id).copy().names().contains(last));
-      assertThat(node(id).copy().names()).containsAll(acknowledged);
+      Set<String> held = Set.copyOf(node(id).copy().names());
+      assertThat(owed).filteredOn(name -> !held.contains(name)).as("lost").isEmpty();
     }
   }
 
