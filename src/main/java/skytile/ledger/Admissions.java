@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.exposure.ExposureRecord;
@@ -25,9 +26,17 @@ public final class Admissions {
 
   private final Recorder recorder;
   private final int maxBacklog;
+  private final Consumer<SaveExposure> onAppend;
   private final NavigableMap<Long, ExposureRecord> inFlight = new TreeMap<>();
 
-  public Admissions(Recorder recorder, Peers peers, int maxBacklog) {
+  /**
+   * Answers requests to save.
+   *
+   * @param onAppend is told of each exposure as it sets out for the log
+   */
+  public Admissions(
+      Recorder recorder, Peers peers, int maxBacklog, Consumer<SaveExposure> onAppend) {
+    this.onAppend = onAppend;
     this.recorder = recorder;
     this.maxBacklog = maxBacklog;
     peers.handleOnLoop(SaveExposure.class, this::save);
@@ -42,7 +51,7 @@ public final class Admissions {
         .thenCompose(
             _ -> {
               if (recorder.leads() && save.refusal(newest(), expectedBacklog()).isEmpty()) {
-                return append(save, request.detections());
+                return append(save, request);
               }
               return recorder.whenCurrent(
                   () ->
@@ -50,7 +59,7 @@ public final class Admissions {
                           .ledger()
                           .refusal(save)
                           .map(CompletableFuture::completedFuture)
-                          .orElseGet(() -> append(save, request.detections())));
+                          .orElseGet(() -> append(save, request)));
             });
   }
 
@@ -76,12 +85,13 @@ public final class Admissions {
     return inFlight.tailMap(recorder.ledger().lastSaved(), false);
   }
 
-  private CompletableFuture<Admission> append(Command.Save save, byte[] detections) {
+  private CompletableFuture<Admission> append(Command.Save save, SaveExposure request) {
     long id = save.exposure().id();
     if (inFlight.putIfAbsent(id, save.exposure()) != null) {
       return Futures.unavailable("an earlier request is still saving exposure " + id);
     }
-    CompletableFuture<Void> recorded = recorder.record(save, detections);
+    onAppend.accept(request);
+    CompletableFuture<Void> recorded = recorder.record(save, request.detections());
     recorder.watch().signal();
     Futures.whenDone(
         recorded,

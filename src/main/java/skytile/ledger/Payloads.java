@@ -34,8 +34,12 @@ public final class Payloads {
     return bytes.array();
   }
 
+  public static Exposure decode(byte[] detections) {
+    return Wire.decode(Exposure.class, detections);
+  }
+
   public Exposure exposure(Held held) {
-    return Wire.decode(Exposure.class, read(held.detections(), 0, held.detections().bytes()));
+    return decode(read(held.detections(), 0, held.detections().bytes()));
   }
 
   /** The object that each row of a decided exposure belongs to. */

@@ -76,9 +76,9 @@ public final class Services {
     heartbeat = new Heartbeat(world.loop(), peers, log);
     survey = new Survey(world, peers, heartbeat);
     replicas = new Replicas(world.loop(), peers, heartbeat::map);
-    new Admissions(recorder, peers, config.maxBacklog());
     new RegisterService(recorder, peers);
-    new Resolver(world, recorder, replicas);
+    Resolver resolver = new Resolver(world, recorder, replicas);
+    new Admissions(recorder, peers, config.maxBacklog(), resolver::foresee);
     new SliceService(world, recorder, log, peers);
     owner = new TileOwner(world, peers, replicas, heartbeat, survey, store, config.tiles());
     controller =

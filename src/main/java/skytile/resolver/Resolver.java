@@ -2,12 +2,17 @@ package skytile.resolver;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.association.Association;
 import skytile.cluster.Charter;
 import skytile.cluster.Replicas;
+import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
+import skytile.ledger.Admissions.SaveExposure;
 import skytile.ledger.Command;
 import skytile.ledger.Held;
 import skytile.ledger.Ledger;
@@ -28,6 +33,9 @@ import skytile.world.World;
  * of leader cannot found an object twice.
  */
 public final class Resolver {
+  /** Good only if this very exposure is the next to be saved after that one. */
+  private record Early(long after, ExposureRecord exposure, CompletableFuture<byte[]> objectIds) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
   private static final int MAX_EXPOSURES = 256;
   private static final int MAX_DETECTIONS = 100_000;
@@ -36,6 +44,7 @@ public final class Resolver {
   private final World world;
   private final Recorder recorder;
   private final Replicas replicas;
+  private Optional<Early> early = Optional.empty();
   private boolean busy;
 
   public Resolver(World world, Recorder recorder, Replicas replicas) {
@@ -43,6 +52,19 @@ public final class Resolver {
     this.recorder = recorder;
     this.replicas = replicas;
     recorder.onChange(this::advance);
+  }
+
+  /** Works out an exposure's objects while the log commits it, if nothing else is waiting. */
+  public void foresee(SaveExposure request) {
+    long after = recorder.ledger().lastDecided();
+    if (!busy && request.previous() == after) {
+      early =
+          Optional.of(
+              new Early(
+                  after,
+                  request.exposure(),
+                  resolve(after, () -> List.of(Payloads.decode(request.detections())))));
+    }
   }
 
   private void advance() {
@@ -53,13 +75,24 @@ public final class Resolver {
     }
     busy = true;
     List<Held> held = ledger.held(after, Long.MAX_VALUE, MAX_EXPOSURES, MAX_DETECTIONS);
-    Command decide = new Command.Decide(after, held.getLast().exposure().id());
-    Charter charter = ledger.map().orElseThrow().charter();
+    Optional<Early> ready =
+        early.filter(
+            one -> one.after() == after && one.exposure().equals(held.getFirst().exposure()));
+    early = Optional.empty();
+    if (ready.isPresent()) {
+      record(new Command.Decide(after, held.getFirst().exposure().id()), ready.get().objectIds());
+    } else {
+      record(
+          new Command.Decide(after, held.getLast().exposure().id()),
+          resolve(after, () -> held.stream().map(recorder.payloads()::exposure).toList()));
+    }
+  }
+
+  private void record(Command.Decide decide, CompletableFuture<byte[]> objectIds) {
+    long after = decide.after();
     Futures.listen(
         world.loop(),
-        prepare(charter, held)
-            .thenCompose(batch -> resolve(batch, after))
-            .thenComposeAsync(objectIds -> recorder.record(decide, objectIds), world.loop()),
+        objectIds.thenComposeAsync(payload -> recorder.record(decide, payload), world.loop()),
         _ -> resume(),
         failure -> {
           if (failure instanceof Unavailable) {
@@ -71,22 +104,20 @@ public final class Resolver {
         });
   }
 
-  private CompletableFuture<Batch> prepare(Charter charter, List<Held> held) {
-    Payloads payloads = recorder.payloads();
+  private CompletableFuture<byte[]> resolve(long after, Supplier<List<Exposure>> exposures) {
+    Charter charter = recorder.ledger().map().orElseThrow().charter();
     return CompletableFuture.supplyAsync(
-        () ->
-            new Batch(
-                charter,
-                held.stream()
-                    .map(
-                        one ->
-                            Association.prepare(
-                                payloads.exposure(one), charter.matchRadiusArcsec()))
-                    .toList()),
-        world.workers());
+            () ->
+                new Batch(
+                    charter,
+                    exposures.get().stream()
+                        .map(one -> Association.prepare(one, charter.matchRadiusArcsec()))
+                        .toList()),
+            world.workers())
+        .thenCompose(batch -> decide(batch, after));
   }
 
-  private CompletableFuture<byte[]> resolve(Batch batch, long after) {
+  private CompletableFuture<byte[]> decide(Batch batch, long after) {
     return replicas
         .ask(batch.shards(), shards -> new Propose(after, batch.patches(shards)))
         .thenApplyAsync(
