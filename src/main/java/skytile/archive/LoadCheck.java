@@ -59,7 +59,7 @@ public final class LoadCheck {
             .thenCombine(
                 survey.exposures(fromId, 0, count),
                 (fits, theirs) -> fits && theirs.equals(mine.subList(row, row + count))),
-        same -> world.loop().execute(() -> goOn(same, row + count)),
+        same -> goOn(same, row + count),
         _ -> world.loop().schedule(PAUSE, () -> compareFrom(row)));
   }
 

@@ -40,6 +40,14 @@ public record StarGrid(long objects) {
     return (int) Math.ceilDiv(objects, 1L << ROW_BITS);
   }
 
+  public double lastMjd() {
+    return mjd(exposures());
+  }
+
+  private static double mjd(int id) {
+    return FIRST_MJD + id / 2880.0;
+  }
+
   public void check(Charter charter) {
     if (objects > 0 && charter.matchRadiusArcsec() > MAX_RADIUS_ARCSEC) {
       throw new BadInput("a grid needs a match radius of at most " + MAX_RADIUS_ARCSEC + " arcsec");
@@ -70,8 +78,7 @@ public record StarGrid(long objects) {
       flux[row] = 1000 + (int) (HashCommon.mix(cell) & 0xffff);
     }
     Arrays.fill(fluxErr, 200);
-    return new Exposure(
-        id, FIRST_MJD + id / 2880.0, Band.R, keys, ra, dec, flux, fluxErr, new int[keys.length]);
+    return new Exposure(id, mjd(id), Band.R, keys, ra, dec, flux, fluxErr, new int[keys.length]);
   }
 
   /** The object that each row of one of its exposures founds. */

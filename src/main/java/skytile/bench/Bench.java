@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import skytile.client.Client;
+import skytile.exposure.Exposure;
 import skytile.node.LocalCluster;
 import skytile.survey.Player;
 import skytile.survey.Survey;
@@ -116,7 +118,22 @@ public final class Bench {
           "the cluster holds exposures up to %d, and the benchmark's would stay in it for ever; if that is fine, give --after-exposure %d"
               .formatted(lastSaved, lastSaved));
     }
-    double firstMjd = after == 0 ? Survey.FIRST_MJD : client.exposures(after).getFirst().mjd() + 1;
+    return script(which, options, after == 0 ? 0 : client.exposures(after).getFirst().mjd());
+  }
+
+  /** The exposures that a case starts from, up to the id {@code last}. */
+  public record Past(long last, LongFunction<Exposure> exposure) {}
+
+  /** For loading offline, after the exposure with this id and time. */
+  public static Past past(Case which, BenchOptions options, long after, double afterMjd) {
+    options.afterExposure = after;
+    Script script = script(which, options, afterMjd);
+    return new Past(script.lastOfPast(), script::exposure);
+  }
+
+  private static Script script(Case which, BenchOptions options, double afterMjd) {
+    long after = options.afterExposure();
+    double firstMjd = after == 0 ? Survey.FIRST_MJD : afterMjd + 1;
     int ballast = Math.ceilDiv(options.extraObjects, Script.BALLAST_OBJECTS);
     return new Script(options.seed, after, firstMjd, ballast, which.workload(options));
   }

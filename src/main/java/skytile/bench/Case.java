@@ -58,7 +58,10 @@ public enum Case {
               new Shape(5 * detections, detections, detections * 4 / 5, 320, false, 3650);
           default -> new Shape(5 * detections, detections, detections * 4 / 5, 60, false, 180);
         };
-    Position centre = new Position(360 * Seeds.uniform(seed, 0), 90 * Seeds.uniform(seed, 1) - 45);
+    // What comes before may be a loaded grid of stars, which fills the sky from the north.
+    double decSpan = options.afterExposure() == 0 ? 90 : 40;
+    Position centre =
+        new Position(360 * Seeds.uniform(seed, 0), decSpan * Seeds.uniform(seed, 1) - 45);
     // A long run hits every object sooner or later.
     return new ReferenceField(
         seed, centre, shape, isContinuous() || options.history == BenchOptions.History.ALL);

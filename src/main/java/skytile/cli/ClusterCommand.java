@@ -25,8 +25,8 @@ import skytile.world.BadInput;
     description = "Set up, start, stop and resize clusters.",
     subcommands = {MemberCommands.Add.class, MemberCommands.Remove.class})
 final class ClusterCommand {
-  private static final int USUAL_NODES = 3;
-  private static final int USUAL_PORT = 7400;
+  static final int USUAL_NODES = 3;
+  static final int USUAL_PORT = 7400;
 
   @Spec private @Nullable CommandSpec spec;
 

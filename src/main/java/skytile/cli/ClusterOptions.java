@@ -12,6 +12,8 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import skytile.client.Client;
 import skytile.client.Endpoints;
+import skytile.node.ClusterFolder;
+import skytile.security.Tokens;
 import skytile.world.BadInput;
 
 /** The options that name a running cluster, for every command that talks to one. */
@@ -70,6 +72,16 @@ final class ClusterOptions {
     } catch (IOException e) {
       throw new BadInput("cannot read the token file: " + e);
     }
+  }
+
+  /** A client with the given token, or else with the folder's token for administration. */
+  Client admin() {
+    Endpoints endpoints = endpoints();
+    return new Client(
+        givenToken()
+            .or(() -> dir().map(at -> new ClusterFolder(at).tokens().current(Tokens.Role.ADMIN)))
+            .map(endpoints::withToken)
+            .orElseThrow(() -> new BadInput("give the administration token, with --token-file")));
   }
 
   Client client() {

@@ -12,6 +12,7 @@ import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
+import skytile.store.CorruptData;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -36,6 +37,10 @@ import skytile.world.Unavailable;
       ListenCommand.class,
       SimulateCommand.class,
       VerifyCommand.class,
+      LoadCommand.class,
+      BackupCommands.Take.class,
+      BackupCommands.Restore.class,
+      BackupCommands.Export.class,
       BenchCommand.class,
       HelpCommand.class,
     })
@@ -74,7 +79,7 @@ public final class Main {
   /** What is no user's or machine's fault is a bug, and keeps its stack trace. */
   private static String plainMessage(Exception failure) throws Exception {
     return switch (failure) {
-      case BadInput _, Unavailable _ -> String.valueOf(failure.getMessage());
+      case BadInput _, Unavailable _, CorruptData _ -> String.valueOf(failure.getMessage());
       case NoSuchFileException missing -> missing.getFile() + " does not exist";
       case AccessDeniedException denied -> "no permission to use " + denied.getFile();
       case IOException _ -> failure.toString();

@@ -19,14 +19,11 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.client.Endpoints;
-import skytile.client.Reply;
 import skytile.cluster.Member;
 import skytile.node.ClusterFolder;
 import skytile.node.LocalCluster;
 import skytile.node.Settings;
 import skytile.security.Tokens;
-import skytile.world.BadInput;
-import skytile.world.Unavailable;
 
 /** The commands that grow and shrink a running cluster. Either may be run again if cut short. */
 abstract class MemberCommands implements Callable<Integer> {
@@ -122,11 +119,10 @@ abstract class MemberCommands implements Callable<Integer> {
   }
 
   static JsonNode post(Client admin, String target) throws InterruptedException {
-    Reply reply = admin.post("/v1/admin/nodes/" + target, "text/plain", new byte[0], PATIENCE);
-    if (reply.status() == 200) {
-      return reply.json();
-    }
-    throw reply.isFinal() ? new BadInput(reply.message()) : new Unavailable(reply.toString());
+    return admin
+        .post("/v1/admin/nodes/" + target, "text/plain", new byte[0], PATIENCE)
+        .succeeded()
+        .json();
   }
 
   final PrintWriter out() {

@@ -12,7 +12,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import skytile.client.Client;
-import skytile.survey.Plan;
 import skytile.survey.Player;
 import skytile.survey.Survey;
 import skytile.survey.TruthTable;
@@ -35,34 +34,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--from", paramLabel = "ID", description = "The first one's id.")
   private long from = 1;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Picks the sky and the noise.")
-  private long seed = 1;
-
-  @Option(
-      names = "--detections",
-      paramLabel = "N",
-      description = "In an exposure off the galactic plane. One on it has ten times as many.")
-  private int detections = 40_000;
-
-  @Option(names = "--fields", paramLabel = "N", description = "Fields, which are visited in turn.")
-  private int fields = 5;
-
-  @Option(names = "--crowded-fields", paramLabel = "N", description = "How many are on the plane.")
-  private int crowdedFields = 1;
-
-  @Option(
-      names = "--per-night",
-      paramLabel = "N",
-      description = "Exposures a night, 30 s apart. By default, one of each field.")
-  private Optional<Integer> perNight = Optional.empty();
-
-  @Option(names = "--days-between-nights", paramLabel = "N", description = "The survey's cadence.")
-  private int daysBetweenNights = 3;
-
-  @Option(
-      names = "--awkward",
-      description = "Add five fields with stars on the poles, RA 0, and tiles' edges and corners.")
-  private boolean awkward;
+  @Mixin private SurveyOptions options = new SurveyOptions();
 
   @Option(
       names = "--interval",
@@ -83,10 +55,7 @@ final class SimulateCommand implements Callable<Integer> {
     if (from < 1 || exposures < 0 || !(intervalSeconds >= 0)) {
       throw new BadInput("--from must be at least 1, and --exposures and --interval at least 0");
     }
-    int nightly = perNight.orElse(fields + (awkward ? Plan.AWKWARD_FIELDS : 0));
-    Survey survey =
-        new Survey(
-            new Plan(seed, detections, fields, crowdedFields, nightly, daysBetweenNights, awkward));
+    Survey survey = options.survey();
     PrintWriter out = spec.commandLine().getOut();
     if (cluster.isGiven() || record.isPresent()) {
       send(survey, out);

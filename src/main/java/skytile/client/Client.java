@@ -9,8 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import skytile.world.BadInput;
-import skytile.world.Unavailable;
 
 /** A cluster's public HTTP interface, on whichever node answers. Safe for any number of threads. */
 public final class Client implements AutoCloseable {
@@ -97,13 +95,7 @@ public final class Client implements AutoCloseable {
 
   /** The answer to a GET that is expected to succeed. */
   public JsonNode json(String target) throws InterruptedException {
-    Reply reply = get(target, "application/json", READ_PATIENCE);
-    if (reply.status() == 200) {
-      return reply.json();
-    }
-    throw reply.isFinal()
-        ? new BadInput(reply.message())
-        : new Unavailable("no node can answer; the last was " + reply);
+    return get(target, "application/json", READ_PATIENCE).succeeded().json();
   }
 
   public Status status() throws InterruptedException {

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpHeaders;
 import java.util.Map;
+import skytile.world.BadInput;
+import skytile.world.Unavailable;
 
 /** What one node said to one request. The status is 0 if it said nothing, and the body says why. */
 public record Reply(URI node, int status, HttpHeaders headers, byte[] body) {
@@ -22,6 +24,16 @@ public record Reply(URI node, int status, HttpHeaders headers, byte[] body) {
   /** Whether asking again, or asking another node, would be pointless. */
   public boolean isFinal() {
     return status != 0 && status < 500 && status != 408;
+  }
+
+  /** This reply if it is a 200; otherwise throws what went wrong. */
+  public Reply succeeded() {
+    if (status == 200) {
+      return this;
+    }
+    throw isFinal()
+        ? new BadInput(message())
+        : new Unavailable("no node can answer; the last was " + this);
   }
 
   /** The body as JSON, or a missing node if it is something else. */

@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.archive.BackupRoutes;
+import skytile.archive.LoadCheck;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
@@ -34,6 +36,7 @@ import skytile.security.Tls;
 import skytile.store.SegmentStore;
 import skytile.transport.TlsNetwork;
 import skytile.world.BadInput;
+import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.World;
 
@@ -58,6 +61,8 @@ final class Node {
     settings.tokens().check();
     Optional<SslContext> https = https();
     Ports.requireFree(settings);
+    Preload.requireNoneUnderWay(data);
+    Disk shards = new FolderDisk(data.shards());
     CompletableFuture<Void> warm =
         settings.get(Setting.WARM_UP)
             ? CompletableFuture.runAsync(
@@ -71,10 +76,10 @@ final class Node {
         new Services(
             world,
             network(self.peerPort()),
-            new SegmentStore(new FolderDisk(data.shards())),
+            new SegmentStore(shards),
             _ -> log,
-            Wiring.services(settings));
-    services.start();
+            Wiring.services(settings, shards));
+    services.start(LoadCheck.start(world, services.survey(), shards));
     world.loop().execute(this::checkCharter);
     new HttpServer(
         settings.listenAt(self.port()), https, settings.tokens(), routes(warm), HttpLimits.DEFAULT);
@@ -115,6 +120,7 @@ final class Node {
             List.of(
                 new Meters(registry, settings, world.loop(), survey, services.streams()).route()),
             new MemberRoutes(survey).routes(),
+            BackupRoutes.routes(survey, services.replicas()),
             new StreamRoutes(services.streams()).routes(),
             PublicApi.routes(survey, lookups))
         .flatMap(List::stream)

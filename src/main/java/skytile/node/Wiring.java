@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import skytile.archive.Contents;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
@@ -13,6 +14,7 @@ import skytile.raft.RatisLog;
 import skytile.stream.StreamLimits;
 import skytile.tile.TileSettings;
 import skytile.world.BadInput;
+import skytile.world.Disk;
 
 /** What a node's settings mean for each of its parts. */
 public final class Wiring {
@@ -45,11 +47,14 @@ public final class Wiring {
             : LogSettings.MARKS_IN_MEMORY);
   }
 
-  static Services.Config services(Settings settings) {
+  static Services.Config services(Settings settings, Disk shards) {
     return new Services.Config(
         settings.nodeId(),
         settings.members(),
-        () -> new Controller.Founding(firstMap(settings), List.of()),
+        () ->
+            new Controller.Founding(
+                firstMap(settings),
+                Contents.read(shards).map(Contents::register).orElse(List.of())),
         settings.get(Setting.MAX_BACKLOG_EXPOSURES),
         settings.get(Setting.LOG_SLACK_MIB) * MIB,
         Duration.ofSeconds(settings.get(Setting.DEAD_AFTER_SECONDS)),
@@ -60,7 +65,7 @@ public final class Wiring {
         StreamLimits.forHeap(Runtime.getRuntime().maxMemory()));
   }
 
-  private static ClusterMap firstMap(Settings settings) {
+  static ClusterMap firstMap(Settings settings) {
     return Placement.found(settings.charter(), settings.founders());
   }
 }
