@@ -19,6 +19,9 @@ record BallTree(double[] nodes) {
   private static final int LINK = 4;
   private static final int STRIDE = 5;
 
+  /** Points are split only once the balls are well finer, which makes fewer pairs meet. */
+  private static final int BIAS = 4;
+
   static BallTree of(double[] raDeg, double[] decDeg, IntToDoubleFunction chordOfRow) {
     int size = raDeg.length;
     Builder builder = new Builder(size);
@@ -86,7 +89,7 @@ record BallTree(double[] nodes) {
     }
 
     private void split(int ball, int group) {
-      if (!isLeaf(ball) && spread(ball) >= points.radius(group)) {
+      if (!isLeaf(ball) && BIAS * spread(ball) >= points.radius(group)) {
         meet(ball + STRIDE, group);
         meet(link(ball), group);
       } else if (points.isLeaf(group)) {
