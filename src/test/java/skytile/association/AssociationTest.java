@@ -92,7 +92,8 @@ class AssociationTest {
     Position south = new Position(0, -0.0001);
     for (List<Position> pair : List.of(List.of(north, south), List.of(south, north))) {
       List<Position> rows = List.of(new Position(0, 0), pair.getFirst(), pair.getLast());
-      long[] objects = Association.prepare(Scenes.exposure(rows, row -> row), 2).decide(new long[0]);
+      long[] objects =
+          Association.prepare(Scenes.exposure(rows, row -> row), 2).decide(new long[0]);
       assertThat(objects).containsExactly(id(rows.get(1)), id(rows.get(1)), id(rows.get(2)));
     }
   }
