@@ -107,7 +107,8 @@ final class ConeRoutes {
               .formatted(MAX_VO_ROWS));
     }
     Iterator<List<String>> rows = ids.stream().map(id -> Found.of(id, centre).cells()).iterator();
-    return Response.of(VO_TYPE, VoTable.of("objects", COLUMNS, rows, next.isPresent()));
+    return Response.of(
+        VO_TYPE, VoTable.of(VoTable.Version.V1_1, "objects", COLUMNS, rows, next.isPresent()));
   }
 
   /** The protocol takes names in any letter case, and ignores those that it does not know. */

@@ -56,7 +56,8 @@ final class LightCurveFormats {
   }
 
   static byte[] voTable(LightCurve curve) {
-    return VoTable.of("object_" + curve.objectId(), COLUMNS, rows(curve).iterator(), false);
+    return VoTable.of(
+        VoTable.Version.V1_4, "object_" + curve.objectId(), COLUMNS, rows(curve).iterator(), false);
   }
 
   private static Stream<List<String>> rows(LightCurve curve) {

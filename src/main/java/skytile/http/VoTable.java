@@ -11,8 +11,22 @@ import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 
-/** Writes a VOTable 1.4 whose positions are ICRS, and whose times are MJD in TAI. */
+/** Writes a VOTable whose positions are ICRS, and whose times are MJD in TAI. */
 final class VoTable {
+  enum Version {
+    /** The newest that Simple Cone Search 1.03 allows. It cannot name a time scale. */
+    V1_1("1.1", "http://www.ivoa.net/xml/VOTable/v1.1"),
+    V1_4("1.4", "http://www.ivoa.net/xml/VOTable/v1.3");
+
+    private final String number;
+    private final String namespace;
+
+    Version(String number, String namespace) {
+      this.number = number;
+      this.namespace = namespace;
+    }
+  }
+
   /** A column, as the attributes of its FIELD. */
   record Column(String name, String datatype, String unit, String ucd) {}
 
@@ -31,24 +45,31 @@ final class VoTable {
    * @param overflow whether rows were left out
    */
   static byte[] of(
-      String name, List<Column> columns, Iterator<List<String>> rows, boolean overflow) {
+      Version version,
+      String name,
+      List<Column> columns,
+      Iterator<List<String>> rows,
+      boolean overflow) {
     return document(
+        version,
         xml -> {
           start(xml, "RESOURCE", Map.of("type", "results"));
           empty(xml, "INFO", Map.of("name", "QUERY_STATUS", "value", overflow ? "OVERFLOW" : "OK"));
           empty(xml, "COOSYS", Map.of("ID", "icrs", "system", "ICRS"));
-          empty(
-              xml,
-              "TIMESYS",
-              Map.of(
-                  "ID",
-                  "tai",
-                  "timeorigin",
-                  "MJD-origin",
-                  "timescale",
-                  "TAI",
-                  "refposition",
-                  "TOPOCENTER"));
+          if (version == Version.V1_4) {
+            empty(
+                xml,
+                "TIMESYS",
+                Map.of(
+                    "ID",
+                    "tai",
+                    "timeorigin",
+                    "MJD-origin",
+                    "timescale",
+                    "TAI",
+                    "refposition",
+                    "TOPOCENTER"));
+          }
           start(xml, "TABLE", Map.of("name", name));
           for (Column column : columns) {
             empty(xml, "FIELD", attributes(column));
@@ -73,6 +94,7 @@ final class VoTable {
     // The message may quote a user's text, and XML cannot hold every character.
     String text = message.replaceAll("[^\\x20-\\x7e]", "?");
     return document(
+        Version.V1_1,
         xml -> {
           empty(xml, "INFO", Map.of("ID", "Error", "name", "Error", "value", text));
           start(xml, "RESOURCE", Map.of("type", "results"));
@@ -91,13 +113,13 @@ final class VoTable {
         "ref", column.unit().equals("d") ? "tai" : column.unit().equals("deg") ? "icrs" : "");
   }
 
-  private static byte[] document(Content content) {
+  private static byte[] document(Version version, Content content) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       XMLStreamWriter xml = FACTORY.createXMLStreamWriter(out, UTF_8.name());
       xml.writeStartDocument(UTF_8.name(), "1.0");
-      start(xml, "VOTABLE", Map.of("version", "1.4"));
-      xml.writeDefaultNamespace("http://www.ivoa.net/xml/VOTable/v1.3");
+      start(xml, "VOTABLE", Map.of("version", version.number));
+      xml.writeDefaultNamespace(version.namespace);
       content.write(xml);
       xml.writeEndDocument();
       xml.close();

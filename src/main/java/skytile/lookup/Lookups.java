@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import skytile.alert.Recipe;
 import skytile.cluster.Charter;
 import skytile.cluster.Replicas;
 import skytile.exposure.ExposureRecord;
@@ -39,13 +40,13 @@ public final class Lookups {
   private final Survey survey;
   private final Replicas replicas;
   private final Streams streams;
-  private final Executor workers;
+  private final Executor threads;
 
-  public Lookups(Survey survey, Replicas replicas, Streams streams, Executor workers) {
+  public Lookups(Survey survey, Replicas replicas, Streams streams, Executor threads) {
     this.survey = survey;
     this.replicas = replicas;
     this.streams = streams;
-    this.workers = workers;
+    this.threads = threads;
   }
 
   /** A saved exposure's record. */
@@ -63,16 +64,28 @@ public final class Lookups {
             exposure(Ids.exposureOf(alertId)),
             (decided, saved) -> saved.filter(record -> record.id() <= decided))
         .thenCompose(
-            decided ->
-                decided
-                    .map(record -> build(record, alertId))
-                    .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+            decided -> decided.map(record -> build(record, alertId)).orElseGet(Lookups::none));
   }
 
   private CompletableFuture<Optional<Alert>> build(ExposureRecord record, long alertId) {
     return streams
-        .alert(record, alertId)
-        .thenApply(found -> found.map(bytes -> new Alert(record.recipe(), bytes)));
+        .objectOf(alertId)
+        .thenCompose(
+            object -> object.map(id -> lightCurve(id, record.id())).orElseGet(Lookups::none))
+        .thenApplyAsync(
+            found -> found.map(curve -> build(record.recipe(), alertId, curve)), threads);
+  }
+
+  private static Alert build(int recipe, long alertId, LightCurve curve) {
+    long[] object = {curve.objectId()};
+    Recipe.Curves curves =
+        new Recipe.Curves(object, curve.records(), new int[] {curve.records().length});
+    return new Alert(
+        recipe, Recipe.of(recipe).build(object, new long[] {alertId}, curves, true).bytes(0));
+  }
+
+  private static <T> CompletableFuture<Optional<T>> none() {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   public CompletableFuture<Optional<LightCurve>> lightCurve(long objectId) {
@@ -95,14 +108,14 @@ public final class Lookups {
     return survey
         .freshDecided()
         .thenComposeAsync(
-            decided -> ConeScan.page(charter(), catalog(decided), cone, fromId, limit), workers);
+            decided -> ConeScan.page(charter(), catalog(decided), cone, fromId, limit), threads);
   }
 
   private ConeScan.Catalog catalog(long decided) {
     return (shards, ranges, limit) ->
         replicas
             .ask(shards, PATIENCE, some -> new ListObjects(some, decided, ranges, limit))
-            .thenApplyAsync(lists -> TileLookups.lowest(lists, limit), workers);
+            .thenApplyAsync(lists -> TileLookups.lowest(lists, limit), threads);
   }
 
   private Charter charter() {

@@ -114,7 +114,7 @@ final class Node {
 
   private List<Route> routes(CompletableFuture<Void> warm) {
     Survey survey = services.survey();
-    Lookups lookups = new Lookups(survey, services.replicas(), services.streams(), world.workers());
+    Lookups lookups = new Lookups(survey, services.replicas(), services.streams(), world.lookups());
     return Stream.of(
             new Health(settings.nodeId(), world.loop(), survey, warm).routes(),
             List.of(

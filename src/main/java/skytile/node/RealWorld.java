@@ -19,6 +19,7 @@ public final class RealWorld implements AutoCloseable {
   private final Consumer<Throwable> onBug;
   private final ScheduledThreadPoolExecutor control;
   private final ExecutorService workers;
+  private final ExecutorService lookups;
   private final ExecutorService background;
 
   /**
@@ -34,17 +35,18 @@ public final class RealWorld implements AutoCloseable {
     control.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     // Workers also wait for the disk, so even one core needs a few.
     workers = pool(prefix + "worker", Math.max(4, cores));
+    lookups = pool(prefix + "lookup", Math.clamp(cores / 4, 2, 8));
     background = pool(prefix + "background", Math.clamp(cores / 4, 3, 6));
   }
 
   public World world() {
-    return new World(new ControlThread(), workers, background, new SecureRandom());
+    return new World(new ControlThread(), workers, lookups, background, new SecureRandom());
   }
 
   /** Waits for the tasks that are due, and drops all later ones. */
   @Override
   public void close() {
-    List.of(control, workers, background).forEach(ExecutorService::close);
+    List.of(control, workers, lookups, background).forEach(ExecutorService::close);
   }
 
   private ExecutorService pool(String name, int size) {

@@ -85,7 +85,7 @@ public final class Services {
         new Controller(
             world, peers, recorder, log, heartbeat, config.founding(), config.deadAfter());
     new Membership(recorder, peers);
-    TileLookups.serve(peers, owner.shards(), world.workers());
+    TileLookups.serve(peers, owner.shards(), world.lookups());
     new AlertSource(world, peers, owner.shards());
     streams = new Streams(world, survey, replicas, config.streams());
   }

@@ -125,7 +125,7 @@ public final class AlertSource {
                         shards.read(
                             shard,
                             exposureId,
-                            world.workers(),
+                            world.lookups(),
                             store -> objectOf(store, exposureId, Ids.keyOf(request.alertId()))))
                 .toList())
         .thenApply(found -> found.stream().flatMap(Optional::stream).findAny());

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import skytile.cluster.Replicas;
-import skytile.exposure.ExposureRecord;
 import skytile.feed.Survey;
 import skytile.world.Scheduler;
 import skytile.world.World;
@@ -51,33 +50,13 @@ public final class Streams {
             start -> new Subscription(this, selection, start, places.enter(selection, start)));
   }
 
-  /** An alert of a decided exposure, in the bytes that the stream has; empty if there is none. */
-  public CompletableFuture<Optional<byte[]>> alert(ExposureRecord exposure, long alertId) {
-    return owners
-        .objectOf(alertId)
-        .thenCompose(
-            object ->
-                object.isEmpty()
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : build(exposure, object.get(), alertId).thenApply(Optional::of));
+  /** The object that an alert of a decided exposure went to; empty if there is no such alert. */
+  public CompletableFuture<Optional<Long>> objectOf(long alertId) {
+    return owners.objectOf(alertId);
   }
 
   public int openStreams() {
     return places.streams();
-  }
-
-  private CompletableFuture<byte[]> build(ExposureRecord exposure, long objectId, long alertId) {
-    Rows one = new Rows(new long[] {objectId}, new long[] {alertId}, new int[1]);
-    return owners
-        .fetch(new Batch(one, exposure.recipe(), true), true, world.workers())
-        .thenApply(
-            window -> {
-              try {
-                return window.bytes(0);
-              } finally {
-                window.free();
-              }
-            });
   }
 
   Scheduler loop() {

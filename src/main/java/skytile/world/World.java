@@ -8,9 +8,15 @@ import java.util.random.RandomGenerator;
  * thread from one seed, so logic never blocks on a future, sleeps or starts a thread.
  *
  * @param loop the clock and the control thread
- * @param workers computing and disk reads that a live exposure or a look-up waits for
+ * @param workers computing and disk reads that a live exposure waits for
+ * @param lookups a few threads for look-ups, so that they and exposures never queue behind each
+ *     other
  * @param background a few threads for what can wait: replays, flushes, merges, scrubs and copies
  * @param random safe on any thread
  */
 public record World(
-    Scheduler loop, Executor workers, Executor background, RandomGenerator random) {}
+    Scheduler loop,
+    Executor workers,
+    Executor lookups,
+    Executor background,
+    RandomGenerator random) {}

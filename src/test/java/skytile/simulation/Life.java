@@ -25,7 +25,8 @@ final class Life implements Scheduler {
   }
 
   World world() {
-    return new World(this, pool(2 * MILLI), pool(50 * MILLI), timeline.random.split());
+    return new World(
+        this, pool(2 * MILLI), pool(2 * MILLI), pool(50 * MILLI), timeline.random.split());
   }
 
   boolean isRunning() {
