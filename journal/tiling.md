@@ -35,7 +35,7 @@ why the association rule does not mention tiles at all.
 ## The choice
 
 HEALPix. Zones are as even and a little faster, but do not nest, so ids would depend on the tile size. Equal area
-matters less than its fame suggests: the sky's own density varies a hundredfold, and hashing tiles into shards is what
+matters less than its fame suggests: the sky's own density varies tenfold and more, and hashing tiles into shards is what
 evens the load. What decided was that astronomers already hold HEALPix. A MOC is a set of ranges of our ids, and healpy
 turns an `objectId` into a position.
 
