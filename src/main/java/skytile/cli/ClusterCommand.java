@@ -1,5 +1,6 @@
 package skytile.cli;
 
+import java.util.Map;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -59,8 +60,11 @@ final class ClusterCommand {
           folder.dir, nodes.orElse(USUAL_NODES), basePort.orElse(USUAL_PORT), settings.values);
     }
     LocalCluster cluster = folder.local();
-    cluster.start();
-    cluster.nodes().forEach(node -> say(node, "is ready"));
+    Map<Integer, String> late = cluster.start();
+    for (LocalNode node : cluster.nodes()) {
+      String why = late.get(node.settings().nodeId());
+      say(node, why == null ? "is ready" : "is not ready yet: " + why);
+    }
     out().println("Tokens and addresses: " + cluster.dir().resolve("cluster.json"));
   }
 
@@ -127,6 +131,12 @@ final class ClusterCommand {
   void found(@Mixin SettingsOption settings) throws IOException {
     Wiring.found(settings.read());
     out().println("Done. The cluster begins once all its nodes have started.");
+  }
+
+  @Command(description = "Replace every certificate, as after a node's key has leaked.")
+  void rekey(@Mixin FolderOption folder) throws IOException {
+    folder.get().rekey();
+    out().println("Give each node its node-N/secrets, then restart all of them together.");
   }
 
   static Address address(String text) {

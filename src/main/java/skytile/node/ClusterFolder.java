@@ -172,6 +172,15 @@ public record ClusterFolder(Path dir) {
     describe();
   }
 
+  /** Replaces the authority and every certificate. A node reads its own when it starts. */
+  public void rekey() throws IOException {
+    List<Settings> nodes = nodes();
+    Authority authority = Authority.create(secrets());
+    for (Settings node : nodes) {
+      certify(node, authority);
+    }
+  }
+
   /** Writes cluster.json afresh. */
   public void describe() throws IOException {
     List<Settings> nodes = nodes();
@@ -192,9 +201,12 @@ public record ClusterFolder(Path dir) {
     PrivateFiles.write(dir.resolve("cluster.json"), json.toPrettyString() + "\n");
   }
 
+  private static void certify(Settings node, Authority authority) throws IOException {
+    authority.issue(node.nodeId(), List.of(node.self().host()), node.file().resolveSibling("secrets"));
+  }
+
   private void equip(Settings node, Authority authority) throws IOException {
-    authority.issue(
-        node.nodeId(), List.of(node.self().host()), node.file().resolveSibling("secrets"));
+    certify(node, authority);
     for (Tokens.Role role : Tokens.Role.values()) {
       secretsOf(node).replace(role, tokens().all(role));
     }

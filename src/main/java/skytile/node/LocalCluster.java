@@ -1,5 +1,7 @@
 package skytile.node;
 
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ public final class LocalCluster implements AutoCloseable {
   static final String HOST = "127.0.0.1";
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration WAIT_FOR_THE_REST = Duration.ofSeconds(45);
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** How long the nodes that are started here live, unless they are stopped. */
@@ -101,8 +104,13 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(new ClusterFolder(dir), lifetime);
   }
 
-  /** Starts the nodes that do not run, and returns once all are ready. On failure it stops them. */
-  public void start() throws IOException, InterruptedException {
+  /**
+   * Starts the nodes that do not run, and returns once the cluster accepts exposures. If one cannot
+   * start, those that were started are stopped again.
+   *
+   * @return for each node that is still not ready after a fair wait, the reason
+   */
+  public Map<Integer, String> start() throws IOException, InterruptedException {
     folder.describe();
     List<LocalNode> started = new ArrayList<>();
     try {
@@ -111,8 +119,14 @@ public final class LocalCluster implements AutoCloseable {
           started.add(node);
         }
       }
-      await(nodes, Health.READY);
-    } catch (IOException | InterruptedException | RuntimeException e) {
+      Map<Integer, String> late = poll(nodes, Health.READY, PATIENCE, left -> left < nodes.size());
+      if (late.size() == nodes.size()) {
+        throw new Unavailable(
+            "no node is ready after %d s: %s. They still run; see: skytile status --dir %s"
+                .formatted(PATIENCE.toSeconds(), late, dir()));
+      }
+      return poll(nodes, Health.READY, WAIT_FOR_THE_REST, left -> left == 0);
+    } catch (IOException | InterruptedException | BadInput e) {
       stop(started);
       throw e;
     }
@@ -197,20 +211,28 @@ public final class LocalCluster implements AutoCloseable {
 
   private static void await(List<LocalNode> some, String route)
       throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    for (LocalNode node : some) {
-      for (Optional<String> why = node.probe(route); why.isPresent(); why = node.probe(route)) {
-        for (LocalNode each : some) {
-          each.requireAlive();
-        }
-        if (System.nanoTime() - deadline > 0) {
-          throw new Unavailable(
-              "gave up on node %d after %d s: %s. Its log is %s"
-                  .formatted(
-                      node.settings().nodeId(), PATIENCE.toSeconds(), why.get(), node.logFile()));
-        }
-        Thread.sleep(POLL);
+    Map<Integer, String> late = poll(some, route, PATIENCE, left -> left == 0);
+    if (!late.isEmpty()) {
+      throw new Unavailable("gave up on these nodes after %d s: %s".formatted(PATIENCE.toSeconds(), late));
+    }
+  }
+
+  /** Asks until few enough nodes fail or time is up, and returns why those fail, by id. */
+  private static Map<Integer, String> poll(
+      List<LocalNode> some, String route, Duration patience, IntPredicate fewEnough)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    Map<Integer, String> late = new TreeMap<>();
+    some.forEach(node -> late.put(node.settings().nodeId(), "not asked"));
+    while (true) {
+      for (LocalNode node : some) {
+        node.requireAlive();
+        late.computeIfPresent(node.settings().nodeId(), (_, _) -> node.probe(route).orElse(null));
       }
+      if (fewEnough.test(late.size()) || System.nanoTime() - deadline > 0) {
+        return late;
+      }
+      Thread.sleep(POLL);
     }
   }
 

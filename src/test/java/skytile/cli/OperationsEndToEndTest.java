@@ -106,6 +106,28 @@ class OperationsEndToEndTest {
     }
   }
 
+  @Test
+  void plannedNodesWaitToBeFoundedAndOutliveNewCertificates() throws Exception {
+    run("cluster plan 127.0.0.1:%d localhost:%d --set warm-up=false --set marks-dir=marks --set https=true".formatted(port, port + 3)).succeeds();
+    run("cluster plan 127.0.0.1").failsSaying("already holds a cluster");
+    local().startNode(0);
+    local().startNode(1);
+    run("status").failsSaying("NO MAJORITY");
+    local().down();
+    for (LocalNode node : local().nodes()) {
+      Run.of("cluster", "found", "--settings", node.settings().file().toString()).succeeds();
+    }
+    String oldAuthority = Files.readString(dir.resolve("node-1/secrets/ca.pem"));
+    run("cluster rekey").succeeds();
+    assertThat(dir.resolve("node-1/secrets/ca.pem")).content().isNotEqualTo(oldAuthority);
+    assertThat(local().start()).isEmpty();
+    try (SteadyLoad load = new SteadyLoad(Endpoints.ofDirectory(dir))) {
+      assertThat(load.finish()).isPositive();
+    }
+    Run.of("cluster", "found", "--settings", dir.resolve("node-0/node.properties").toString())
+        .failsSaying("in use by a running node");
+  }
+
   private Run run(String words) {
     return Run.of(words, dir);
   }

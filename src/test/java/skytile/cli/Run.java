@@ -13,10 +13,14 @@ record Run(int status, String text) {
   static Run of(String words, Path dir) {
     List<String> arguments = new ArrayList<>(List.of(words.split(" ")));
     arguments.addAll(List.of("--dir", dir.toString()));
-    StringWriter text = new StringWriter();
+    return of(arguments.toArray(String[]::new));
+}
+
+static Run of(String... arguments) {
+StringWriter text = new StringWriter();
     PrintWriter both = new PrintWriter(text, true);
     int status =
-        Main.commandLine().setOut(both).setErr(both).execute(arguments.toArray(String[]::new));
+        Main.commandLine().setOut(both).setErr(both).execute(arguments);
     return new Run(status, text.toString());
   }
 
