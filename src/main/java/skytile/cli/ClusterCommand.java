@@ -1,9 +1,9 @@
 package skytile.cli;
 
-import java.util.Map;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +130,7 @@ final class ClusterCommand {
       })
   void found(@Mixin SettingsOption settings) throws IOException {
     Wiring.found(settings.read());
-    out().println("Done. The cluster begins once all its nodes have started.");
+    out().println("Done. A new cluster begins once its first voters have all started.");
   }
 
   @Command(description = "Replace every certificate, as after a node's key has leaked.")

@@ -202,7 +202,8 @@ public record ClusterFolder(Path dir) {
   }
 
   private static void certify(Settings node, Authority authority) throws IOException {
-    authority.issue(node.nodeId(), List.of(node.self().host()), node.file().resolveSibling("secrets"));
+    authority.issue(
+        node.nodeId(), List.of(node.self().host()), node.file().resolveSibling("secrets"));
   }
 
   private void equip(Settings node, Authority authority) throws IOException {

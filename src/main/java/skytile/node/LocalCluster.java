@@ -1,7 +1,5 @@
 package skytile.node;
 
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -9,7 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import skytile.security.Tokens;
 import skytile.world.BadInput;
@@ -213,7 +212,8 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     Map<Integer, String> late = poll(some, route, PATIENCE, left -> left == 0);
     if (!late.isEmpty()) {
-      throw new Unavailable("gave up on these nodes after %d s: %s".formatted(PATIENCE.toSeconds(), late));
+      throw new Unavailable(
+          "gave up on these nodes after %d s: %s".formatted(PATIENCE.toSeconds(), late));
     }
   }
 

@@ -1,7 +1,6 @@
 package skytile.node;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import skytile.archive.Contents;
@@ -13,7 +12,6 @@ import skytile.raft.LogSettings;
 import skytile.raft.RatisLog;
 import skytile.stream.StreamLimits;
 import skytile.tile.TileSettings;
-import skytile.world.BadInput;
 import skytile.world.Disk;
 
 /** What a node's settings mean for each of its parts. */
@@ -22,12 +20,9 @@ public final class Wiring {
 
   private Wiring() {}
 
-  /** Writes the empty log that a new cluster starts from. A node never does this by itself. */
+  /** Writes the empty log that a new cluster starts from, unless there is a log already. */
   public static void found(Settings settings) throws IOException {
     try (DataFolder data = DataFolder.open(settings)) {
-      if (Files.exists(data.log())) {
-        throw new BadInput(data.log() + " exists already, and a cluster is founded only once");
-      }
       if (firstMap(settings).voters().contains(settings.nodeId())) {
         RatisLog.found(log(settings, data));
       }

@@ -108,7 +108,9 @@ class OperationsEndToEndTest {
 
   @Test
   void plannedNodesWaitToBeFoundedAndOutliveNewCertificates() throws Exception {
-    run("cluster plan 127.0.0.1:%d localhost:%d --set warm-up=false --set marks-dir=marks --set https=true".formatted(port, port + 3)).succeeds();
+    run("cluster plan 127.0.0.1:%d localhost:%d --set warm-up=false --set marks-dir=marks --set https=true"
+            .formatted(port, port + 3))
+        .succeeds();
     run("cluster plan 127.0.0.1").failsSaying("already holds a cluster");
     local().startNode(0);
     local().startNode(1);

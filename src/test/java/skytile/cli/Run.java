@@ -14,13 +14,12 @@ record Run(int status, String text) {
     List<String> arguments = new ArrayList<>(List.of(words.split(" ")));
     arguments.addAll(List.of("--dir", dir.toString()));
     return of(arguments.toArray(String[]::new));
-}
+  }
 
-static Run of(String... arguments) {
-StringWriter text = new StringWriter();
+  static Run of(String... arguments) {
+    StringWriter text = new StringWriter();
     PrintWriter both = new PrintWriter(text, true);
-    int status =
-        Main.commandLine().setOut(both).setErr(both).execute(arguments);
+    int status = Main.commandLine().setOut(both).setErr(both).execute(arguments);
     return new Run(status, text.toString());
   }
 
