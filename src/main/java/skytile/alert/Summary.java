@@ -35,7 +35,7 @@ record Summary(
       if (history.band[i] == band && Float.isFinite(flux)) {
         measured++;
         sum += flux;
-        highest = Math.max(highest, flux);
+        highest = flux > highest ? flux : highest;
         double daysAgo = mjd - history.mjd[i];
         flux30 = daysAgo <= 30 ? flux : flux30;
         flux180 = daysAgo <= 180 ? flux : flux180;

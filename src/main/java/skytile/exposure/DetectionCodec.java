@@ -21,6 +21,8 @@ public final class DetectionCodec {
 
   private static final VarHandle DOUBLE =
       MethodHandles.byteArrayViewVarHandle(double[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -71,10 +73,23 @@ public final class DetectionCodec {
         return false;
       }
       start = end;
-      id = varint();
+      // An id of up to eight bytes is unpacked from one word, and most flags are zero.
+      long word = (long) LONG.get(bytes, start);
+      long lastBytes = ~word & 0x8080808080808080L;
+      if (lastBytes == 0) {
+        id = varint();
+      } else {
+        id = Long.compress(word & (lastBytes ^ (lastBytes - 1)), 0x7f7f7f7f7f7f7f7fL) >>> 1;
+        end += (Long.numberOfTrailingZeros(lastBytes) + 1) >> 3;
+      }
       fixed = end;
       end += 33;
-      flags = (int) varint();
+      if (bytes[end] == 0) {
+        flags = 0;
+        end++;
+      } else {
+        flags = (int) varint();
+      }
       return true;
     }
 

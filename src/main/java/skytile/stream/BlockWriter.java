@@ -3,6 +3,9 @@ package skytile.stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skytile.world.Futures;
@@ -15,8 +18,11 @@ import skytile.world.Unavailable;
 public final class BlockWriter implements Subscriber {
   static final int BLOCK_BYTES = 128 << 10;
 
-  /** Kept free at the front of a block, for its count and length. */
-  private static final int OPENING_BYTES = 10;
+  /** A shorter run of alerts is cheaper to copy than to send as a buffer of its own. */
+  private static final int LEND_BYTES = 16 << 10;
+
+  /** A slice costs no memory of its own, so a window's worth of them fits an outbox. */
+  private static final int SLICE_DISCOUNT = 8;
 
   private static final byte[] CLOSING = AvroContainer.closing();
 
@@ -25,7 +31,9 @@ public final class BlockWriter implements Subscriber {
   private final Outlet outlet;
   private final Outbox outbox;
   private final boolean isSentAsItIs;
-  private @Nullable ByteBuf block;
+  private List<ByteBuf> pieces = new ArrayList<>();
+  private @Nullable ByteBuf copies;
+  private long weight;
   private int count;
   private int length;
   private long completeThrough;
@@ -53,7 +61,7 @@ public final class BlockWriter implements Subscriber {
         .executor()
         .execute(
             () -> {
-              writer.outbox.add(Unpooled.wrappedBuffer(header));
+              writer.send(header);
               writer.heartbeat();
               subscription.deliverTo(writer, outlet.executor());
             });
@@ -76,10 +84,19 @@ public final class BlockWriter implements Subscriber {
       end++;
       added = window.length(from, end) + tag * (end - from);
     } while (end < to && length + added < BLOCK_BYTES);
-    ByteBuffer out = extend(added);
-    if (tag == 0) {
-      window.copy(from, end, out);
+    boolean isLendable = isSentAsItIs && added >= LEND_BYTES && (tag == 0 || end == from + 1);
+    Optional<ByteBuf> slice = isLendable ? window.lend(from, end) : Optional.empty();
+    if (slice.isPresent()) {
+      if (tag == 1) {
+        extend(1).put((byte) 0);
+      }
+      closeCopies();
+      pieces.add(slice.get());
+      weight += added / SLICE_DISCOUNT;
+    } else if (tag == 0) {
+      window.copy(from, end, extend(added));
     } else {
+      ByteBuffer out = extend(added);
       for (int row = from; row < end; row++) {
         window.copy(row, row + 1, out.put((byte) 0));
       }
@@ -118,46 +135,64 @@ public final class BlockWriter implements Subscriber {
 
   private void sendProgress() {
     if (format.hasProgress()) {
-      outbox.add(Unpooled.wrappedBuffer(format.progress(completeThrough)));
+      send(format.progress(completeThrough));
     }
   }
 
+  /** Room for this many more copied bytes. */
   private ByteBuffer extend(int bytes) {
-    int front = isSentAsItIs ? OPENING_BYTES : 0;
-    if (block == null) {
-      int capacity = front + bytes + CLOSING.length;
-      block = isSentAsItIs ? outlet.allocator().ioBuffer(capacity) : Unpooled.buffer(capacity);
+    if (bytes > BLOCK_BYTES * 2 && outbox.isOverdrawn()) {
+      throw new Unavailable("this node has no memory left for copies of very large alerts");
     }
-    block.writerIndex(front + length).ensureWritable(bytes + CLOSING.length);
-    return block.writerIndex(front + length + bytes).internalNioBuffer(front + length, bytes);
+    if (copies == null) {
+      copies = isSentAsItIs ? outlet.allocator().ioBuffer(bytes) : Unpooled.buffer(bytes);
+    }
+    int at = copies.ensureWritable(bytes).writerIndex();
+    return copies.writerIndex(at + bytes).internalNioBuffer(at, bytes);
+  }
+
+  private void closeCopies() {
+    if (copies != null) {
+      pieces.add(copies);
+      weight += copies.capacity();
+      copies = null;
+    }
   }
 
   private void flush() {
-    ByteBuf full = block;
-    if (full == null) {
+    if (count == 0) {
       return;
     }
-    int alerts = count;
-    int bytes = length;
-    block = null;
-    count = 0;
-    length = 0;
+    closeCopies();
     if (isSentAsItIs) {
-      byte[] opening = AvroContainer.opening(alerts, bytes);
-      int start = OPENING_BYTES - opening.length;
-      outbox.add(full.setBytes(start, opening).readerIndex(start).writeBytes(CLOSING));
+      pieces.addFirst(direct(AvroContainer.opening(count, length)));
+      pieces.add(direct(CLOSING));
+      outbox.add(pieces, weight);
     } else {
-      byte[] raw = full.array();
+      byte[] raw = pieces.getFirst().array();
+      int alerts = count;
+      int bytes = length;
       outbox.add(
           subscription.render(bytes, () -> format.block(alerts, raw, bytes)),
           (long) format.growth() * bytes);
     }
+    pieces = new ArrayList<>();
+    weight = 0;
+    count = 0;
+    length = 0;
+  }
+
+  private void send(byte[] bytes) {
+    outbox.add(List.of(Unpooled.wrappedBuffer(bytes)), bytes.length);
+  }
+
+  private ByteBuf direct(byte[] bytes) {
+    return outlet.allocator().ioBuffer(bytes.length).writeBytes(bytes);
   }
 
   private void discard() {
-    if (block != null) {
-      block.release();
-      block = null;
-    }
+    closeCopies();
+    pieces.forEach(ByteBuf::release);
+    pieces.clear();
   }
 }

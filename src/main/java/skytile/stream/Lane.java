@@ -13,6 +13,7 @@ final class Lane {
   private record PlanKey(long first, long last, Share share, boolean history) {}
 
   private final Owners owners;
+  private final Places places;
   private final Executor executor;
   private final StreamLimits.Budget budget;
   private final int windowBytes;
@@ -30,11 +31,13 @@ final class Lane {
    */
   Lane(
       Owners owners,
+      Places places,
       Executor executor,
       StreamLimits.Budget budget,
       int windowBytes,
       @Nullable Lane faster) {
     this.owners = owners;
+    this.places = places;
     this.executor = executor;
     this.budget = budget;
     this.windowBytes = windowBytes;
@@ -84,6 +87,14 @@ final class Lane {
         () ->
             fetches.run(
                 batch.history() ? batch.rows().totalCurveBytes() / windowBytes : 1,
-                () -> owners.fetch(batch, faster == null, executor)));
+                () -> owners.fetch(batch, faster == null, executor).thenApply(this::prepare)));
+  }
+
+  /** Decodes columns while the bytes are in the processor's cache, and nobody waits for them. */
+  private Window prepare(Window window) {
+    if (places.hasFilters()) {
+      var _ = window.columns();
+    }
+    return window;
   }
 }

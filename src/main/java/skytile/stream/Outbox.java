@@ -3,6 +3,7 @@ package skytile.stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +21,9 @@ final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
   private static final int OWN_BYTES = 256 << 10;
   private static final int MOST_BYTES = 12 << 20;
+  private static final int OVERDRAFT_BYTES = 128 << 20;
 
-  private record Item(CompletableFuture<ByteBuf> bytes, long weight) {}
+  private record Item(CompletableFuture<List<ByteBuf>> bytes, long weight, boolean wasReady) {}
 
   private final Outlet outlet;
   private final AtomicLong spare;
@@ -29,6 +31,7 @@ final class Outbox {
   private CompletableFuture<?> room = CompletableFuture.completedFuture(null);
   private long held;
   private long unsent;
+  private boolean isSendDue;
   private boolean ending;
 
   /**
@@ -45,14 +48,25 @@ final class Outbox {
     return room;
   }
 
-  void add(ByteBuf bytes) {
-    add(new Item(CompletableFuture.completedFuture(bytes), bytes.capacity()));
+  /**
+   * Whether the node's connections hold far more than they should, as only huge alerts make them.
+   */
+  boolean isOverdrawn() {
+    return spare.get() < -OVERDRAFT_BYTES;
+  }
+
+  /** Adds bytes that count as this much memory. What one step adds is written together. */
+  void add(List<ByteBuf> bytes, long weight) {
+    unsent += weight;
+    add(new Item(CompletableFuture.completedFuture(bytes), weight, true));
+    sendSoon();
   }
 
   /** Adds a block that is being rendered, and will take about this much memory. */
   void add(CompletableFuture<byte[]> rendered, long weight) {
-    CompletableFuture<ByteBuf> bytes = rendered.thenApply(Unpooled::wrappedBuffer);
-    add(new Item(bytes, weight));
+    CompletableFuture<List<ByteBuf>> bytes =
+        rendered.thenApply(block -> List.of(Unpooled.wrappedBuffer(block)));
+    add(new Item(bytes, weight, false));
     Futures.whenDone(bytes, () -> outlet.executor().execute(this::send));
   }
 
@@ -64,22 +78,35 @@ final class Outbox {
   private void add(Item item) {
     items.add(item);
     hold(item.weight());
-    send();
+    checkRoom();
+  }
+
+  private void sendSoon() {
+    if (!isSendDue) {
+      isSendDue = true;
+      outlet.executor().execute(this::send);
+    }
   }
 
   private void send() {
+    isSendDue = false;
+    List<ByteBuf> ready = new ArrayList<>();
+    long weight = 0;
     while (!items.isEmpty() && items.element().bytes().isDone()) {
       Item item = items.remove();
       if (item.bytes().isCompletedExceptionally()) {
+        // The connection closes before anything that follows the gap is written.
         LOG.error("rendering a block failed", item.bytes().exceptionNow());
         outlet.abort();
-        hold(-item.weight());
-        continue;
+      } else {
+        ready.addAll(item.bytes().resultNow());
       }
-      unsent += item.weight();
-      Futures.whenDone(
-          outlet.write(List.of(item.bytes().resultNow())),
-          () -> outlet.executor().execute(() -> sent(item.weight())));
+      weight += item.weight();
+      unsent += item.wasReady() ? 0 : item.weight();
+    }
+    long written = weight;
+    if (!ready.isEmpty() || written > 0) {
+      Futures.whenDone(outlet.write(ready), () -> outlet.executor().execute(() -> sent(written)));
     }
     if (ending && items.isEmpty()) {
       ending = false;

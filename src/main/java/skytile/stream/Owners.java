@@ -1,6 +1,5 @@
 package skytile.stream;
 
-import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,9 +35,9 @@ final class Owners {
 
   private final Replicas replicas;
   private final Supplier<Optional<ClusterMap>> map;
-  private final ByteBufAllocator pool;
+  private final WindowMemory pool;
 
-  Owners(Replicas replicas, Supplier<Optional<ClusterMap>> map, ByteBufAllocator pool) {
+  Owners(Replicas replicas, Supplier<Optional<ClusterMap>> map, WindowMemory pool) {
     this.replicas = replicas;
     this.map = map;
     this.pool = pool;

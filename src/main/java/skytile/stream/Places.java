@@ -17,6 +17,7 @@ final class Places {
   private final StreamLimits limits;
   private final Set<Place> open = new LinkedHashSet<>();
   private int replays;
+  private int filters;
   private long filterBytes;
 
   Places(StreamLimits limits) {
@@ -25,6 +26,10 @@ final class Places {
 
   synchronized int streams() {
     return open.size();
+  }
+
+  synchronized boolean hasFilters() {
+    return filters > 0;
   }
 
   /** How many times over a part's alerts are wanted with their histories, replays aside. */
@@ -45,6 +50,7 @@ final class Places {
         filterBytes + place.bytes > limits.filterBytes(),
         limits.filterBytes() + " bytes of watchlists and regions");
     open.add(place);
+    filters += place.isFiltered ? 1 : 0;
     replays += place.isReplay ? 1 : 0;
     filterBytes += place.bytes;
     return place;
@@ -60,6 +66,7 @@ final class Places {
     private final long bytes;
     private final Share share;
     private final boolean history;
+    private final boolean isFiltered;
     private boolean isReplay;
     private volatile double wanted;
 
@@ -67,7 +74,8 @@ final class Places {
       bytes = selection.filter().map(Filter::memoryBytes).orElse(0L);
       share = selection.share();
       history = selection.history();
-      wanted = selection.filter().isPresent() ? USUAL_FILTER_SHARE : 1;
+      isFiltered = selection.filter().isPresent();
+      wanted = isFiltered ? USUAL_FILTER_SHARE : 1;
       this.isReplay = isReplay;
     }
 
@@ -92,6 +100,7 @@ final class Places {
       synchronized (Places.this) {
         caughtUp();
         open.remove(this);
+        filters -= isFiltered ? 1 : 0;
         filterBytes -= bytes;
       }
     }

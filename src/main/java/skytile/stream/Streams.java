@@ -1,7 +1,5 @@
 package skytile.stream;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,10 +14,6 @@ import skytile.world.World;
  * thread may use it.
  */
 public final class Streams {
-  /** Chunks of 16 MiB in a few arenas, and no cache for each thread, which would hoard windows. */
-  private static final ByteBufAllocator POOL =
-      new PooledByteBufAllocator(true, 0, 4, 8192, 11, 0, 0, false);
-
   /** What all connections together may hold beyond their own allowances. */
   private static final long SPARE_BYTES = 128 << 20;
 
@@ -34,10 +28,15 @@ public final class Streams {
   public Streams(World world, Survey survey, Replicas replicas, StreamLimits limits) {
     this.world = world;
     this.survey = survey;
-    owners = new Owners(replicas, survey::map, POOL);
+    owners =
+        new Owners(
+            replicas,
+            survey::map,
+            new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes() / 4));
     places = new Places(limits);
-    live = new Lane(owners, world.workers(), limits.live(), limits.windowBytes(), null);
-    replay = new Lane(owners, world.background(), limits.replay(), limits.windowBytes(), live);
+    live = new Lane(owners, places, world.workers(), limits.live(), limits.windowBytes(), null);
+    replay =
+        new Lane(owners, places, world.background(), limits.replay(), limits.windowBytes(), live);
   }
 
   /**

@@ -1,8 +1,8 @@
 package skytile.stream;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.alert.Alerts;
@@ -13,7 +13,7 @@ public final class Window {
   private static final long ROW_WEIGHT = 1000;
 
   private final Batch batch;
-  private final ByteBuf memory;
+  private final WindowMemory.Area memory;
   private final ByteBuffer bytes;
   private final int[] offsets;
   private final byte[] headLengths;
@@ -24,7 +24,7 @@ public final class Window {
    *
    * @param shardOfRow for each row, its index in {@code byShard}
    */
-  Window(Batch batch, int[] shardOfRow, Alerts[] byShard, ByteBufAllocator pool) {
+  Window(Batch batch, int[] shardOfRow, Alerts[] byShard, WindowMemory pool) {
     this.batch = batch;
     int size = shardOfRow.length;
     offsets = new int[size + 1];
@@ -36,8 +36,8 @@ public final class Window {
       offsets[row + 1] = Math.addExact(offsets[row], alerts.length(at));
       headLengths[row] = (byte) (alerts.headEnds()[at] - alerts.headStart(at));
     }
-    memory = pool.buffer(offsets[size]);
-    bytes = memory.nioBuffer(0, offsets[size]);
+    memory = pool.take(offsets[size]);
+    bytes = memory.bytes().nioBuffer(0, offsets[size]);
     next = new int[byShard.length];
     for (int shard : shardOfRow) {
       byShard[shard].write(next[shard]++, bytes);
@@ -90,12 +90,19 @@ public final class Window {
     return columns;
   }
 
+  /**
+   * The alerts in a range of rows, uncopied, for the caller to release; if the node can lend them.
+   */
+  Optional<ByteBuf> lend(int from, int to) {
+    return memory.lend(offsets[from], length(from, to));
+  }
+
   /** What it counts for in a cache, so that a bound on that bounds both the pool and the heap. */
   long weight() {
-    return 4096 + Math.max(memory.capacity(), headLengths.length * ROW_WEIGHT);
+    return 4096 + Math.max(memory.bytes().capacity(), headLengths.length * ROW_WEIGHT);
   }
 
   void free() {
-    memory.release();
+    memory.free();
   }
 }
