@@ -27,6 +27,7 @@ import skytile.http.HttpLimits;
 import skytile.http.HttpServer;
 import skytile.http.MemberRoutes;
 import skytile.http.PublicApi;
+import skytile.http.RejoinRoute;
 import skytile.http.Route;
 import skytile.http.StreamRoutes;
 import skytile.lookup.Lookups;
@@ -121,6 +122,7 @@ final class Node {
                 new Meters(registry, settings, world.loop(), survey, services.streams()).route()),
             new MemberRoutes(survey).routes(),
             BackupRoutes.routes(survey, services.replicas()),
+List.of(RejoinRoute.of(log)),
             new StreamRoutes(services.streams()).routes(),
             PublicApi.routes(survey, lookups))
         .flatMap(List::stream)

@@ -182,7 +182,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         yield inquiry.overruleAll(entry).thenApply(_ -> "the log goes on from " + entry.floor());
       }
       case Verdict.Wait(String reason) -> throw new BadInput("the log cannot go on: " + reason);
-      case Verdict.Idle _ -> throw new BadInput("this node is no voter");
+      case Verdict.Idle _ -> throw new Unavailable("this node is no voter: ask one that is");
     };
   }
 

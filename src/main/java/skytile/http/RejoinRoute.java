@@ -1,0 +1,17 @@
+package skytile.http;
+
+import java.util.Map;
+import skytile.raft.RatisLog;
+
+/** The operator's way past voters that wait for one that will not come back. */
+public final class RejoinRoute {
+  private RejoinRoute() {}
+
+  public static Route of(RatisLog log) {
+    return Route.of(
+            "POST",
+            "/v1/admin/go-on",
+            _ -> Response.json(200, Map.of("outcome", Call.await(log.goOn()))))
+        .needing(Route.Access.ADMIN);
+  }
+}
