@@ -33,7 +33,7 @@ import skytile.world.Unavailable;
       NodeCommand.class,
       IngestCommand.class,
       StatusCommand.class,
-GoOnCommand.class,
+      GoOnCommand.class,
       TokenCommand.class,
       ListenCommand.class,
       SimulateCommand.class,

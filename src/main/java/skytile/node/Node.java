@@ -122,7 +122,7 @@ final class Node {
                 new Meters(registry, settings, world.loop(), survey, services.streams()).route()),
             new MemberRoutes(survey).routes(),
             BackupRoutes.routes(survey, services.replicas()),
-List.of(RejoinRoute.of(log)),
+            List.of(RejoinRoute.of(log)),
             new StreamRoutes(services.streams()).routes(),
             PublicApi.routes(survey, lookups))
         .flatMap(List::stream)

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,7 @@ final class Keeper implements Inquiry.Subject {
     while (!stopped) {
       try {
         awaitEntry();
+        Thread.sleep(TICK_MILLIS);
       } catch (IOException | UncheckedIOException e) {
         say("the log's disk fails, or is full: " + e.getMessage());
         Thread.sleep(TICK_MILLIS * TICKS_A_SECOND);
@@ -140,6 +142,9 @@ final class Keeper implements Inquiry.Subject {
     running.start();
     session = running;
     Thread scrub = Thread.ofPlatform().name("log-scrub").daemon().start(new Scrub(running));
+    // Not on this thread, which must be free to give up the lead when the disk hangs.
+    Thread floor =
+        Thread.ofPlatform().name("log-floor").daemon().start(() -> recordFloor(running, entry));
     try {
       watch(running, entry);
     } catch (IOException
@@ -152,6 +157,7 @@ final class Keeper implements Inquiry.Subject {
       session = null;
       close(running);
       scrub.join();
+      floor.join();
     }
     Session.Ending ending = running.ending().join();
     if (ending.replacement().isPresent()) {
@@ -160,9 +166,7 @@ final class Keeper implements Inquiry.Subject {
     parts.folder().record(entry.starts(), running.floor());
   }
 
-  private void watch(Session running, Verdict.Enter entry)
-      throws IOException, InterruptedException {
-    Position recorded = entry.floor();
+  private void watch(Session running, Verdict.Enter entry) throws IOException {
     for (long tick = 0; !stopped && !running.ending().isDone(); tick++) {
       running.checkHealth();
       running.lead().tick();
@@ -176,13 +180,23 @@ final class Keeper implements Inquiry.Subject {
       if (tick == 0 || (leaderless && tick % TICKS_A_SECOND == 0)) {
         lookAround(running); // the first time, so that the others know of this start
       }
-      // What was committed is worth a sync a second: it tells later rot from a torn last write.
-      Position floor = running.floor();
-      if (tick % TICKS_A_SECOND == 0 && recorded.isBelow(floor)) {
-        parts.folder().record(entry.starts(), floor);
-        recorded = floor;
+      running.rest(Duration.ofMillis(TICK_MILLIS));
+    }
+  }
+
+  /** What was committed is worth a sync a second: it tells later rot from a torn last write. */
+  private void recordFloor(Session running, Verdict.Enter entry) {
+    Position recorded = entry.floor();
+    try {
+      while (running.rest(Duration.ofSeconds(1))) {
+        Position floor = running.floor();
+        if (recorded.isBelow(floor)) {
+          parts.folder().record(entry.starts(), floor);
+          recorded = floor;
+        }
       }
-      Thread.sleep(TICK_MILLIS);
+    } catch (UncheckedIOException e) {
+      running.end("the log's folder cannot be written: " + e.getMessage());
     }
   }
 
@@ -192,7 +206,7 @@ final class Keeper implements Inquiry.Subject {
         guard -> {
           if (guard.dismissal().isPresent()) {
             running.end("this node is no longer a voter");
-          } else if (running.isLeaderless()) {
+          } else if (running.isLeaderless() && !running.ending().isDone()) {
             say(guard.whyNoLeader());
           }
         },

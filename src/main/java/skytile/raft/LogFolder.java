@@ -158,10 +158,14 @@ final class LogFolder {
     snapshot.ifPresentOrElse(this::write, () -> disk.delete(SNAPSHOT));
   }
 
-  /** Whether the snapshot and all entries up to the index still match their checksums. */
+  /** False if the snapshot, or an entry up to the index, is found missing or damaged. */
   boolean isSoundThrough(long index) throws IOException {
     Optional<Position> base = snapshot().map(Snapshot::position);
-    return base.isPresent() && new Segments(segments, base.get()).end().index() >= index;
+    if (base.isEmpty()) {
+      return false;
+    }
+    Segments read = new Segments(segments, base.get());
+    return read.outdated() || read.end().index() >= index;
   }
 
   /** Ratis syncs what it writes in a file, but never the folder that names the file. */

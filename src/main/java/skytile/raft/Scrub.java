@@ -2,14 +2,15 @@ package skytile.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import java.util.stream.IntStream;
 
 /** Reads the snapshot and the log again and again, to find rot while peers can still mend it. */
 final class Scrub implements Runnable {
-  private static final long MIN_REST_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MIN_REST_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long MAX_REST_NANOS = Duration.ofMinutes(10).toNanos();
 
-  /** It works for at most one part in this many of the time. */
+  /** It rests this many times as long as it worked. */
   private static final int REST_FACTOR = 100;
 
   private final Session session;
@@ -20,25 +21,15 @@ final class Scrub implements Runnable {
 
   @Override
   public void run() {
-    for (long restNanos = MIN_REST_NANOS; rest(restNanos); ) {
+    for (long restNanos = MIN_REST_NANOS; session.rest(Duration.ofNanos(restNanos)); ) {
       long start = System.nanoTime();
-      // One reading may meet a segment that is being renamed or trimmed; rot stays.
+      // One listing may miss a segment that is being renamed or trimmed. Rot stays.
       if (IntStream.range(0, 3).noneMatch(_ -> isSound())) {
         session.end("the scrub found damage");
       }
       restNanos =
-          Math.clamp(
-              REST_FACTOR * (System.nanoTime() - start), MIN_REST_NANOS, TimeUnit.HOURS.toNanos(1));
+          Math.clamp(REST_FACTOR * (System.nanoTime() - start), MIN_REST_NANOS, MAX_REST_NANOS);
     }
-  }
-
-  /** False once the session has ended. */
-  private boolean rest(long nanos) {
-    return session
-        .ending()
-        .thenApply(_ -> false)
-        .completeOnTimeout(true, nanos, TimeUnit.NANOSECONDS)
-        .join();
   }
 
   private boolean isSound() {

@@ -54,6 +54,7 @@ final class Segments {
   private Position end;
   private @Nullable LogEntryProto conf;
   private boolean damaged;
+  private boolean outdated;
 
   /** Reads every entry, and changes nothing. */
   Segments(Path folder, Position base) throws IOException {
@@ -81,6 +82,11 @@ final class Segments {
     return damaged;
   }
 
+  /** Whether the reading stopped at a file that a running log had just renamed or trimmed. */
+  boolean outdated() {
+    return outdated;
+  }
+
   private void read(Segment segment) {
     try {
       if (Files.size(segment.path) > 0) { // Ratis deletes an empty file on being asked about it
@@ -95,6 +101,7 @@ final class Segments {
       damaged = segment.namedLast != OPEN && segment.next != segment.namedLast + 1;
     } catch (IOException | RuntimeException _) { // rot can make a reader throw anything
       damaged = true;
+      outdated = !Files.exists(segment.path);
     }
   }
 

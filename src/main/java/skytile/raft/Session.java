@@ -1,12 +1,14 @@
 package skytile.raft;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -31,6 +33,7 @@ final class Session {
 
   private static final Duration MAX_LEADER_SILENCE = Duration.ofSeconds(2);
   private static final int MAX_SYNC_WAIT_MILLIS = 2000;
+  private static final int MAX_UNWRITTEN_TERM_TICKS = 100;
 
   private final Parts parts;
   private final Verdict.Enter entry;
@@ -42,6 +45,7 @@ final class Session {
   private final Inbound inbound;
   private final Object voteLock = new Object();
   private @Nullable RaftStorageMetadata syncedVote;
+  private int unwrittenTermTicks;
 
   Session(Parts parts, Verdict.Enter entry, Snapshot base) throws IOException {
     this.parts = parts;
@@ -96,6 +100,18 @@ final class Session {
 
   void end(String reason) {
     ending.complete(new Ending(reason, Optional.empty()));
+  }
+
+  /** Waits so long, and is false as soon as the session has ended. */
+  boolean rest(Duration time) {
+    try {
+      ending.get(time.toNanos(), TimeUnit.NANOSECONDS);
+      return false;
+    } catch (TimeoutException _) {
+      return true;
+    } catch (ExecutionException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   boolean leads() {
@@ -160,7 +176,7 @@ final class Session {
     synchronized (voteLock) {
       RaftStorageMetadata vote = log().loadMetadata();
       if (vote.getTerm() < term) {
-        throw new IOException("term " + term + " is not on disk");
+        throw new Unavailable("term " + term + " is not on disk yet");
       }
       if (!vote.equals(syncedVote)) {
         parts.folder().syncNames();
@@ -170,16 +186,16 @@ final class Session {
     parts.highWater().raise(term, held, Position.NONE);
   }
 
-  /** Ratis may close itself, or fail to record a term and carry on. */
+  /** Called ten times a second. Ratis may close itself, or fail to record a term and carry on. */
   void checkHealth() throws IOException {
     if (!division.getInfo().isAlive() || !log().isOpened()) {
       end("Raft has closed itself");
       return;
     }
-    synchronized (division) { // Ratis changes and records its term under this lock
-      if (log().loadMetadata().getTerm() < division.getInfo().getCurrentTerm()) {
-        end("the term cannot be written");
-      }
+    boolean unwritten = log().loadMetadata().getTerm() < division.getInfo().getCurrentTerm();
+    unwrittenTermTicks = unwritten ? unwrittenTermTicks + 1 : 0;
+    if (unwrittenTermTicks > MAX_UNWRITTEN_TERM_TICKS) {
+      end("the term cannot be written");
     }
   }
 
@@ -208,10 +224,10 @@ final class Session {
     }
     try {
       machine.saveSnapshot(positionAt(index).orElseThrow(), state);
-    } catch (UncheckedIOException e) {
-      throw new Unavailable("the log's snapshot cannot be written: " + e.getMessage());
+      var _ = log().purge(index);
+    } catch (RuntimeException e) { // a full disk, or a log that has closed itself
+      throw new Unavailable("the log cannot be trimmed: " + e);
     }
-    var _ = log().purge(index);
   }
 
   /** Returns once nothing more is written to the folder. The session must have ended. */

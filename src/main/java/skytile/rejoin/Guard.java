@@ -118,8 +118,12 @@ public final class Guard {
 
   /** The verdict once an operator accepts the loss of whatever the silent voters alone hold. */
   public Verdict overrule() {
-    if (!best.counts(own.node())) { return new Verdict.Idle(false); }
-if (!best.hasLog()) { return new Verdict.Wait("no voter that answers has any log"); }
+    if (!best.counts(own.node())) {
+      return new Verdict.Idle(false);
+    }
+    if (!best.hasLog()) {
+      return new Verdict.Wait("no voter that answers has any log");
+    }
     if (2 * silent().size() >= voters().size()) {
       return new Verdict.Wait(
           "a majority of the voters must be running, if only with empty folders, and "

@@ -157,7 +157,9 @@ class RejoinEndToEndTest {
 
   /** It says so, and several elections' time later there is still no majority. */
   private void assertWaitsFor(int missing, int waiting) throws Exception {
-    await("the wait", () -> waitingFor(waiting).startsWith("waiting for node " + missing + " (127.0.0.1),"));
+    await(
+        "the wait",
+        () -> waitingFor(waiting).startsWith("waiting for node " + missing + " (127.0.0.1),"));
     Thread.sleep(2000);
     assertThat(status(waiting).status()).isEqualTo(503);
   }
