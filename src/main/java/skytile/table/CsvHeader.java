@@ -23,7 +23,8 @@ record CsvHeader(char separator, long line, List<Column> columns) {
   /** The header is within so many bytes of the start. */
   static final int MAX_OFFSET_BYTES = 128 << 10;
 
-  private static final int MAX_FIELD_CHARS = 1 << 20;
+  private static final int MAX_LINE = 4096;
+private static final int MAX_FIELD_CHARS = 1 << 20;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|', ' ');
 
   /** As in "flux [mJy]" or "ra (deg)". */
@@ -43,6 +44,7 @@ record CsvHeader(char separator, long line, List<Column> columns) {
     for (char separator : SEPARATORS) {
       try {
         for (CsvRecord record : dialect(separator).ofCsvRecord(new SegmentStream(start))) {
+if (record.getStartingLineNumber() > MAX_LINE) { break; }
           CsvHeader candidate = of(separator, record);
           if (!record.isComment() && wantedNames.applyAsInt(candidate.columns) >= ENOUGH_NAMES) {
             return candidate;

@@ -118,11 +118,12 @@ public final class Upload {
   }
 
   private Reading readPiece(Part part, Binding binding, Table.Piece piece) {
-    RowBatch batch = new RowBatch(part.label(), parallel ? ROWS_PER_COUNT : 1);
+    RowBatch batch = new RowBatch(part.label(), parallel ? ROWS_PER_COUNT / 2 : 1);
     DetectionReader reader = new DetectionReader(binding, part.chip());
     Row cursor = binding.newRow();
     try {
       piece.scan(cursor, row -> add(row, reader, batch));
+Assembly.checkSize(rowsRead.addAndGet(cursor.number() % ROWS_PER_COUNT));
       return new Reading(batch, cursor.line(), null);
     } catch (BadInput e) {
       return new Reading(batch, cursor.line(), located(part, e));

@@ -2,6 +2,7 @@ package skytile.telescope;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
@@ -93,10 +94,12 @@ record Arrival(String name, List<Path> paths, Kind kind, boolean done) {
   static long fingerprint(List<Path> paths) throws IOException {
     long hash = 0;
     for (Path path : paths) {
-      BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
       hash = hash * 1_000_003 + FileNames.nameOf(path).hashCode();
-      hash = hash * 1_000_003 + file.size();
-      hash = hash * 1_000_003 + file.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+try {
+BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
+hash = hash * 1_000_003 + file.size();
+hash = hash * 1_000_003 + file.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+} catch (NoSuchFileException renamedSinceListed) { hash++; }
     }
     return hash;
   }

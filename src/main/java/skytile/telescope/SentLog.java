@@ -41,12 +41,11 @@ final class SentLog {
     }
   }
 
-  /** Forgets what this cluster does not hold, as after a restore from an older backup. */
-  void checkAgainst(Register register) throws InterruptedException {
+  /** Forgets what the cluster does not hold, as after a restore, and says if there was any. */
+  boolean forgetUnsaved(Register register) throws InterruptedException {
     long firstId = sent.values().stream().mapToLong(Proof::id).min().orElse(Long.MAX_VALUE);
     Map<Long, SavedExposure> saved = register.from(firstId);
-    sent.values()
-        .removeIf(proof -> !saved.containsKey(proof.id) || saved.get(proof.id).mjd() != proof.mjd);
+    return sent.values().removeIf(proof -> !saved.containsKey(proof.id) || saved.get(proof.id).mjd() != proof.mjd);
   }
 
   boolean has(Arrival arrival, long fingerprint) {

@@ -65,12 +65,11 @@ public final class Watcher {
   void poll() throws InterruptedException {
     try {
       if (!logChecked) {
-        sent.checkAgainst(delivery.register());
+        sent.forgetUnsaved(delivery.register());
         logChecked = true;
       }
       drain();
     } catch (Unavailable | BadInput e) {
-      logChecked = false;
       trouble("waiting for the cluster: " + e.getMessage());
     } catch (IOException | UncheckedIOException e) {
       trouble("waiting: " + e);
@@ -153,7 +152,11 @@ public final class Watcher {
   private boolean send(Waiting waiting, long seen, Intake now)
       throws IOException, InterruptedException {
     Arrival arrival = waiting.arrival;
-    try (Staged staged = Staged.read(arrival.tables(), now, report)) {
+    if (sent.forgetUnsaved(delivery.register())) {
+// Earlier arrivals must be sent again first.
+return false;
+}
+try (Staged staged = Staged.read(arrival.tables(), now, report)) {
       if (Arrival.fingerprint(arrival.files()) != seen) {
         return false;
       }
