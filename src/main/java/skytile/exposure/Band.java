@@ -34,9 +34,10 @@ public enum Band {
   }
 
   public static Band parse(String letter) {
-    return BY_CODE.stream()
-        .filter(band -> band.letter().equals(letter))
-        .findAny()
-        .orElseThrow(() -> new BadInput("band '" + letter + "' is not one of u, g, r, i, z, y"));
+    int code = letter.length() == 1 ? "ugrizy".indexOf(letter) : -1;
+    if (code < 0) {
+      throw new BadInput("band '" + letter + "' is not one of u, g, r, i, z, y");
+    }
+    return ofCode(code);
   }
 }

@@ -31,8 +31,8 @@ enum AvroCodec {
   private static final int STEP_BYTES = 1 << 20;
   private static final int XZ_MEMORY_KIB = 70 << 10;
 
-/** A block of a few bytes can ask for all of that memory, so few are unpacked at once. */
-private static final Semaphore XZ_DECODERS = new Semaphore(3);
+  /** A block of a few bytes can ask for all of that memory, so few are unpacked at once. */
+  private static final Semaphore XZ_DECODERS = new Semaphore(3);
 
   /** What a block is charged for starting the decoder, so that a flood of tiny ones is bounded. */
   private final int startBytes;
@@ -70,8 +70,17 @@ private static final Semaphore XZ_DECODERS = new Semaphore(3);
               block.length,
               allowance);
       case BZIP2 -> drain(new BZip2CompressorInputStream(packed), block.length, allowance);
-      case XZ -> { XZ_DECODERS.acquireUninterruptibly();
-try { yield drain(new XZInputStream(packed, XZ_MEMORY_KIB, BasicArrayCache.getInstance()), block.length, allowance); } finally { XZ_DECODERS.release(); } }
+      case XZ -> {
+        XZ_DECODERS.acquireUninterruptibly();
+        try {
+          yield drain(
+              new XZInputStream(packed, XZ_MEMORY_KIB, BasicArrayCache.getInstance()),
+              block.length,
+              allowance);
+        } finally {
+          XZ_DECODERS.release();
+        }
+      }
     };
   }
 

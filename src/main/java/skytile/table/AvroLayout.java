@@ -30,7 +30,7 @@ record AvroLayout(Schema[] fields, List<Column> columns) {
           new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false).parse(json);
     } catch (RuntimeException | StackOverflowError e) {
       // The parser reports faults with many kinds of exception, and recurses over named types.
-      throw new BadInput("the Avro schema cannot be read: " + Row.quote("" + e.getMessage()));
+      throw Damage.of("schema of the Avro", e);
     }
     if (schema.getType() != Schema.Type.RECORD) {
       throw new BadInput(

@@ -24,7 +24,7 @@ record CsvHeader(char separator, long line, List<Column> columns) {
   static final int MAX_OFFSET_BYTES = 128 << 10;
 
   private static final int MAX_LINE = 4096;
-private static final int MAX_FIELD_CHARS = 1 << 20;
+  private static final int MAX_FIELD_CHARS = 1 << 20;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|', ' ');
 
   /** As in "flux [mJy]" or "ra (deg)". */
@@ -44,7 +44,9 @@ private static final int MAX_FIELD_CHARS = 1 << 20;
     for (char separator : SEPARATORS) {
       try {
         for (CsvRecord record : dialect(separator).ofCsvRecord(new SegmentStream(start))) {
-if (record.getStartingLineNumber() > MAX_LINE) { break; }
+          if (record.getStartingLineNumber() > MAX_LINE) {
+            break;
+          }
           CsvHeader candidate = of(separator, record);
           if (!record.isComment() && wantedNames.applyAsInt(candidate.columns) >= ENOUGH_NAMES) {
             return candidate;

@@ -9,7 +9,7 @@ final class Damage {
 
   private Damage() {}
 
-  static BadInput of(String format, Exception cause) {
+  static BadInput of(String format, Throwable cause) {
     if (cause instanceof BadInput plain) {
       return plain;
     }

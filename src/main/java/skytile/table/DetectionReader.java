@@ -32,7 +32,7 @@ public final class DetectionReader {
     }
     double mjd = Heading.checkMjd(real(row, Field.MJD));
     reading = Field.BAND;
-    return new Stamp(id, mjd, Band.parse(row.text(reading.slot)));
+    return new Stamp(id, mjd, Band.parse(Row.shortened(row.text(reading.slot))));
   }
 
   public Detection read(Row row) {

@@ -124,9 +124,12 @@ public final class Row {
   }
 
   /** A user's text as it is shown in a message: short, and on one line. */
-  public static String quote(String text) {
-    String start = text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
-    return "'" + start.replaceAll("\\p{Cc}", "?") + "'";
+  static String quote(String text) {
+    return "'" + shortened(text).replaceAll("\\p{Cc}", "?") + "'";
+  }
+
+  static String shortened(String text) {
+    return text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
   }
 
   int slotOf(int column) {

@@ -123,7 +123,7 @@ public final class Upload {
     Row cursor = binding.newRow();
     try {
       piece.scan(cursor, row -> add(row, reader, batch));
-Assembly.checkSize(rowsRead.addAndGet(cursor.number() % ROWS_PER_COUNT));
+      Assembly.checkSize(rowsRead.addAndGet(cursor.number() % ROWS_PER_COUNT));
       return new Reading(batch, cursor.line(), null);
     } catch (BadInput e) {
       return new Reading(batch, cursor.line(), located(part, e));

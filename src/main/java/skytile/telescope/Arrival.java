@@ -95,11 +95,13 @@ record Arrival(String name, List<Path> paths, Kind kind, boolean done) {
     long hash = 0;
     for (Path path : paths) {
       hash = hash * 1_000_003 + FileNames.nameOf(path).hashCode();
-try {
-BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
-hash = hash * 1_000_003 + file.size();
-hash = hash * 1_000_003 + file.lastModifiedTime().to(TimeUnit.NANOSECONDS);
-} catch (NoSuchFileException renamedSinceListed) { hash++; }
+      try {
+        BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
+        hash = hash * 1_000_003 + file.size();
+        hash = hash * 1_000_003 + file.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+      } catch (NoSuchFileException renamedSinceListed) {
+        hash++;
+      }
     }
     return hash;
   }

@@ -45,7 +45,8 @@ final class SentLog {
   boolean forgetUnsaved(Register register) throws InterruptedException {
     long firstId = sent.values().stream().mapToLong(Proof::id).min().orElse(Long.MAX_VALUE);
     Map<Long, SavedExposure> saved = register.from(firstId);
-    return sent.values().removeIf(proof -> !saved.containsKey(proof.id) || saved.get(proof.id).mjd() != proof.mjd);
+    return sent.values()
+        .removeIf(proof -> !saved.containsKey(proof.id) || saved.get(proof.id).mjd() != proof.mjd);
   }
 
   boolean has(Arrival arrival, long fingerprint) {

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -19,6 +21,8 @@ import skytile.exposure.Detection;
 final class Spool implements Closeable {
   static final long NONE = -1;
   private static final int ENTRY_BYTES = 56;
+  private static final ValueLayout.OfLong PREVIOUS =
+      ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
   /** For a bad row, only the detection's chip means anything. */
   record Entry(long previous, int table, int row, int line, boolean bad, Detection detection) {}
@@ -61,6 +65,10 @@ final class Spool implements Closeable {
   void endAppending() throws IOException {
     flush();
     entries = file.map(FileChannel.MapMode.READ_ONLY, 0, size * ENTRY_BYTES, arena);
+  }
+
+  long previous(long index) {
+    return entries.get(PREVIOUS, index * ENTRY_BYTES);
   }
 
   Entry get(long index) {

@@ -100,7 +100,7 @@ final class Staged implements Closeable {
     long entry = group.lastEntry;
     for (int at = entries.length - 1; at >= 0; at--) {
       entries[at] = entry;
-      entry = spool.get(entry).previous();
+      entry = spool.previous(entry);
     }
     List<RowBatch> batches = new ArrayList<>();
     Map<Detection, String> firstRows = new HashMap<>();

@@ -153,10 +153,10 @@ public final class Watcher {
       throws IOException, InterruptedException {
     Arrival arrival = waiting.arrival;
     if (sent.forgetUnsaved(delivery.register())) {
-// Earlier arrivals must be sent again first.
-return false;
-}
-try (Staged staged = Staged.read(arrival.tables(), now, report)) {
+      // Earlier arrivals must be sent again first.
+      return false;
+    }
+    try (Staged staged = Staged.read(arrival.tables(), now, report)) {
       if (Arrival.fingerprint(arrival.files()) != seen) {
         return false;
       }

@@ -84,7 +84,7 @@ class AvroTest {
     assertRefused(container("\"Row\"", "null", 1, row), "nested deeper");
     String deep =
         "{\"type\": \"array\", \"items\": ".repeat(20_000) + "\"int\"" + "}".repeat(20_000);
-    assertRefused(container(deep, "null", 1, row), "schema cannot be read");
+    assertRefused(container(deep, "null", 1, row), "schema of the Avro file cannot be read");
     String doubling = "{\"type\": \"record\", \"name\": \"L0\", \"fields\": []}";
     for (int level = 1; level < 60; level++) {
       doubling =

@@ -9,18 +9,18 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.Optional;
 import skytile.client.AlertStream;
-import skytile.client.StreamEvent;
-import skytile.client.Subscription;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
+import skytile.client.StreamEvent;
+import skytile.client.Subscription;
 import skytile.node.TestCluster;
 
 @Timeout(300)
@@ -33,27 +33,36 @@ class IngestEndToEndTest {
     try (TestCluster cluster = TestCluster.start(home, 1);
         Client client = cluster.client()) {
       List<Path> formats = Run.formats();
-      assertThat(Run.ingest("--dir", home, formats.getFirst()).results()).containsExactly("saved 1 exposure (id 1) with 4 detections");
+      assertThat(Run.ingest("--dir", home, formats.getFirst()).results())
+          .containsExactly("saved 1 exposure (id 1) with 4 detections");
       List<String> alerts = alerts(client, 1);
       assertThat(alerts).hasSize(4);
       // The cluster answers a repeat only for the same content, and alerts follow from content.
       for (Path file : formats) {
-        assertThat(Run.ingest("--dir", home, file).results().getLast()).endsWith("skipped 1 already saved");
+        assertThat(Run.ingest("--dir", home, file).results().getLast())
+            .endsWith("skipped 1 already saved");
       }
 
-      Path changed = write(dir, "changed.csv", HEADER + "1,61409.25,r,1,1,1,1\n2,61410,r,1,1,1,1\n");
+      Path changed =
+          write(dir, "changed.csv", HEADER + "1,61409.25,r,1,1,1,1\n2,61410,r,1,1,1,1\n");
       assertThat(Run.ingest("--dir", home, changed).refusal()).contains("exposure 1", "409");
       Path lateFault = write(dir, "late.csv", HEADER + "2,61410,r,1,1,1,1\n3,61411,r,1,91,1,1\n");
-      assertThat(Run.ingest("--dir", home, lateFault).refusal()).contains("row 2 (line 3), column dec");
+      assertThat(Run.ingest("--dir", home, lateFault).refusal())
+          .contains("row 2 (line 3), column dec");
       Path good = write(dir, "good.csv", HEADER + "2,61410,r,1,1,1,1\n");
-      assertThat(Run.ingest("--url", cluster.endpoints().nodes().getFirst(), "--token=wrong", good).refusal()).contains("401");
-      assertThat(Run.ingest("--dir", home, "--dry-run", good).results().getLast()).startsWith("would save 1");
+      assertThat(
+              Run.ingest("--url", cluster.endpoints().nodes().getFirst(), "--token=wrong", good)
+                  .refusal())
+          .contains("401");
+      assertThat(Run.ingest("--dir", home, "--dry-run", good).results().getLast())
+          .startsWith("would save 1");
       assertThat(client.status().lastSaved()).isOne();
       assertThat(alerts(client, 1)).isEqualTo(alerts);
 
       Path rubin = write(dir, "rubin.csv", HEADER + "2026010500123,61412,r,1,1,1,1\n");
       for (int run = 0; run < 2; run++) {
-        assertThat(Run.ingest("--dir", home, rubin).results()).contains("renumbered 2026010500123 -> 2");
+        assertThat(Run.ingest("--dir", home, rubin).results())
+            .contains("renumbered 2026010500123 -> 2");
       }
     }
   }
@@ -62,22 +71,30 @@ class IngestEndToEndTest {
   void aLongTableArrivesInOrderThroughAFullBacklogAndADeadNode() throws Exception {
     int exposures = 600;
     Path home = dir.resolve("cluster");
-    String rows = IntStream.rangeClosed(1, exposures)
+    String rows =
+        IntStream.rangeClosed(1, exposures)
             .mapToObj(at -> (60_000 + exposures - at) + ",g,10,10," + at + ",1\n")
             .collect(Collectors.joining());
     Path table = write(dir, "night.csv", "mjd,band,ra,dec,flux,flux_err\n" + rows);
     try (TestCluster cluster = TestCluster.start(home, 3, Map.of("max-backlog-exposures", "30"));
         Client client = cluster.client()) {
-      CompletableFuture<Run> running = CompletableFuture.supplyAsync(() -> Run.ingest("--dir", home, table), Thread::startVirtualThread);
+      CompletableFuture<Run> running =
+          CompletableFuture.supplyAsync(
+              () -> Run.ingest("--dir", home, table), Thread::startVirtualThread);
       while (client.status().lastSaved() < 20 && !running.isDone()) {
         Thread.sleep(10);
       }
       cluster.kill(0);
-      assertThat(running.get().results()).containsExactly("saved 600 exposures (ids 1 to 600) with 600 detections");
+      assertThat(running.get().results())
+          .containsExactly("saved 600 exposures (ids 1 to 600) with 600 detections");
       assertThat(client.exposures(1))
-          .isEqualTo(IntStream.rangeClosed(1, exposures).mapToObj(id -> new SavedExposure(id, 59_999 + id, "g", 1)).toList());
+          .isEqualTo(
+              IntStream.rangeClosed(1, exposures)
+                  .mapToObj(id -> new SavedExposure(id, 59_999 + id, "g", 1))
+                  .toList());
       assertThat(alerts(client, exposures)).hasSize(exposures);
-      assertThat(Run.ingest("--dir", home, table).results().getLast()).endsWith("skipped 600 already saved");
+      assertThat(Run.ingest("--dir", home, table).results().getLast())
+          .endsWith("skipped 600 already saved");
       assertThat(client.status().lastSaved()).isEqualTo(exposures);
     }
   }

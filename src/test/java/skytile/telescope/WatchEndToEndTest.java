@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,7 +86,14 @@ class WatchEndToEndTest {
     Files.move(inbox.resolve("e7.csv"), inbox.resolve("e7.csv.skip"));
     awaitOutput("e8.csv: saved 1 exposure");
     assertThat(client.exposures(1))
-        .containsExactly(saved(1, 2), saved(2, 2), saved(3, 2), saved(4, 3), saved(5, 1), saved(6, 1), saved(8, 1));
+        .containsExactly(
+            saved(1, 2),
+            saved(2, 2),
+            saved(3, 2),
+            saved(4, 3),
+            saved(5, 1),
+            saved(6, 1),
+            saved(8, 1));
   }
 
   @Test
@@ -109,7 +117,36 @@ class WatchEndToEndTest {
     startWatcher();
     awaitOutput("n51.csv: saved 1 exposure (id 51)");
     List<SavedExposure> all = client.exposures(1);
-    assertThat(all).hasSize(51).allSatisfy(each -> assertThat(each).isEqualTo(saved(each.exposureId(), 1)));
+    assertThat(all)
+        .hasSize(51)
+        .allSatisfy(each -> assertThat(each).isEqualTo(saved(each.exposureId(), 1)));
+  }
+
+  @Test
+  void whatARestoredClusterLacksIsSentAgainBeforeAnythingNew() throws Exception {
+    writeWithoutIds(1, 1);
+    awaitOutput("n1.csv: saved 1 exposure (id 1)");
+    cluster.kill(0);
+    copy(cluster.dataDir(0), dir.resolve("backup"));
+    cluster.restart(0);
+    writeWithoutIds(2, 3);
+    awaitOutput("n3.csv: saved 1 exposure (id 3)");
+    cluster.wipe(0);
+    cluster.reboot(0);
+    copy(dir.resolve("backup"), cluster.dataDir(0));
+    cluster.restart(0);
+    writeWithoutIds(4, 4);
+    awaitOutput("n4.csv: saved 1 exposure");
+    assertThat(client.exposures(1))
+        .containsExactly(saved(1, 1), saved(2, 1), saved(3, 1), saved(4, 1));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> all = Files.walk(from)) {
+      for (Path each : all.toList()) {
+        Files.copy(each, to.resolve(from.relativize(each)));
+      }
+    }
   }
 
   private void writeWithoutIds(int first, int last) throws IOException {
@@ -148,7 +185,9 @@ class WatchEndToEndTest {
 
   private void awaitOutput(String text) throws Exception {
     Instant deadline = Instant.now().plus(PATIENCE);
-    while (!Files.readString(output).contains(text) && watcher.isAlive() && Instant.now().isBefore(deadline)) {
+    while (!Files.readString(output).contains(text)
+        && watcher.isAlive()
+        && Instant.now().isBefore(deadline)) {
       Thread.sleep(20);
     }
     assertThat(Files.readString(output)).contains(text);
