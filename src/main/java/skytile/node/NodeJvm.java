@@ -24,10 +24,16 @@ public final class NodeJvm {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 // The last eighth is for code, thread stacks and the collector.
                 "-Xmx" + memoryMib / 2 + "m",
-                "-Xms" + memoryMib / 8 + "m",
+                "-Xms" + memoryMib / 2 + "m",
                 "-XX:MaxDirectMemorySize=" + memoryMib * 3 / 8 + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseG1GC",
+                // In small regions, each large array would start a marking cycle.
+                "-XX:G1HeapRegionSize="
+                    + Math.clamp(Integer.highestOneBit(memoryMib / 256), 1, 32)
+                    + "m",
+                "-XX:MaxTenuringThreshold=2", // what outlives a request is cached for long
+                "-XX:+UseTransparentHugePages",
                 "-XX:+PerfDisableSharedMem", // or a busy disk could stall a collection
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

@@ -1,5 +1,7 @@
 package skytile.stream;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -23,6 +25,7 @@ final class Lane {
   private final Gate listings;
   private final Gate fetches;
   private final Gate renders;
+  private final Counter fetchedBytes;
 
   /**
    * Makes a lane.
@@ -46,6 +49,8 @@ final class Lane {
     windows = new SharedCache<>(budget.windowCacheBytes(), Window::weight, Window::free);
     listings = new Gate(Math.max(1, budget.fetches() / 4), executor);
     fetches = new Gate(budget.fetches(), executor);
+    fetchedBytes =
+        Metrics.counter("skytile.stream.fetched.bytes", "lane", faster == null ? "live" : "replay");
     renders = new Gate(budget.renders(), executor);
   }
 
@@ -92,6 +97,7 @@ final class Lane {
 
   /** Decodes columns while the bytes are in the processor's cache, and nobody waits for them. */
   private Window prepare(Window window) {
+    fetchedBytes.increment(window.length(0, window.size()));
     if (places.hasFilters()) {
       var _ = window.columns();
     }

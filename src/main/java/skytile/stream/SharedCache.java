@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
 import skytile.world.Futures;
 
 /**
- * Loads each value once for all who want it, and keeps the most recently used up to a weight. A
- * value is never freed under a lease, and a failed load is forgotten. Any thread may use it.
+ * Loads each value once for all who want it, and keeps the newest up to a weight. Use does not
+ * renew a value: subscribers pass through in order, so what the last of them has just read is the
+ * least wanted. A value is never freed under a lease, and a failed load is forgotten. Any thread
+ * may use it.
  */
 final class SharedCache<K, V> {
   private final long maxWeight;
   private final ToLongFunction<V> weigh;
   private final Consumer<V> free;
-  private final LinkedHashMap<K, Lease> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<K, Lease> entries = new LinkedHashMap<>();
   private long weight;
 
   SharedCache(long maxWeight, ToLongFunction<V> weigh, Consumer<V> free) {

@@ -27,8 +27,7 @@ public record StreamLimits(
   }
 
   /**
-   * One lane's resources. At a cache's bound the least recently used entry goes; at the others,
-   * work waits.
+   * One lane's resources. At a cache's bound the oldest entry goes; at the others, work waits.
    *
    * @param windowCacheBytes outside the heap
    * @param planCacheBytes of heap

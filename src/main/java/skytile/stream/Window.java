@@ -44,6 +44,10 @@ public final class Window {
     }
   }
 
+  int size() {
+    return headLengths.length;
+  }
+
   public int recipe() {
     return batch.recipe();
   }

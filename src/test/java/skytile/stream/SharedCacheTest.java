@@ -15,7 +15,7 @@ class SharedCacheTest {
       new SharedCache<>(4, String::length, freed::add);
 
   @Test
-  void theLeastRecentlyUsedGoesButNeverUnderALease() {
+  void theOldestGoesButNeverUnderALease() {
     var held = cache.lease(1, () -> completedFuture("aa"));
     assertThat(cache.get(2, () -> completedFuture("bb"))).isCompletedWithValue("bb");
     assertThat(cache.get(3, () -> completedFuture("cc"))).isCompletedWithValue("cc");
@@ -23,7 +23,7 @@ class SharedCacheTest {
     held.release();
     assertThat(cache.get(1, () -> completedFuture("again"))).isCompletedWithValue("aa");
     assertThat(cache.get(4, () -> completedFuture("dd"))).isCompletedWithValue("dd");
-    assertThat(freed).containsExactly("bb", "cc");
+    assertThat(freed).containsExactly("bb", "aa");
   }
 
   @Test
