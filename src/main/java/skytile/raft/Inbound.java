@@ -45,7 +45,11 @@ final class Inbound {
     this.lane = new Lane(session, "log-inbound");
   }
 
-  /** The time since a leader last called, or since the start. */
+  void leaderSeen() {
+    heardNanos = System.nanoTime();
+  }
+
+  /** The time since a leader was last seen, or since the start. */
   Duration silence() {
     return Duration.ofNanos(System.nanoTime() - heardNanos);
   }
@@ -109,7 +113,7 @@ final class Inbound {
                 throw broken(Futures.cause(failure));
               }
               if (reply.getResult() != NOT_LEADER) {
-                heardNanos = System.nanoTime();
+                leaderSeen();
               }
               return reply;
             });

@@ -123,6 +123,7 @@ final class Machine extends BaseStateMachine {
 
   @Override
   public void notifyNotLeader(Collection<TransactionContext> pending) {
+    session.inbound().leaderSeen();
     parts.feed().following();
     session.lead().settleReads();
   }

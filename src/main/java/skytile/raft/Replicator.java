@@ -255,7 +255,9 @@ final class Replicator extends LogAppenderBase {
               () -> {
                 var answer = Protos.parse(AppendEntriesReplyProto.parser(), bytes);
                 if (answer.getResult() == NOT_LEADER) {
-                  onFollowerTerm(answer.getTerm());
+                  // Not under the server's lock: a leader that steps down holds it, and waits
+                  // for this thread to end.
+                  getLeaderState().onFollowerTerm(follower, answer.getTerm());
                   pause();
                 } else {
                   getLeaderState().onFollowerCommitIndex(follower, answer.getFollowerCommit());
