@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -30,8 +29,6 @@ import skytile.verify.Verifier;
  * wait is only worked out here, since only now is it known how many alerts made 99%.
  */
 final class Checker {
-  private static final int BATCH_BYTES = 32 << 20;
-
   private final Client client;
   private final Script script;
   private final List<Interest> interests;
@@ -153,26 +150,11 @@ final class Checker {
       again = again.with(each.getKey(), each.getValue());
     }
     try (AlertStream stream = client.alerts(again)) {
-      for (var batch = batch(stream); !batch.isEmpty(); batch = batch(stream)) {
+      for (var batch = stream.nextAlerts(); !batch.isEmpty(); batch = stream.nextAlerts()) {
         reader.accept(batch, subscriber.got(batch));
       }
     }
     return subscriber;
-  }
-
-  private static List<StreamEvent.Alert> batch(AlertStream stream) throws InterruptedException {
-    List<StreamEvent.Alert> batch = new ArrayList<>();
-    for (long bytes = 0; bytes < BATCH_BYTES; ) {
-      Optional<StreamEvent> event = stream.next();
-      if (event.isEmpty()) {
-        break;
-      }
-      if (event.get() instanceof StreamEvent.Alert alert) {
-        batch.add(alert);
-        bytes += alert.bytes().length;
-      }
-    }
-    return batch;
   }
 
   private static void add(

@@ -8,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import skytile.world.Unavailable;
 public final class AlertStream implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AlertStream.class);
   private static final Duration PAUSE_AFTER_A_ROUND = Duration.ofMillis(250);
+  private static final int BATCH_BYTES = 32 << 20;
 
   private final HttpClient http;
   private final List<URI> nodes;
@@ -77,6 +79,18 @@ public final class AlertStream implements AutoCloseable {
     StreamEvent event = ready.remove();
     position.pass(event);
     return Optional.of(event);
+  }
+
+  /** For a stream with an end: its next 32 MiB or so of alerts, or none once all have come. */
+  public List<StreamEvent.Alert> nextAlerts() throws InterruptedException {
+    List<StreamEvent.Alert> batch = new ArrayList<>();
+    for (long bytes = 0; bytes < BATCH_BYTES && !closed; ) {
+      if (next().orElse(null) instanceof StreamEvent.Alert alert) {
+        batch.add(alert);
+        bytes += alert.bytes().length;
+      }
+    }
+    return batch;
   }
 
   /** The schema of the alerts on the connection that gave the last event. */

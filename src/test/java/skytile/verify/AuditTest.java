@@ -1,0 +1,169 @@
+package skytile.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.verify.Promise.HISTORY;
+import static skytile.verify.Promise.LATENCY;
+import static skytile.verify.Promise.ONE_ALERT;
+import static skytile.verify.Promise.ONE_OBJECT;
+import static skytile.verify.Promise.ORDER;
+import static skytile.verify.Promise.REDELIVERY;
+import static skytile.verify.Promise.SAVED;
+import static skytile.verify.Story.history;
+import static skytile.verify.Story.with;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.avro.generic.GenericRecord;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.client.Subscription;
+import skytile.client.Upload;
+
+class AuditTest {
+  @TempDir Path dir;
+
+  @Test
+  void flawlessStoriesOfTheAwkwardSkyKeepEveryPromise() throws IOException {
+    for (int seed = 0; seed < 5; seed++) {
+      Story story = new Story(seed);
+      story.streams.add(new Story.Stream(Subscription.range(1, Story.EXPOSURES), story.alerts));
+      Findings findings = story.audit(dir.resolve("seed" + seed)).findings();
+      assertThat(findings.broken()).as("%s", findings).isEmpty();
+      assertThat(Promise.values()).allMatch(promise -> findings.checks(promise) > 0);
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> wrongAlertsAreCaught() {
+    return Stream.of(
+        tale("one is lost", s -> s.alerts.remove(s.deepAlert()), ONE_ALERT),
+        tale("the last exposure is lost", s -> s.alerts.removeIf(a -> exposure(a) == Story.EXPOSURES), ONE_ALERT),
+        tale("nothing comes", s -> s.alerts.clear(), ONE_ALERT),
+        tale("one comes twice", s -> s.alerts.add(5, s.alerts.get(5)), ONE_ALERT, ORDER),
+        tale("two are swapped", s -> Collections.swap(s.alerts, 5, 6), ORDER),
+        tale("one comes an exposure late", s -> s.alerts.add(s.alerts.removeFirst()), ORDER),
+        edit("an id that was not sent", a -> with(a, "alertId", (Long) a.get("alertId") + 999), ONE_ALERT),
+        edit("a value changed", a -> with(a, "detection", nudged(a.get("detection"))), ONE_ALERT),
+        edit("an object is split", a -> with(a, "objectId", (Long) a.get("objectId") + 1), ONE_OBJECT),
+        edit("isPrimary is wrong", a -> with(a, "isPrimary", !(Boolean) a.get("isPrimary")), ONE_OBJECT),
+        edit("nHistory is wrong", a -> with(a, "nHistory", 1), HISTORY),
+        editHistory("a history is cut short", (a, h) -> h.removeFirst()),
+        editHistory("a history was appended to twice", (a, h) -> h.add(h.getLast())),
+        editHistory("a history holds its own detection", (a, h) -> h.add(a.get("detection"))),
+        editHistory("a history is out of order", (a, h) -> Collections.reverse(h)),
+        editHistory("a history has a changed value", (a, h) -> h.set(0, nudged(h.getFirst()))),
+        tale(
+            "a redelivery has another score",
+            s -> {
+              List<GenericRecord> again = new ArrayList<>(s.alerts);
+              again.set(7, with(again.get(7), "score", 0.4f));
+              s.streams.add(new Story.Stream(Subscription.live(), again));
+            },
+            REDELIVERY),
+        tale("they are late", s -> s.waitMillis = 60_001, LATENCY),
+        tale(
+            "they are late only by an outage",
+            s -> {
+              s.waitMillis = 70_000;
+              s.outageMillis = 10_000;
+            }));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> answersToUploadsAreHeldAgainstWhatIsSaved() {
+    Consumer<Story> unsaveTheLast =
+        s -> {
+          s.register.removeLast();
+          s.alerts.removeIf(a -> exposure(a) == Story.EXPOSURES);
+        };
+    return Stream.of(
+        tale("acknowledged and lost", unsaveTheLast, SAVED),
+        tale("unknown and not saved", unsaveTheLast.andThen(lastAnswer(503))),
+        tale("refused and not saved", unsaveTheLast.andThen(lastAnswer(429))),
+        tale("unknown and saved", lastAnswer(0)),
+        tale("refused and saved", lastAnswer(429), SAVED, ONE_ALERT),
+        tale("unknown, then refused, and saved", lastAnswer(0).andThen(again(409, 0))),
+        tale("alerts of an exposure that is not saved", lastAnswer(0).andThen(s -> s.register.removeLast()), ONE_ALERT),
+        tale("repeated", again(200, 0)),
+        tale("saved anew twice", again(201, 0), SAVED),
+        tale("other content refused", again(409, 1)),
+        tale("other content acknowledged too", again(200, 1).andThen(s -> s.streams.clear()), SAVED));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> narrowerStreamsAreOwedOnlyWhatTheyAskedFor() {
+    Predicate<GenericRecord> even = alert -> (Long) alert.get("objectId") % 2 == 0;
+    Subscription live = Subscription.live();
+    Consumer<Story> firstPart = stream(live.with("part", "0/2"), even);
+    return Stream.of(
+        tale("a filter", stream(live.with("where", "objectId % 2 = 0"), even)),
+        tale("a range", stream(Subscription.range(3, 5), a -> exposure(a) >= 3 && exposure(a) <= 5)),
+        tale("a range cut short", stream(Subscription.range(3, 5), a -> exposure(a) >= 3 && exposure(a) < 5), ONE_ALERT),
+        tale("a range begun early", stream(Subscription.range(3, 5), a -> exposure(a) <= 5), ORDER),
+        tale("parts", firstPart.andThen(stream(live.with("part", "1/2"), even.negate()))),
+        tale("parts that overlap", firstPart.andThen(stream(live.with("part", "1/2"), even)), ONE_ALERT),
+        tale("light", s -> s.streams.add(new Story.Stream(live.with("history", false), s.alerts.stream().map(a -> with(a, "history", List.of())).toList()))),
+        tale("light with histories", stream(live.with("history", false), _ -> true), HISTORY));
+  }
+
+  private DynamicTest tale(String name, Consumer<Story> change, Promise... broken) {
+    return DynamicTest.dynamicTest(
+        name,
+        () -> {
+          Story story = new Story(1);
+          change.accept(story);
+          Findings findings = story.audit(dir.resolve(name)).findings();
+          assertThat(findings.broken()).as("%s: %s", name, findings).containsExactlyInAnyOrder(broken);
+        });
+  }
+
+  private DynamicTest edit(String name, UnaryOperator<GenericRecord> change, Promise broken) {
+    return tale(name, s -> s.alerts.set(s.deepAlert(), change.apply(s.alerts.get(s.deepAlert()))), broken);
+  }
+
+  private DynamicTest editHistory(String name, BiConsumer<GenericRecord, List<Object>> change) {
+    return edit(
+        name,
+        alert -> {
+          List<Object> history = new ArrayList<>(history(alert));
+          change.accept(alert, history);
+          return with(alert, "history", history);
+        },
+        HISTORY);
+  }
+
+  private static Consumer<Story> lastAnswer(int status) {
+    return s -> s.attempts.add(new Story.Attempt(s.attempts.removeLast().upload(), status));
+  }
+
+  private static Consumer<Story> again(int status, double laterDays) {
+    return s -> {
+      Upload last = s.attempts.getLast().upload();
+      Upload other = new Upload(last.exposureId(), last.mjd() + laterDays, last.band(), last.contentType(), last.body());
+      s.attempts.add(new Story.Attempt(other, status));
+    };
+  }
+
+  private static Consumer<Story> stream(Subscription asked, Predicate<GenericRecord> got) {
+    return s -> s.streams.add(new Story.Stream(asked, s.alerts.stream().filter(got).toList()));
+  }
+
+  private static GenericRecord nudged(Object detection) {
+    GenericRecord record = (GenericRecord) detection;
+    return with(record, "ra", Math.nextUp((Double) record.get("ra")));
+  }
+
+  private static long exposure(GenericRecord alert) {
+    return (Long) alert.get("exposureId");
+  }
+}
