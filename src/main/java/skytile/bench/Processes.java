@@ -5,9 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import skytile.node.LocalCluster;
@@ -18,7 +16,6 @@ import skytile.node.Setting;
 /** What can only be learnt from, or done to, nodes that run on this machine. */
 final class Processes {
   private final LocalCluster cluster;
-  private final Map<Long, Duration> cpuByPid = new HashMap<>();
   private long peakAnonymousKib;
   private long peakResidentKib;
 
@@ -26,10 +23,11 @@ final class Processes {
     this.cluster = cluster;
   }
 
-  /** Of all nodes so far. One that has ended counts as it was last seen. Also samples memory. */
-  synchronized double coreSeconds() throws IOException {
+  /** Of all nodes so far. Also samples their memory. */
+  double coreSeconds() throws IOException {
+    Duration cpu = Duration.ZERO;
     for (ProcessHandle process : running()) {
-      process.info().totalCpuDuration().ifPresent(cpu -> cpuByPid.put(process.pid(), cpu));
+      cpu = cpu.plus(process.info().totalCpuDuration().orElse(Duration.ZERO));
       Path status = Path.of("/proc/" + process.pid() + "/status");
       for (String line : Files.exists(status) ? Files.readAllLines(status) : List.<String>of()) {
         String[] words = line.split("\\s+", -1);
@@ -40,10 +38,10 @@ final class Processes {
         }
       }
     }
-    return cpuByPid.values().stream().mapToLong(Duration::toNanos).sum() / 1e9;
+    return cpu.toNanos() / 1e9;
   }
 
-  synchronized Optional<String> memory() {
+  Optional<String> memory() {
     return Optional.of(
             "%.2f GiB on the largest node, page cache aside; %.2f GiB at its peak, with mapped files"
                 .formatted(peakAnonymousKib / 0x1p20, peakResidentKib / 0x1p20))
@@ -62,29 +60,39 @@ final class Processes {
         .forEach(file -> Posix.dropFromCache(file.toPath()));
   }
 
-  void fail(int node, boolean kill) throws IOException, InterruptedException {
-    coreSeconds();
-    if (kill) {
-      cluster.node(node).kill();
-    } else {
-      signal("STOP", node);
-    }
-  }
+  /** A signal that is ready to go, since the worst moment for one lasts only milliseconds. */
+  final class Trap {
+    private final int node;
+    private final boolean kills;
+    private final Process shell;
 
-  /** Returns once the node plays its full part again. */
-  void heal(int node) throws IOException, InterruptedException {
-    if (cluster.node(node).process().isPresent()) {
-      signal("CONT", node);
-    } else {
-      cluster.startNode(node);
+    Trap(int node, boolean kills) throws IOException {
+      this.node = node;
+      this.kills = kills;
+      this.shell = shell("read go && kill -" + (kills ? "KILL" : "STOP"));
     }
-    cluster.awaitReady(node);
-  }
 
-  private void signal(String name, int node) throws IOException, InterruptedException {
-    long pid = cluster.node(node).process().orElseThrow().pid();
-    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor() != 0) {
-      throw new IOException("cannot send " + name + " to node " + node);
+    void spring() throws IOException {
+      shell.getOutputStream().write('\n');
+      shell.getOutputStream().flush();
+    }
+
+    /** Returns once the node plays its full part again. */
+    void undo() throws IOException, InterruptedException {
+      shell.getOutputStream().close();
+      boolean sprung = shell.waitFor() == 0;
+      if (sprung && kills) {
+        cluster.node(node).kill();
+        cluster.startNode(node);
+      } else if (sprung) {
+        shell("kill -CONT").waitFor();
+      }
+      cluster.awaitReady(node);
+    }
+
+    private Process shell(String signalling) throws IOException {
+      long pid = cluster.node(node).process().orElseThrow().pid();
+      return new ProcessBuilder("sh", "-c", signalling + " " + pid).start();
     }
   }
 

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import skytile.client.Client;
@@ -58,21 +58,53 @@ record Stage(
       if (options.cold && !bill.warmUp) {
         processes.orElseThrow().dropFilesFromCache();
       }
-      double before = coreSeconds().orElse(0);
-      List<Future<?>> faults = new ArrayList<>();
+      if (bill.fault.isEmpty()) {
+        return measure(bill, audience, _ -> {});
+      }
+      Fault fault = bill.fault.get();
+      Processes.Trap trap = processes.orElseThrow().new Trap(fault.node, options.kill != null);
+      FutureTask<Boolean> blow =
+          new FutureTask<>(
+              () -> {
+                Thread.sleep(fault.delay);
+                trap.spring();
+                return true;
+              });
       try {
-        List<Receipt> receipts = send(bill, faults);
-        List<Tally> tallies = audience.awaitEnd();
-        awaitPublished(client, bill.until);
-        OptionalDouble used = coreSeconds().stream().map(after -> after - before).findAny();
-        return new Round(bill.warmUp, receipts, tallies, used);
+        Round round =
+            measure(
+                bill,
+                audience,
+                saved -> {
+                  if (saved == fault.exposureId) {
+                    Thread.ofPlatform().name("fault").start(blow);
+                  }
+                });
+        blow.get();
+        return round;
       } finally {
-        for (Future<?> fault : faults) {
-          fault.get();
-          processes.orElseThrow().heal(bill.fault.orElseThrow().node);
-        }
+        trap.undo();
       }
     }
+  }
+
+  private Round measure(Bill bill, Audience audience, LongConsumer onSaved)
+      throws IOException, InterruptedException, ExecutionException {
+    double before = coreSeconds().orElse(0);
+    List<Receipt> receipts = new ArrayList<>();
+    Consumer<Receipt> noting =
+        receipt -> {
+          onSaved.accept(receipt.exposureId());
+          receipts.add(receipt);
+        };
+    new Player(bill.uploads, bill.dueNanos, client::save, noting).play(bill.from, bill.until);
+    List<Tally> tallies = audience.awaitEnd();
+    awaitPublished(client, bill.until);
+    // What a killed node had used cannot be read any more.
+    boolean whole = bill.fault.isEmpty() || options.kill == null;
+    OptionalDouble used = coreSeconds().stream().filter(_ -> whole).map(after -> after - before).findAny();
+    receipts.sort(Comparator.comparingLong(Receipt::exposureId));
+    return new Round(bill.warmUp, receipts, tallies, used);
   }
 
   static void awaitPublished(Client client, long exposureId) throws InterruptedException {
@@ -83,33 +115,6 @@ record Stage(
       }
       Thread.sleep(20);
     }
-  }
-
-  private List<Receipt> send(Bill bill, List<Future<?>> faults)
-      throws InterruptedException, ExecutionException {
-    List<Receipt> receipts = new ArrayList<>();
-    Consumer<Receipt> onSaved =
-        receipt -> {
-          receipts.add(receipt);
-          bill.fault
-              .filter(fault -> fault.exposureId == receipt.exposureId())
-              .ifPresent(fault -> faults.add(deal(fault)));
-        };
-    new Player(bill.uploads, bill.dueNanos, client::save, onSaved).play(bill.from, bill.until);
-    receipts.sort(Comparator.comparingLong(Receipt::exposureId));
-    return receipts;
-  }
-
-  private Future<?> deal(Fault fault) {
-    FutureTask<Boolean> dealing =
-        new FutureTask<>(
-            () -> {
-              Thread.sleep(fault.delay);
-              processes.orElseThrow().fail(fault.node, options.kill != null);
-              return true;
-            });
-    Thread.ofVirtual().name("fault").start(dealing);
-    return dealing;
   }
 
   /**

@@ -1,0 +1,68 @@
+package skytile.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.generic.GenericDatumReader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.node.TestCluster;
+
+class ToolsEndToEndTest {
+  private static final String SURVEY = "simulate --detections 100 --fields 2 --exposures 8";
+
+  @Test
+  void theDemoKeepsEveryPromise() {
+    assertThat(alone("demo")).contains("day 150", "outburst").doesNotContain("BROKEN", "untested");
+  }
+
+  @Test
+  void simulateListenVerifyAndBenchWorkTogether(@TempDir Path dir) throws Exception {
+    Path home = dir.resolve("cluster");
+    Path record = dir.resolve("record");
+    List<String> table = alone(SURVEY).lines().skip(1).toList();
+    try (TestCluster _ = TestCluster.start(home, 3)) {
+      var live = CompletableFuture.supplyAsync(() -> Run.of("listen --from 1 --until 8 --record " + record, home), Thread::startVirtualThread);
+      assertThat(Run.of(SURVEY + " --record " + record, home).succeeds()).contains("exposure 8 saved");
+      live.get().succeeds();
+      Run.of(SURVEY + " --record " + record, home).succeeds();
+      Run.of(SURVEY + " --seed 2 --record " + record, home).failsSaying("exposure 1 was refused");
+      assertThat(Run.of("verify " + record, home).succeeds())
+          .contains("8 exposures", "2 subscribers", "byte-identical (%,d checks)".formatted(table.size()));
+      assertThat(Run.of("verify --match-radius-arcsec 0.1 " + record, home))
+          .satisfies(run -> run.failsSaying("BROKEN    every detection belongs"));
+
+      Path file = dir.resolve("alerts.avro");
+      Run.of("listen --from 1 --until 8 --out " + file, home).succeeds();
+      try (var alerts = new DataFileReader<>(file.toFile(), new GenericDatumReader<>())) {
+        assertThat((Iterable<?>) alerts).hasSameSizeAs(table);
+      }
+      Run.of("listen --out " + file, home).failsSaying("exists already");
+      Run.of("listen --where snrr>5", home).failsSaying("snr");
+      assertThat(Run.of("listen --from 2 --count 3", home).succeeds()).hasLineCount(5).contains("--after ");
+      String[] star = table.getFirst().split(",", -1);
+      Path watchlist = Files.writeString(dir.resolve("stars.csv"), "ra,dec,radius\n" + star[5] + "," + star[6] + ",0.001\n");
+      assertThat(Run.of("listen --from 1 --until 8 --json --watchlist " + watchlist, home).succeeds())
+          .hasLineCount(1)
+          .contains("\"alertId\":\"" + ((1L << 28) + (Long.parseLong(star[3]) << 20)));
+
+      String bench = "bench --scale 0.01 --exposures 2 --warm-ups 1 --interval 0 --filtered 4";
+      Run.of(bench, home).failsSaying("give --after-exposure 8");
+      assertThat(Run.of(bench + " --after-exposure 8 --kill leader", home).succeeds())
+          .contains("ordinary wait: median", "ordinary core-seconds", "ordinary check: all right");
+      Run.of(bench + " --after-exposure 8 --seed 2", home).failsSaying("was refused");
+    }
+  }
+
+  private static String alone(String words) {
+    StringWriter text = new StringWriter();
+    PrintWriter both = new PrintWriter(text, true);
+    return new Run(Main.commandLine().setOut(both).setErr(both).execute(words.split(" ")), text.toString()).succeeds();
+  }
+}

@@ -1,0 +1,129 @@
+package skytile.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skytile.client.FakeNode.alert;
+import static skytile.client.FakeNode.progress;
+
+import com.sun.net.httpserver.HttpHandler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.avro.generic.GenericRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import skytile.world.BadInput;
+import skytile.world.Unavailable;
+
+class ClientTest {
+  private static final Upload UPLOAD = new Upload(5, 61_000.5, "r", Upload.CSV, new byte[10]);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final HttpHandler SILENT = _ -> {};
+  private static final long FIRST = 7L << 28;
+
+  private final List<FakeNode> nodes = new ArrayList<>();
+  private Client client;
+
+  @AfterEach
+  void stop() {
+    if (client != null) {
+      client.close();
+    }
+    nodes.forEach(FakeNode::close);
+  }
+
+  @Test
+  void anUploadGetsPastASilentNodeAndOneWithoutAMajorityAndThenGoesStraightOn() throws Exception {
+    cluster(SILENT, json(503, "{}"), json(201, "{}"));
+    List<Integer> statuses = new ArrayList<>();
+    assertThat(client.save(UPLOAD, PATIENCE, reply -> statuses.add(reply.status()))).isInstanceOf(Outcome.Saved.class);
+    assertThat(statuses).containsExactlyInAnyOrder(0, 503, 201);
+    client.save(UPLOAD.with("previous", 0), PATIENCE);
+    assertThat(nodes.get(0).queries).hasSize(1);
+    assertThat(nodes.get(2).queries).endsWith("band=r&mjd=61000.5&previous=0");
+  }
+
+  @Test
+  void aFullBacklogIsWaitedOutAndOtherRefusalsAreNot() throws Exception {
+    AtomicInteger turn = new AtomicInteger();
+    List<HttpHandler> turns =
+        List.of(
+            FakeNode.answering(429, Map.of("Retry-After", "0"), new byte[0]),
+            json(425, "{\"lastSaved\": 3}"),
+            json(409, "{\"error\": \"other content\"}"));
+    cluster(exchange -> turns.get(turn.getAndIncrement()).handle(exchange));
+    assertThat(client.save(UPLOAD, PATIENCE)).isEqualTo(new Outcome.TooEarly(3));
+    assertThat(client.save(UPLOAD, PATIENCE)).isEqualTo(new Outcome.Refused(409, "other content"));
+  }
+
+  @Test
+  void withoutAnyAnswerTheOutcomeIsUnknown() throws Exception {
+    cluster(SILENT);
+    assertThat(client.save(UPLOAD, Duration.ofMillis(200))).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void aStreamResumesAfterCutsAndSilenceFromWhereItGot() throws Exception {
+    HttpHandler cutAtOnce =
+        exchange -> {
+          FakeNode.begin(exchange, 200, Map.of("Skytile-From", "7"), new byte[1]);
+          throw new IOException("cut");
+        };
+    // The second mark is a heartbeat inside exposure 7. The third pushes it through Avro's buffer.
+    byte[] stalls = stream(progress(6), alert(FIRST), alert(FIRST + 1), progress(6), progress(6));
+    cluster(
+        cutAtOnce,
+        exchange -> FakeNode.begin(exchange, 200, Map.of(), stalls),
+        FakeNode.answering(200, Map.of(), stream(alert(FIRST + 2), progress(7))));
+    Subscription live = new Subscription(Map.of("where", "a"), Optional.empty(), 0, Duration.ofSeconds(2), PATIENCE);
+    try (AlertStream stream = client.alerts(live)) {
+      assertThat(stream.nextAlerts()).extracting(each -> each.decode().get("rest").toString())
+          .containsExactly("about " + FIRST, "about " + (FIRST + 1), "about " + (FIRST + 2));
+    }
+    assertThat(nodes.get(2).queries).containsExactly("after=" + (FIRST + 1) + "&progress=true&where=a");
+  }
+
+  @Test
+  void aPositionOnlyMovesForward() {
+    Position live = new Position(Subscription.live());
+    live.startsAt(7);
+    assertThat(live.target()).isEqualTo("/v1/alerts?from=7&progress=true");
+    live.pass(new StreamEvent.Alert(FIRST, FakeNode.ALERT, new byte[0]));
+    live.pass(new StreamEvent.Progress(7));
+    assertThat(live.target()).isEqualTo("/v1/alerts?from=8&progress=true");
+
+    Position later = new Position(Subscription.live().with("fromMjd", 62_000));
+    later.startsAt(7);
+    later.pass(new StreamEvent.Progress(9));
+    assertThat(later.target()).isEqualTo("/v1/alerts?fromMjd=62000&progress=true");
+  }
+
+  @Test
+  void aMistakeEndsAStreamAtOnceAndAnOutageWhenPatienceRunsOut() throws Exception {
+    cluster(json(400, "{\"error\": \"no field snrr\"}"), json(503, "{\"error\": \"no majority\"}"));
+    assertThatThrownBy(client.alerts(Subscription.live())::next).isInstanceOf(BadInput.class).hasMessage("no field snrr");
+    assertThatThrownBy(client.alerts(Subscription.live().startingOn(1).givingUpAfter(Duration.ZERO))::next)
+        .isInstanceOf(Unavailable.class)
+        .hasMessageContaining("no majority");
+  }
+
+  private void cluster(HttpHandler... handlers) throws IOException {
+    for (HttpHandler handler : handlers) {
+      nodes.add(new FakeNode(handler));
+    }
+    client = new Client(new Endpoints(nodes.stream().map(FakeNode::url).toList(), Optional.of("secret"), Optional.empty()));
+  }
+
+  private static HttpHandler json(int status, String body) {
+    return FakeNode.answering(status, Map.of(), body.getBytes(UTF_8));
+  }
+
+  private static byte[] stream(GenericRecord... records) throws IOException {
+    return FakeNode.container(FakeNode.EITHER, List.of(records), 1);
+  }
+}
