@@ -69,7 +69,7 @@ public final class BenchOptions {
       description =
           "Which objects get deep histories: those that will be hit, or all, which loads six times"
               + " as much.")
-  History history = History.HIT;
+  @Nullable History history;
 
   @Option(
       names = "--scale",
@@ -84,13 +84,13 @@ public final class BenchOptions {
   int extraObjects;
 
   @Option(names = "--fields", paramLabel = "N", description = "The fields of the night.")
-  int fields = 100;
+  int fields = 20;
 
   @Option(
       names = "--past-visits",
       paramLabel = "N",
       description = "Visits to each field before the night, four days apart.")
-  int pastVisits = 15;
+  int pastVisits = 45;
 
   @Option(
       names = "--cold",

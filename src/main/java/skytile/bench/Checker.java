@@ -79,7 +79,12 @@ final class Checker {
     Exposure exposure = script.exposure(id);
     verifier.saved(sent(exposure));
     int listed = client.json("/v1/exposures/" + id).path("alerts").asInt();
-    verifier.findings().check(Promise.SAVED, listed == exposure.size(), () -> "exposure %d is listed with %d alerts".formatted(id, listed));
+    verifier
+        .findings()
+        .check(
+            Promise.SAVED,
+            listed == exposure.size(),
+            () -> "exposure %d is listed with %d alerts".formatted(id, listed));
     long[] before = interests.stream().mapToLong(each -> sum(due, each).alerts()).toArray();
     LongSummaryStatistics histories = new LongSummaryStatistics();
     long bytesBefore = sum(due, new Interest.Everything()).bytes();

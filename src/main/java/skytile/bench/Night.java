@@ -1,25 +1,30 @@
 package skytile.bench;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import skytile.survey.Plan;
 import skytile.survey.Sighting;
 import skytile.survey.Survey;
 
 /**
  * The simulated survey: a visit to each field every four days, then one night without a break. One
- * field in a hundred is crowded, so 1,200 exposures hold some 50 million detections.
+ * exposure in a hundred of that night is of the crowded field, so 1,200 hold some 50 million
+ * detections. Fields are few, so that their histories are as long as the reference field's and yet
+ * fit on one machine's disk.
  */
 final class Night implements Workload {
   private static final int DAYS_BETWEEN_VISITS = 4;
   private static final int EXPOSURES_PER_DAY = 2880;
+  private static final int CROWDED_EVERY = 100;
 
   private final Survey survey;
   private final int pastVisits;
+  private final int crowded;
 
   Night(long seed, int detections, int fields, int pastVisits) {
-    this.survey =
-        new Survey(new Plan(seed, detections, fields, Math.ceilDiv(fields, 100), 1, 1, false));
+    this.survey = new Survey(new Plan(seed, detections, fields, 1, 1, 1, false));
     this.pastVisits = pastVisits;
+    this.crowded = IntStream.range(0, fields).filter(survey::isCrowded).findFirst().orElseThrow();
   }
 
   @Override
@@ -36,7 +41,15 @@ final class Night implements Workload {
 
   @Override
   public List<Sighting> detections(int index) {
-    return survey.observe(index + 1L, day(index)).truth();
+    int fields = survey.fieldCount();
+    int slot = index - pastExposures();
+    int field =
+        slot < 0
+            ? index % fields
+            : slot % CROWDED_EVERY == CROWDED_EVERY / 2
+                ? crowded
+                : (crowded + 1 + slot % (fields - 1)) % fields;
+    return survey.observe(index + 1L, field, day(index)).truth();
   }
 
   @Override

@@ -32,7 +32,8 @@ record Programme(Case which, Script script, BenchOptions options, Stage stage) {
     }
     for (int i = 0; i < count; i++) {
       long id = from + i;
-      // Nobody knows the worst moment beforehand, so they sweep the usual wait, densest at its start.
+      // Nobody knows the worst moment beforehand, so they sweep the usual wait, densest at its
+      // start.
       Duration delay = usual.multipliedBy((long) i * i).dividedBy((long) count * count);
       rounds.add(
           stage.play(

@@ -102,7 +102,8 @@ record Stage(
     awaitPublished(client, bill.until);
     // What a killed node had used cannot be read any more.
     boolean whole = bill.fault.isEmpty() || options.kill == null;
-    OptionalDouble used = coreSeconds().stream().filter(_ -> whole).map(after -> after - before).findAny();
+    OptionalDouble used =
+        coreSeconds().stream().filter(_ -> whole).map(after -> after - before).findAny();
     receipts.sort(Comparator.comparingLong(Receipt::exposureId));
     return new Round(bill.warmUp, receipts, tallies, used);
   }

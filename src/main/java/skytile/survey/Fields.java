@@ -18,10 +18,7 @@ final class Fields {
   static List<Position> of(Plan plan) {
     List<Position> grid = grid();
     List<Position> crowded =
-        grid.stream()
-            .filter(field -> Math.abs(field.vector().galacticLatitudeDeg()) < 2)
-            .sorted(nearest(GALACTIC_CENTRE))
-            .toList();
+        grid.stream().filter(Fields::isOnThePlane).sorted(nearest(GALACTIC_CENTRE)).toList();
     List<Position> fields =
         new ArrayList<>(
             grid.stream()
@@ -36,6 +33,10 @@ final class Fields {
       fields.addAll(AwkwardSources.FIELDS);
     }
     return fields;
+  }
+
+  static boolean isOnThePlane(Position field) {
+    return Math.abs(field.vector().galacticLatitudeDeg()) < 2;
   }
 
   private static List<Position> grid() {

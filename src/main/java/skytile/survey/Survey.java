@@ -34,16 +34,21 @@ public final class Survey {
     return fields.size();
   }
 
+  public boolean isCrowded(int field) {
+    return Fields.isOnThePlane(fields.get(field));
+  }
+
   /** The exposure with this id, from 1, at its time in the plan. */
   public Observation observe(long id) {
     long night = (id - 1) / plan.exposuresPerNight();
     long slot = (id - 1) % plan.exposuresPerNight();
-    return observe(id, (double) night * plan.daysBetweenNights() + slot * CADENCE_DAYS);
+    int field = (int) ((id - 1) % fields.size());
+    return observe(id, field, (double) night * plan.daysBetweenNights() + slot * CADENCE_DAYS);
   }
 
-  /** The same pointing, at a time of the caller's choice, in days since {@link #FIRST_MJD}. */
-  public Observation observe(long id, double day) {
-    Position field = fields.get((int) ((id - 1) % fields.size()));
+  /** An exposure outside the plan's schedule, on a day counted from {@link #FIRST_MJD}. */
+  public Observation observe(long id, int fieldIndex, double day) {
+    Position field = fields.get(fieldIndex);
     long seed = Seeds.of(~plan.seed(), id);
     SplittableRandom night = new SplittableRandom(seed);
     Position centre =

@@ -46,7 +46,9 @@ class CheckerEndToEndTest {
     }
   }
 
-  private static Set<Promise> broken(Client client, Script script, List<Interest> interests, Round round) throws InterruptedException {
+  private static Set<Promise> broken(
+      Client client, Script script, List<Interest> interests, Round round)
+      throws InterruptedException {
     Verifier verifier = new Verifier(2);
     new Checker(client, script, interests, verifier).check(round);
     return verifier.findings().broken();

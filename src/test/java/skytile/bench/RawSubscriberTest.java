@@ -23,7 +23,8 @@ import skytile.client.StreamEvent;
 class RawSubscriberTest {
   private static final long FIRST = 3L << 28;
   private static final int COUNT = 600;
-  private static final List<GenericRecord> ALERTS = LongStream.range(FIRST, FIRST + COUNT).mapToObj(FakeNode::alert).toList();
+  private static final List<GenericRecord> ALERTS =
+      LongStream.range(FIRST, FIRST + COUNT).mapToObj(FakeNode::alert).toList();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private int cutsLeft;
@@ -31,18 +32,25 @@ class RawSubscriberTest {
   @Test
   void blocksChunksAndCutsAnywhereChangeNeitherCountNorChecksum() throws Exception {
     Tally due = new Tally();
-    try (Container all = new Container(new ByteArrayInputStream(FakeNode.container(FakeNode.ALERT, ALERTS, COUNT)))) {
-      all.nextBlock().forEach(each -> due.addAlert(ByteBuffer.wrap(((StreamEvent.Alert) each).bytes())));
+    try (Container all =
+        new Container(
+            new ByteArrayInputStream(FakeNode.container(FakeNode.ALERT, ALERTS, COUNT)))) {
+      all.nextBlock()
+          .forEach(each -> due.addAlert(ByteBuffer.wrap(((StreamEvent.Alert) each).bytes())));
     }
     assertThat(due.sum().alerts()).isEqualTo(COUNT);
     try (FakeNode node = new FakeNode(this::serve);
-        Client client = new Client(new Endpoints(List.of(node.url()), Optional.empty(), Optional.empty()))) {
+        Client client =
+            new Client(new Endpoints(List.of(node.url()), Optional.empty(), Optional.empty()))) {
       for (int run = 0; run < 30; run++) {
         cutsLeft = run % 4;
-        Tally got = new RawSubscriber(client, List.of(node.url()), 0, Map.of("from", "3")).read(() -> {});
+        Tally got =
+            new RawSubscriber(client, List.of(node.url()), 0, Map.of("from", "3")).read(() -> {});
         assertThat(got.sum()).as("run %d", run).isEqualTo(due.sum());
       }
-      assertThat(node.queries).filteredOn(query -> query.startsWith("after=")).hasSizeGreaterThan(30);
+      assertThat(node.queries)
+          .filteredOn(query -> query.startsWith("after="))
+          .hasSizeGreaterThan(30);
     }
   }
 
@@ -52,14 +60,19 @@ class RawSubscriberTest {
     tally.reached(10, 1_000_000);
     tally.reached(20, 1_100_000);
     tally.reached(30, 9_000_000);
-    assertThat(LongStream.of(1, 20, 21, 30).map(tally::nanosAt)).containsExactly(1_100_000L, 1_100_000L, 9_000_000L, 9_000_000L);
+    assertThat(LongStream.of(1, 20, 21, 30).map(tally::nanosAt))
+        .containsExactly(1_100_000L, 1_100_000L, 9_000_000L, 9_000_000L);
   }
 
   private synchronized void serve(HttpExchange exchange) throws IOException {
     String target = exchange.getRequestURI().toString();
     int index = (int) (Long.parseLong(target.replaceAll(".*\\D", "")) - FIRST);
     if (!target.contains("?")) {
-      FakeNode.answering(200, Map.of(), FakeNode.container(FakeNode.ALERT, ALERTS.subList(index, index + 1), 1)).handle(exchange);
+      FakeNode.answering(
+              200,
+              Map.of(),
+              FakeNode.container(FakeNode.ALERT, ALERTS.subList(index, index + 1), 1))
+          .handle(exchange);
       return;
     }
     List<GenericRecord> rest = ALERTS.subList(target.contains("after=") ? index + 1 : 0, COUNT);

@@ -28,13 +28,20 @@ class ToolsEndToEndTest {
     Path record = dir.resolve("record");
     List<String> table = alone(SURVEY).lines().skip(1).toList();
     try (TestCluster _ = TestCluster.start(home, 3)) {
-      var live = CompletableFuture.supplyAsync(() -> Run.of("listen --from 1 --until 8 --record " + record, home), Thread::startVirtualThread);
-      assertThat(Run.of(SURVEY + " --record " + record, home).succeeds()).contains("exposure 8 saved");
+      var live =
+          CompletableFuture.supplyAsync(
+              () -> Run.of("listen --from 1 --until 8 --record " + record, home),
+              Thread::startVirtualThread);
+      assertThat(Run.of(SURVEY + " --record " + record, home).succeeds())
+          .contains("exposure 8 saved");
       live.get().succeeds();
       Run.of(SURVEY + " --record " + record, home).succeeds();
       Run.of(SURVEY + " --seed 2 --record " + record, home).failsSaying("exposure 1 was refused");
       assertThat(Run.of("verify " + record, home).succeeds())
-          .contains("8 exposures", "2 subscribers", "byte-identical (%,d checks)".formatted(table.size()));
+          .contains(
+              "8 exposures",
+              "2 subscribers",
+              "byte-identical (%,d checks)".formatted(table.size()));
       assertThat(Run.of("verify --match-radius-arcsec 0.1 " + record, home))
           .satisfies(run -> run.failsSaying("BROKEN    every detection belongs"));
 
@@ -45,10 +52,15 @@ class ToolsEndToEndTest {
       }
       Run.of("listen --out " + file, home).failsSaying("exists already");
       Run.of("listen --where snrr>5", home).failsSaying("snr");
-      assertThat(Run.of("listen --from 2 --count 3", home).succeeds()).hasLineCount(5).contains("--after ");
+      assertThat(Run.of("listen --from 2 --count 3", home).succeeds())
+          .hasLineCount(5)
+          .contains("--after ");
       String[] star = table.getFirst().split(",", -1);
-      Path watchlist = Files.writeString(dir.resolve("stars.csv"), "ra,dec,radius\n" + star[5] + "," + star[6] + ",0.001\n");
-      assertThat(Run.of("listen --from 1 --until 8 --json --watchlist " + watchlist, home).succeeds())
+      Path watchlist =
+          Files.writeString(
+              dir.resolve("stars.csv"), "ra,dec,radius\n" + star[5] + "," + star[6] + ",0.001\n");
+      assertThat(
+              Run.of("listen --from 1 --until 8 --json --watchlist " + watchlist, home).succeeds())
           .hasLineCount(1)
           .contains("\"alertId\":\"" + ((1L << 28) + (Long.parseLong(star[3]) << 20)));
 
@@ -63,6 +75,8 @@ class ToolsEndToEndTest {
   private static String alone(String words) {
     StringWriter text = new StringWriter();
     PrintWriter both = new PrintWriter(text, true);
-    return new Run(Main.commandLine().setOut(both).setErr(both).execute(words.split(" ")), text.toString()).succeeds();
+    return new Run(
+            Main.commandLine().setOut(both).setErr(both).execute(words.split(" ")), text.toString())
+        .succeeds();
   }
 }

@@ -41,7 +41,8 @@ class ClientTest {
   void anUploadGetsPastASilentNodeAndOneWithoutAMajorityAndThenGoesStraightOn() throws Exception {
     cluster(SILENT, json(503, "{}"), json(201, "{}"));
     List<Integer> statuses = new ArrayList<>();
-    assertThat(client.save(UPLOAD, PATIENCE, reply -> statuses.add(reply.status()))).isInstanceOf(Outcome.Saved.class);
+    assertThat(client.save(UPLOAD, PATIENCE, reply -> statuses.add(reply.status())))
+        .isInstanceOf(Outcome.Saved.class);
     assertThat(statuses).containsExactlyInAnyOrder(0, 503, 201);
     client.save(UPLOAD.with("previous", 0), PATIENCE);
     assertThat(nodes.get(0).queries).hasSize(1);
@@ -80,12 +81,16 @@ class ClientTest {
         cutAtOnce,
         exchange -> FakeNode.begin(exchange, 200, Map.of(), stalls),
         FakeNode.answering(200, Map.of(), stream(alert(FIRST + 2), progress(7))));
-    Subscription live = new Subscription(Map.of("where", "a"), Optional.empty(), 0, Duration.ofSeconds(2), PATIENCE);
+    Subscription live =
+        new Subscription(
+            Map.of("where", "a"), Optional.empty(), 0, Duration.ofSeconds(2), PATIENCE);
     try (AlertStream stream = client.alerts(live)) {
-      assertThat(stream.nextAlerts()).extracting(each -> each.decode().get("rest").toString())
+      assertThat(stream.nextAlerts())
+          .extracting(each -> each.decode().get("rest").toString())
           .containsExactly("about " + FIRST, "about " + (FIRST + 1), "about " + (FIRST + 2));
     }
-    assertThat(nodes.get(2).queries).containsExactly("after=" + (FIRST + 1) + "&progress=true&where=a");
+    assertThat(nodes.get(2).queries)
+        .containsExactly("after=" + (FIRST + 1) + "&progress=true&where=a");
   }
 
   @Test
@@ -106,8 +111,11 @@ class ClientTest {
   @Test
   void aMistakeEndsAStreamAtOnceAndAnOutageWhenPatienceRunsOut() throws Exception {
     cluster(json(400, "{\"error\": \"no field snrr\"}"), json(503, "{\"error\": \"no majority\"}"));
-    assertThatThrownBy(client.alerts(Subscription.live())::next).isInstanceOf(BadInput.class).hasMessage("no field snrr");
-    assertThatThrownBy(client.alerts(Subscription.live().startingOn(1).givingUpAfter(Duration.ZERO))::next)
+    assertThatThrownBy(client.alerts(Subscription.live())::next)
+        .isInstanceOf(BadInput.class)
+        .hasMessage("no field snrr");
+    assertThatThrownBy(
+            client.alerts(Subscription.live().startingOn(1).givingUpAfter(Duration.ZERO))::next)
         .isInstanceOf(Unavailable.class)
         .hasMessageContaining("no majority");
   }
@@ -116,7 +124,12 @@ class ClientTest {
     for (HttpHandler handler : handlers) {
       nodes.add(new FakeNode(handler));
     }
-    client = new Client(new Endpoints(nodes.stream().map(FakeNode::url).toList(), Optional.of("secret"), Optional.empty()));
+    client =
+        new Client(
+            new Endpoints(
+                nodes.stream().map(FakeNode::url).toList(),
+                Optional.of("secret"),
+                Optional.empty()));
   }
 
   private static HttpHandler json(int status, String body) {

@@ -24,9 +24,17 @@ import org.apache.avro.generic.GenericRecordBuilder;
 /** A node that does as a test tells it, and remembers what it was asked. */
 public final class FakeNode implements AutoCloseable {
   public static final Schema ALERT =
-      SchemaBuilder.record("Alert").fields().requiredLong("alertId").requiredString("rest").endRecord();
+      SchemaBuilder.record("Alert")
+          .fields()
+          .requiredLong("alertId")
+          .requiredString("rest")
+          .endRecord();
   private static final Schema PROGRESS =
-      SchemaBuilder.record("Progress").fields().requiredLong("completeThrough").requiredBytes("padding").endRecord();
+      SchemaBuilder.record("Progress")
+          .fields()
+          .requiredLong("completeThrough")
+          .requiredBytes("padding")
+          .endRecord();
   static final Schema EITHER = Schema.createUnion(ALERT, PROGRESS);
 
   public final List<String> queries = new CopyOnWriteArrayList<>();
@@ -50,16 +58,24 @@ public final class FakeNode implements AutoCloseable {
   }
 
   public static GenericRecord alert(long alertId) {
-    return new GenericRecordBuilder(ALERT).set("alertId", alertId).set("rest", "about " + alertId).build();
+    return new GenericRecordBuilder(ALERT)
+        .set("alertId", alertId)
+        .set("rest", "about " + alertId)
+        .build();
   }
 
   static GenericRecord progress(long through) {
-    return new GenericRecordBuilder(PROGRESS).set("completeThrough", through).set("padding", ByteBuffer.allocate(8192)).build();
+    return new GenericRecordBuilder(PROGRESS)
+        .set("completeThrough", through)
+        .set("padding", ByteBuffer.allocate(8192))
+        .build();
   }
 
-  public static byte[] container(Schema schema, List<GenericRecord> records, int perBlock) throws IOException {
+  public static byte[] container(Schema schema, List<GenericRecord> records, int perBlock)
+      throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (var file = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>()).create(schema, bytes)) {
+    try (var file =
+        new DataFileWriter<GenericRecord>(new GenericDatumWriter<>()).create(schema, bytes)) {
       for (int i = 0; i < records.size(); i++) {
         file.append(records.get(i));
         if ((i + 1) % perBlock == 0) {
@@ -70,8 +86,12 @@ public final class FakeNode implements AutoCloseable {
     return bytes.toByteArray();
   }
 
-  /** Sends the start of a chunked body. A handler that then throws cuts it; one that closes ends it. */
-  public static void begin(HttpExchange exchange, int status, Map<String, String> headers, byte[] body) throws IOException {
+  /**
+   * Sends the start of a chunked body. A handler that then throws cuts it; one that closes ends it.
+   */
+  public static void begin(
+      HttpExchange exchange, int status, Map<String, String> headers, byte[] body)
+      throws IOException {
     exchange.getRequestBody().readAllBytes();
     headers.forEach(exchange.getResponseHeaders()::set);
     exchange.sendResponseHeaders(status, 0);

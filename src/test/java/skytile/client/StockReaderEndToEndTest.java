@@ -25,17 +25,25 @@ class StockReaderEndToEndTest {
   @ParameterizedTest(name = "killed: {0}")
   @ValueSource(booleans = {true, false})
   @Timeout(180)
-  void javasReaderGetsALoneAlertAndTakesNoCutForAnEnd(boolean killed, @TempDir Path dir) throws Exception {
+  void javasReaderGetsALoneAlertAndTakesNoCutForAnEnd(boolean killed, @TempDir Path dir)
+      throws Exception {
     try (TestCluster cluster = TestCluster.start(dir, 1);
         Client client = cluster.client();
         HttpClient http = HttpClient.newHttpClient()) {
-      HttpRequest live = HttpRequest.newBuilder(client.endpoints().nodes().getFirst().resolve("/v1/alerts?progress=true")).build();
+      HttpRequest live =
+          HttpRequest.newBuilder(
+                  client.endpoints().nodes().getFirst().resolve("/v1/alerts?progress=true"))
+              .build();
       try (var records =
-          new DataFileStream<GenericRecord>(http.send(live, HttpResponse.BodyHandlers.ofInputStream()).body(), new GenericDatumReader<>())) {
+          new DataFileStream<GenericRecord>(
+              http.send(live, HttpResponse.BodyHandlers.ofInputStream()).body(),
+              new GenericDatumReader<>())) {
         byte[] lone = "ra,dec,flux,fluxErr\n10,20,900,100\n".getBytes(UTF_8);
         client.save(new Upload(1, 61_000, "g", Upload.CSV, lone), Duration.ofMinutes(1));
         // Well under the 10 s after which a heartbeat would push a stuck alert through.
-        Object alertId = assertTimeoutPreemptively(Duration.ofSeconds(7), () -> firstAlert(records).get("alertId"));
+        Object alertId =
+            assertTimeoutPreemptively(
+                Duration.ofSeconds(7), () -> firstAlert(records).get("alertId"));
         assertThat(alertId).isEqualTo(1L << 28);
 
         if (killed) {
@@ -43,7 +51,8 @@ class StockReaderEndToEndTest {
         } else {
           cluster.local().node(0).stop();
         }
-        assertThatThrownBy(() -> records.forEachRemaining(_ -> {})).hasCauseInstanceOf(IOException.class);
+        assertThatThrownBy(() -> records.forEachRemaining(_ -> {}))
+            .hasCauseInstanceOf(IOException.class);
       }
     }
   }

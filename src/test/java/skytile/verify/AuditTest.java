@@ -47,15 +47,27 @@ class AuditTest {
   Stream<DynamicTest> wrongAlertsAreCaught() {
     return Stream.of(
         tale("one is lost", s -> s.alerts.remove(s.deepAlert()), ONE_ALERT),
-        tale("the last exposure is lost", s -> s.alerts.removeIf(a -> exposure(a) == Story.EXPOSURES), ONE_ALERT),
+        tale(
+            "the last exposure is lost",
+            s -> s.alerts.removeIf(a -> exposure(a) == Story.EXPOSURES),
+            ONE_ALERT),
         tale("nothing comes", s -> s.alerts.clear(), ONE_ALERT),
         tale("one comes twice", s -> s.alerts.add(5, s.alerts.get(5)), ONE_ALERT, ORDER),
         tale("two are swapped", s -> Collections.swap(s.alerts, 5, 6), ORDER),
         tale("one comes an exposure late", s -> s.alerts.add(s.alerts.removeFirst()), ORDER),
-        edit("an id that was not sent", a -> with(a, "alertId", (Long) a.get("alertId") + 999), ONE_ALERT),
+        edit(
+            "an id that was not sent",
+            a -> with(a, "alertId", (Long) a.get("alertId") + 999),
+            ONE_ALERT),
         edit("a value changed", a -> with(a, "detection", nudged(a.get("detection"))), ONE_ALERT),
-        edit("an object is split", a -> with(a, "objectId", (Long) a.get("objectId") + 1), ONE_OBJECT),
-        edit("isPrimary is wrong", a -> with(a, "isPrimary", !(Boolean) a.get("isPrimary")), ONE_OBJECT),
+        edit(
+            "an object is split",
+            a -> with(a, "objectId", (Long) a.get("objectId") + 1),
+            ONE_OBJECT),
+        edit(
+            "isPrimary is wrong",
+            a -> with(a, "isPrimary", !(Boolean) a.get("isPrimary")),
+            ONE_OBJECT),
         edit("nHistory is wrong", a -> with(a, "nHistory", 1), HISTORY),
         editHistory("a history is cut short", (a, h) -> h.removeFirst()),
         editHistory("a history was appended to twice", (a, h) -> h.add(h.getLast())),
@@ -93,11 +105,17 @@ class AuditTest {
         tale("unknown and saved", lastAnswer(0)),
         tale("refused and saved", lastAnswer(429), SAVED, ONE_ALERT),
         tale("unknown, then refused, and saved", lastAnswer(0).andThen(again(409, 0))),
-        tale("alerts of an exposure that is not saved", lastAnswer(0).andThen(s -> s.register.removeLast()), ONE_ALERT),
+        tale(
+            "alerts of an exposure that is not saved",
+            lastAnswer(0).andThen(s -> s.register.removeLast()),
+            ONE_ALERT),
         tale("repeated", again(200, 0)),
         tale("saved anew twice", again(201, 0), SAVED),
         tale("other content refused", again(409, 1)),
-        tale("other content acknowledged too", again(200, 1).andThen(s -> s.streams.clear()), SAVED));
+        tale(
+            "other content acknowledged too",
+            again(200, 1).andThen(s -> s.streams.clear()),
+            SAVED));
   }
 
   @TestFactory
@@ -107,12 +125,25 @@ class AuditTest {
     Consumer<Story> firstPart = stream(live.with("part", "0/2"), even);
     return Stream.of(
         tale("a filter", stream(live.with("where", "objectId % 2 = 0"), even)),
-        tale("a range", stream(Subscription.range(3, 5), a -> exposure(a) >= 3 && exposure(a) <= 5)),
-        tale("a range cut short", stream(Subscription.range(3, 5), a -> exposure(a) >= 3 && exposure(a) < 5), ONE_ALERT),
+        tale(
+            "a range", stream(Subscription.range(3, 5), a -> exposure(a) >= 3 && exposure(a) <= 5)),
+        tale(
+            "a range cut short",
+            stream(Subscription.range(3, 5), a -> exposure(a) >= 3 && exposure(a) < 5),
+            ONE_ALERT),
         tale("a range begun early", stream(Subscription.range(3, 5), a -> exposure(a) <= 5), ORDER),
         tale("parts", firstPart.andThen(stream(live.with("part", "1/2"), even.negate()))),
-        tale("parts that overlap", firstPart.andThen(stream(live.with("part", "1/2"), even)), ONE_ALERT),
-        tale("light", s -> s.streams.add(new Story.Stream(live.with("history", false), s.alerts.stream().map(a -> with(a, "history", List.of())).toList()))),
+        tale(
+            "parts that overlap",
+            firstPart.andThen(stream(live.with("part", "1/2"), even)),
+            ONE_ALERT),
+        tale(
+            "light",
+            s ->
+                s.streams.add(
+                    new Story.Stream(
+                        live.with("history", false),
+                        s.alerts.stream().map(a -> with(a, "history", List.of())).toList()))),
         tale("light with histories", stream(live.with("history", false), _ -> true), HISTORY));
   }
 
@@ -123,12 +154,15 @@ class AuditTest {
           Story story = new Story(1);
           change.accept(story);
           Findings findings = story.audit(dir.resolve(name)).findings();
-          assertThat(findings.broken()).as("%s: %s", name, findings).containsExactlyInAnyOrder(broken);
+          assertThat(findings.broken())
+              .as("%s: %s", name, findings)
+              .containsExactlyInAnyOrder(broken);
         });
   }
 
   private DynamicTest edit(String name, UnaryOperator<GenericRecord> change, Promise broken) {
-    return tale(name, s -> s.alerts.set(s.deepAlert(), change.apply(s.alerts.get(s.deepAlert()))), broken);
+    return tale(
+        name, s -> s.alerts.set(s.deepAlert(), change.apply(s.alerts.get(s.deepAlert()))), broken);
   }
 
   private DynamicTest editHistory(String name, BiConsumer<GenericRecord, List<Object>> change) {
@@ -149,7 +183,13 @@ class AuditTest {
   private static Consumer<Story> again(int status, double laterDays) {
     return s -> {
       Upload last = s.attempts.getLast().upload();
-      Upload other = new Upload(last.exposureId(), last.mjd() + laterDays, last.band(), last.contentType(), last.body());
+      Upload other =
+          new Upload(
+              last.exposureId(),
+              last.mjd() + laterDays,
+              last.band(),
+              last.contentType(),
+              last.body());
       s.attempts.add(new Story.Attempt(other, status));
     };
   }

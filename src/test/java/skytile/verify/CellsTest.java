@@ -20,7 +20,9 @@ class CellsTest {
       for (String row : rows) {
         String[] cells = row.split(",", -1);
         long index = Long.parseLong(cells[2]);
-        assertThat(Cells.mayHold(index, Double.parseDouble(cells[0]), Double.parseDouble(cells[1]))).as(row).isTrue();
+        assertThat(Cells.mayHold(index, Double.parseDouble(cells[0]), Double.parseDouble(cells[1])))
+            .as(row)
+            .isTrue();
         Point centre = Point.of(Double.parseDouble(cells[3]), Double.parseDouble(cells[4]));
         assertThat(Math.sqrt(Cells.centre(index).chordSquared(centre))).as(row).isLessThan(1e-14);
       }
@@ -32,7 +34,10 @@ class CellsTest {
     SplittableRandom random = new SplittableRandom(1);
     int lenient = 0;
     for (int i = 0; i < 50_000; i++) {
-      Position at = i % 2 == 0 ? AwkwardSky.anywhere(random) : AwkwardSky.within(AwkwardSky.place(random), 1, random);
+      Position at =
+          i % 2 == 0
+              ? AwkwardSky.anywhere(random)
+              : AwkwardSky.within(AwkwardSky.place(random), 1, random);
       long id = AwkwardSky.id(at);
       assertThat(Cells.of(at.raDeg(), at.decDeg())).as("%s", at).isEqualTo(id);
       lenient += Cells.mayHold(id ^ 1, at.raDeg(), at.decDeg()) ? 1 : 0;

@@ -37,12 +37,16 @@ class SameStreamEndToEndTest {
   /** Every stream is also audited, so they cannot all be wrong in the same way. */
   private byte[] stream(int nodes, int tileOrder, boolean killHalfway) throws Exception {
     Path record = dir.resolve("record-" + nodes);
-    try (TestCluster cluster = TestCluster.start(dir.resolve("cluster-" + nodes), nodes, Map.of("tile-order", "" + tileOrder));
+    try (TestCluster cluster =
+            TestCluster.start(
+                dir.resolve("cluster-" + nodes), nodes, Map.of("tile-order", "" + tileOrder));
         Client client = cluster.client();
         Recorder recorder = new Recorder(record)) {
       recorder.listen(client, "live", Subscription.range(1, EXPOSURES));
       Player player =
-          new Player(id -> Uploads.avro(SURVEY.observe(id).exposure()), (upload, patience) -> recorder.save(client, upload, patience));
+          new Player(
+              id -> Uploads.avro(SURVEY.observe(id).exposure()),
+              (upload, patience) -> recorder.save(client, upload, patience));
       player.play(1, EXPOSURES / 2);
       if (killHalfway) {
         Instant down = Instant.now();

@@ -30,7 +30,8 @@ class SizesEndToEndTest {
   private final Verifier verifier = new Verifier(2);
 
   @Test
-  void emptyLoneCrowdedLargestAndPiledUpExposuresAreAlertedRight(@TempDir Path dir) throws Exception {
+  void emptyLoneCrowdedLargestAndPiledUpExposuresAreAlertedRight(@TempDir Path dir)
+      throws Exception {
     Position field = new Position(268, -31);
     Position pile = Healpix.centre(18, 123_456_789_012L);
     try (TestCluster cluster = TestCluster.start(dir, 3);
@@ -43,9 +44,12 @@ class SizesEndToEndTest {
       saveAndCheck(client, scattered(++id, WORST_PILE, pile, 0.1 / 3600));
       saveAndCheck(client, scattered(++id, WORST_PILE, pile, 0.1 / 3600));
       for (Exposure tooMuch :
-          List.of(scattered(id + 1, WORST_PILE + 1, pile, 0.1 / 3600), scattered(id + 1, Exposure.MAX_DETECTIONS + 1, field, 1.5))) {
+          List.of(
+              scattered(id + 1, WORST_PILE + 1, pile, 0.1 / 3600),
+              scattered(id + 1, Exposure.MAX_DETECTIONS + 1, field, 1.5))) {
         assertThat(client.save(Uploads.avro(tooMuch), PATIENCE))
-            .isInstanceOfSatisfying(Outcome.Refused.class, refusal -> assertThat(refusal.status()).isEqualTo(413));
+            .isInstanceOfSatisfying(
+                Outcome.Refused.class, refusal -> assertThat(refusal.status()).isEqualTo(413));
       }
       saveAndCheck(client, scattered(id + 1, 1, pile, 0));
     }
@@ -54,9 +58,12 @@ class SizesEndToEndTest {
 
   private void saveAndCheck(Client client, Exposure e) throws InterruptedException {
     assertThat(client.save(Uploads.avro(e), PATIENCE)).isInstanceOf(Outcome.Saved.class);
-    verifier.saved(new Sent(e.id(), e.mjd(), "r", e.keys(), e.ra(), e.dec(), e.flux(), e.fluxErr(), e.flags()));
+    verifier.saved(
+        new Sent(
+            e.id(), e.mjd(), "r", e.keys(), e.ra(), e.dec(), e.flux(), e.fluxErr(), e.flags()));
     Verifier.Subscriber subscriber = verifier.subscriber("exposure " + e.id(), false);
-    try (AlertStream stream = client.alerts(Subscription.range(e.id(), e.id()).givingUpAfter(PATIENCE))) {
+    try (AlertStream stream =
+        client.alerts(Subscription.range(e.id(), e.id()).givingUpAfter(PATIENCE))) {
       for (var batch = stream.nextAlerts(); !batch.isEmpty(); batch = stream.nextAlerts()) {
         subscriber.got(batch);
       }

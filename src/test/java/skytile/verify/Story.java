@@ -36,13 +36,25 @@ import skytile.table.Format;
 final class Story {
   static final int EXPOSURES = 18;
 
-  private static final Schema DETECTION = Recipe.of(Recipe.CURRENT).schema().getField("detection").schema();
+  private static final Schema DETECTION =
+      Recipe.of(Recipe.CURRENT).schema().getField("detection").schema();
   private static final Schema ALERT =
-      SchemaBuilder.record("Alert").fields()
-          .requiredLong("alertId").requiredLong("objectId").requiredLong("exposureId")
-          .name("detection").type(DETECTION).noDefault()
-          .requiredBoolean("isPrimary").requiredInt("nHistory").requiredFloat("score")
-          .name("history").type().array().items(DETECTION).noDefault()
+      SchemaBuilder.record("Alert")
+          .fields()
+          .requiredLong("alertId")
+          .requiredLong("objectId")
+          .requiredLong("exposureId")
+          .name("detection")
+          .type(DETECTION)
+          .noDefault()
+          .requiredBoolean("isPrimary")
+          .requiredInt("nHistory")
+          .requiredFloat("score")
+          .name("history")
+          .type()
+          .array()
+          .items(DETECTION)
+          .noDefault()
           .endRecord();
 
   record Attempt(Upload upload, int status) {}
@@ -65,7 +77,10 @@ final class Story {
       Exposure exposure = survey.observe(id).exposure();
       String band = exposure.band().letter();
       byte[] body = ExposureWriter.write(id % 2 == 0 ? Format.AVRO : Format.CSV, exposure);
-      attempts.add(new Attempt(new Upload(id, exposure.mjd(), band, id % 2 == 0 ? Upload.AVRO : Upload.CSV, body), 201));
+      attempts.add(
+          new Attempt(
+              new Upload(id, exposure.mjd(), band, id % 2 == 0 ? Upload.AVRO : Upload.CSV, body),
+              201));
       register.add(new SavedExposure(id, exposure.mjd(), band, exposure.size()));
       publish(exposure);
     }
@@ -74,7 +89,12 @@ final class Story {
 
   /** The index of an alert in mid-stream that has no twin, and a history of two or more. */
   int deepAlert() {
-    return IntStream.range(0, alerts.size()).filter(i -> history(alerts.get(i)).size() > 1).filter(i -> !alerts.get(i).get("objectId").equals(alerts.get(i + 1).get("objectId"))).filter(i -> !alerts.get(i).get("objectId").equals(alerts.get(i - 1).get("objectId"))).findFirst().orElseThrow();
+    return IntStream.range(0, alerts.size())
+        .filter(i -> history(alerts.get(i)).size() > 1)
+        .filter(i -> !alerts.get(i).get("objectId").equals(alerts.get(i + 1).get("objectId")))
+        .filter(i -> !alerts.get(i).get("objectId").equals(alerts.get(i - 1).get("objectId")))
+        .findFirst()
+        .orElseThrow();
   }
 
   static List<?> history(GenericRecord alert) {
@@ -98,8 +118,10 @@ final class Story {
           nowMillis = waitMillis;
           for (GenericRecord alert : streams.get(i).alerts) {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-            new GenericDatumWriter<>(ALERT).write(alert, EncoderFactory.get().directBinaryEncoder(bytes, null));
-            tape.write(new StreamEvent.Alert((Long) alert.get("alertId"), ALERT, bytes.toByteArray()));
+            new GenericDatumWriter<>(ALERT)
+                .write(alert, EncoderFactory.get().directBinaryEncoder(bytes, null));
+            tape.write(
+                new StreamEvent.Alert((Long) alert.get("alertId"), ALERT, bytes.toByteArray()));
           }
         }
       }
@@ -110,13 +132,24 @@ final class Story {
   }
 
   private void publish(Exposure exposure) {
-    long[] objects = Association.prepare(exposure, 2).decide(curves.keySet().stream().mapToLong(id -> id).toArray());
+    long[] objects =
+        Association.prepare(exposure, 2)
+            .decide(curves.keySet().stream().mapToLong(id -> id).toArray());
     Comparator<Integer> strongest =
-        Comparator.comparingDouble(row -> -Exposure.strength(exposure.flux()[row], exposure.fluxErr()[row]));
-    List<Integer> rows = IntStream.range(0, objects.length).boxed().sorted(comparingLong(row -> objects[row])).toList();
+        Comparator.comparingDouble(
+            row -> -Exposure.strength(exposure.flux()[row], exposure.fluxErr()[row]));
+    List<Integer> rows =
+        IntStream.range(0, objects.length)
+            .boxed()
+            .sorted(comparingLong(row -> objects[row]))
+            .toList();
     for (int row : rows) {
       List<GenericRecord> history = List.copyOf(curves.getOrDefault(objects[row], List.of()));
-      int primary = rows.stream().filter(other -> objects[other] == objects[row]).min(strongest).orElseThrow();
+      int primary =
+          rows.stream()
+              .filter(other -> objects[other] == objects[row])
+              .min(strongest)
+              .orElseThrow();
       alerts.add(
           new GenericRecordBuilder(ALERT)
               .set("alertId", exposure.alertId(row))
@@ -129,14 +162,21 @@ final class Story {
               .set("history", history)
               .build());
     }
-    rows.forEach(row -> curves.computeIfAbsent(objects[row], _ -> new ArrayList<>()).add(detection(exposure, row)));
+    rows.forEach(
+        row ->
+            curves
+                .computeIfAbsent(objects[row], _ -> new ArrayList<>())
+                .add(detection(exposure, row)));
   }
 
   private static GenericRecord detection(Exposure exposure, int row) {
     return new GenericRecordBuilder(DETECTION)
         .set("detectionId", exposure.alertId(row))
         .set("mjd", exposure.mjd())
-        .set("band", new GenericData.EnumSymbol(DETECTION.getField("band").schema(), exposure.band().letter()))
+        .set(
+            "band",
+            new GenericData.EnumSymbol(
+                DETECTION.getField("band").schema(), exposure.band().letter()))
         .set("ra", exposure.ra()[row])
         .set("dec", exposure.dec()[row])
         .set("flux", exposure.flux()[row])
