@@ -68,8 +68,8 @@ final class ConeRoutes {
     Query query = call.query();
     Vector centre = centre(query, "ra", "dec");
     Cone cone = new Cone(centre, required(query, "radius", 0, Cone.WHOLE_SKY_ARCSEC));
-    int limit = query.whole("limit", 1, MAX_PAGE).map(Long::intValue).orElse(DEFAULT_PAGE);
-    long from = query.whole("next", 0, LookupRoutes.MAX_OBJECT_ID).orElse(0L);
+    int limit = query.pageSize(DEFAULT_PAGE, MAX_PAGE);
+    long from = query.whole("next", 0, Long.MAX_VALUE).orElse(0L);
     ConePage page = Call.await(lookups.cone(cone, from, limit));
     List<Found> found =
         Arrays.stream(page.objectIds()).mapToObj(id -> Found.of(id, centre)).toList();

@@ -101,15 +101,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void closeAfter(ChannelHandlerContext context, Duration time) {
     keepOpen();
-    deadline =
-        context
-            .executor()
-            .schedule(
-                () -> {
-                  var _ = context.close();
-                },
-                time.toNanos(),
-                TimeUnit.NANOSECONDS);
+    if (context.channel().isActive()) {
+      deadline =
+          context
+              .executor()
+              .schedule(
+                  () -> {
+                    var _ = context.close();
+                  },
+                  time.toNanos(),
+                  TimeUnit.NANOSECONDS);
+    }
   }
 
   private void keepOpen() {

@@ -32,6 +32,7 @@ final class Dispatcher implements AutoCloseable {
 
   private final Tokens tokens;
   private final Lane open;
+  private final Lane vital;
   private final Lane guarded;
   private final int maxUnsentBytes;
   private final Semaphore unsentBytes;
@@ -47,10 +48,11 @@ final class Dispatcher implements AutoCloseable {
             "public",
             limits.publicRequests(),
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("http-public").factory()));
+    vital = new Lane("status", limits.reservedRequests(), open.threads());
     guarded =
         new Lane(
             "token-bearing",
-            limits.tokenRequests(),
+            limits.reservedRequests(),
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name("http-token-", 0).factory()));
     maxUnsentBytes = limits.unsentBytes();
@@ -59,7 +61,7 @@ final class Dispatcher implements AutoCloseable {
 
   void start(Call call, Client client) {
     if (call.route().access() == Access.PUBLIC) {
-      enter(open, call, client);
+      enter(call.route().vital() ? vital : open, call, client);
     } else {
       door.execute(() -> checkToken(call, client));
     }
@@ -96,17 +98,18 @@ final class Dispatcher implements AutoCloseable {
 
   private void run(Call call, Client client, Semaphore places) {
     Response response = answer(call);
+    if (response instanceof Response.Streamed) {
+      client.answer(response, places::release);
+      return;
+    }
+    // A client that is slow to read holds bytes, but no place.
+    places.release();
     int bytes = countedBytes(call, response);
     if (unsentBytes.tryAcquire(bytes)) {
-      client.answer(
-          response,
-          () -> {
-            unsentBytes.release(bytes);
-            places.release();
-          });
+      client.answer(response, () -> unsentBytes.release(bytes));
     } else {
       Unavailable full = new Unavailable("too many large answers wait to be read; try again");
-      client.answer(HttpError.of(full).response(), places::release);
+      client.answer(HttpError.of(full).response(), () -> {});
     }
   }
 
@@ -124,7 +127,7 @@ final class Dispatcher implements AutoCloseable {
         Query _ = call.query();
       }
       return call.route().handler().handle(call);
-    } catch (RuntimeException | StackOverflowError failure) {
+    } catch (RuntimeException | Error failure) {
       return HttpError.of(failure).response();
     }
   }

@@ -148,6 +148,7 @@ final class Exchange implements Dispatcher.Client {
             Unpooled.wrappedBuffer(whole.body()));
     HttpUtil.setContentLength(response, whole.body().length);
     setHeaders(response, whole.contentType(), whole.headers());
+    server.connections().markIdle(context.channel());
     connection.closeAfter(context, malformed ? LINGER : server.limits().idle());
     context
         .writeAndFlush(response)
@@ -155,7 +156,6 @@ final class Exchange implements Dispatcher.Client {
             write -> {
               done.run();
               sent = true;
-              server.connections().markIdle(context.channel());
               Connection.onLoop(context, () -> connection.advance(context));
             });
     // The body is dropped from now on, so there is room to read again.

@@ -6,9 +6,9 @@ import java.time.Duration;
  * What one node's HTTP server bears.
  *
  * @param connections past it, the longest idle connection is closed to make room
- * @param publicRequests in progress, streams included; past it, 503. With {@code tokenRequests} it
- *     is well below {@code connections}, so that a client with a token always gets in
- * @param tokenRequests in progress; past it, 503
+ * @param publicRequests in progress, streams included; past it, 503. With the reserved ones it is
+ *     well below {@code connections}, so that a client with a token always gets in
+ * @param reservedRequests in progress with a token, and as many again on vital routes; past it, 503
  * @param unsentBytes of large public answers that their clients have yet to read; past it, 503
  * @param idle the time to send a request's head, to read an answer, or to finish a refused body
  * @param silence the longest pause within a body
@@ -16,7 +16,7 @@ import java.time.Duration;
 public record HttpLimits(
     int connections,
     int publicRequests,
-    int tokenRequests,
+    int reservedRequests,
     int unsentBytes,
     Duration idle,
     Duration silence) {

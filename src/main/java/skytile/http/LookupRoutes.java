@@ -5,13 +5,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 import skytile.alert.AlertJson;
 import skytile.lookup.Lookups;
-import skytile.sky.Healpix;
 import skytile.stream.AvroContainer;
 
 /** An alert and a light curve, by id. */
 final class LookupRoutes {
-  static final long MAX_OBJECT_ID = Healpix.cellCount(Healpix.MAX_ORDER) - 1;
-
   private static final int LARGE_BYTES = 128 << 10;
   private static final String AVRO = AvroContainer.MEDIA_TYPE;
   private static final String CSV = "text/csv";
@@ -49,7 +46,7 @@ final class LookupRoutes {
   }
 
   private Response lightCurve(Call call) {
-    long id = call.pathWhole("objectId", 0, MAX_OBJECT_ID);
+    long id = call.pathWhole("objectId", 0, Long.MAX_VALUE);
     String type = mediaType(call, "json", "csv", "votable");
     Lookups.LightCurve curve =
         Call.await(lookups.lightCurve(id))

@@ -54,6 +54,11 @@ public final class Query {
     return value;
   }
 
+  /** The parameter {@code limit}. One past the largest page only means more pages. */
+  int pageSize(int usual, int largest) {
+    return Math.clamp(whole("limit", 1, Long.MAX_VALUE).orElse((long) usual), 1, largest);
+  }
+
   /** The error for a parameter that must be given, for {@code orElseThrow}. */
   public static BadInput missing(String name) {
     return new BadInput("parameter '" + name + "' is missing");

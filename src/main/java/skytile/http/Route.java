@@ -9,6 +9,8 @@ import java.util.Optional;
  * @param path segments, of which one in braces matches any, and a final {@code **} all the rest
  * @param parameters the query parameters that it takes; others are refused
  * @param checksQueryFirst false if the handler calls {@link Call#query} itself, late or never
+ * @param vital whether it has places apart from other public routes, because the telescope or a
+ *     monitor needs it
  */
 public record Route(
     String method,
@@ -16,6 +18,7 @@ public record Route(
     Access access,
     List<String> parameters,
     boolean checksQueryFirst,
+    boolean vital,
     Handler handler) {
 
   /** Which bearer token a route needs. */
@@ -36,19 +39,23 @@ public record Route(
   }
 
   public static Route of(String method, String path, Handler handler) {
-    return new Route(method, path, Access.PUBLIC, List.of(), true, handler);
+    return new Route(method, path, Access.PUBLIC, List.of(), true, false, handler);
   }
 
   public Route taking(String... names) {
-    return new Route(method, path, access, List.of(names), checksQueryFirst, handler);
+    return new Route(method, path, access, List.of(names), checksQueryFirst, vital, handler);
   }
 
   public Route needing(Access token) {
-    return new Route(method, path, token, parameters, checksQueryFirst, handler);
+    return new Route(method, path, token, parameters, checksQueryFirst, vital, handler);
   }
 
   public Route withQueryUnchecked() {
-    return new Route(method, path, access, parameters, false, handler);
+    return new Route(method, path, access, parameters, false, vital, handler);
+  }
+
+  public Route asVital() {
+    return new Route(method, path, access, parameters, checksQueryFirst, true, handler);
   }
 
   /** The value of the segment in braces, or "" if there is none; empty if the path differs. */

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
-import skytile.exposure.Ids;
 import skytile.feed.Status;
 import skytile.feed.Survey;
 import skytile.ledger.Marks;
@@ -84,10 +83,11 @@ final class StatusRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/status", _ -> status()),
+        Route.get("/v1/status", _ -> status()).asVital(),
         Route.get("/v1/exposures", registerTurns.guard(this::exposures))
-            .taking("from", "fromMjd", "limit", "next"),
-        Route.get("/v1/exposures/{exposureId}", registerTurns.guard(this::exposure)),
+            .taking("from", "fromMjd", "limit", "next")
+            .asVital(),
+        Route.get("/v1/exposures/{exposureId}", registerTurns.guard(this::exposure)).asVital(),
         Route.get("/v1/waits", registerTurns.guard(_ -> waits())));
   }
 
@@ -109,7 +109,7 @@ final class StatusRoutes {
             query.whole("from", 0, Long.MAX_VALUE).orElse(0L),
             query.whole("next", 0, Long.MAX_VALUE).orElse(0L));
     double fromMjd = query.decimal("fromMjd", 0, 100_000).orElse(0.0);
-    int limit = query.whole("limit", 1, MAX_PAGE).map(Long::intValue).orElse(DEFAULT_PAGE);
+    int limit = query.pageSize(DEFAULT_PAGE, MAX_PAGE);
     List<ExposureRecord> records = Call.await(survey.exposures(from, fromMjd, limit + 1));
     return Response.json(
         200,
@@ -119,7 +119,7 @@ final class StatusRoutes {
   }
 
   private Response exposure(Call call) {
-    long id = call.pathWhole("exposureId", 0, Ids.MAX_EXPOSURE);
+    long id = call.pathWhole("exposureId", 0, Long.MAX_VALUE);
     ExposureRecord record =
         Call.await(lookups.exposure(id))
             .orElseThrow(() -> new HttpError(404, "no exposure " + id + " has been saved"));

@@ -33,7 +33,8 @@ final class Health {
   }
 
   List<Route> routes() {
-    return List.of(Route.get(LIVE, _ -> live()), Route.get(READY, _ -> ready()));
+    return List.of(
+        Route.get(LIVE, _ -> live()).asVital(), Route.get(READY, _ -> ready()).asVital());
   }
 
   /** It does not depend on other nodes: a restart cures nothing that is wrong with them. */

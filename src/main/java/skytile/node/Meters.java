@@ -66,8 +66,8 @@ final class Meters {
   }
 
   Route route() {
-    return Route.get(
-        "/metrics", _ -> Response.text("text/plain; version=0.0.4", registry.scrape()));
+    return Route.get("/metrics", _ -> Response.text("text/plain; version=0.0.4", registry.scrape()))
+        .asVital();
   }
 
   /** The leader alone knows every node's health and every wait, so it alone reports them. */

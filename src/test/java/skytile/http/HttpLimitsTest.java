@@ -32,7 +32,7 @@ class HttpLimitsTest {
   }
 
   @Test
-  void ingestGetsInPastAFloodOfStreamsAndIdleConnections() throws Exception {
+  void ingestAndStatusGetInPastAFloodOfStreamsAndIdleConnections() throws Exception {
     server = new ProbeServer(folder, new HttpLimits(12, 4, 2, 1 << 20, LONG, LONG));
     for (int stream = 0; stream < 4; stream++) {
       assertThat(connect().head("GET /stream").answer().status()).isEqualTo(200);
@@ -42,6 +42,7 @@ class HttpLimitsTest {
     }
     assertThat(RawClient.send(server.port, "PUT /bytes", new byte[9], server.ingestHeader).body())
         .hasSize(9);
+    assertThat(RawClient.get(server.port, "/vital").status()).isEqualTo(200);
     assertThat(clients.get(4).rest()).isEmpty();
     assertThat(server.streams).hasSize(4).noneMatch(stream -> stream.closed().isDone());
   }

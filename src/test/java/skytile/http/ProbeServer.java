@@ -32,6 +32,7 @@ final class ProbeServer implements AutoCloseable {
     List<Route> own =
         List.of(
             Route.get("/echo/{id}", ProbeServer::echo).taking("n", "x", "on"),
+            Route.get("/vital", _ -> Response.json(200, true)).asVital(),
             Route.get("/large", _ -> Response.of("a/b", new byte[LARGE_ANSWER_BYTES])),
             Route.get("/stream", _ -> new Response.Streamed("a/b", Map.of(), streams::add)),
             Route.get(

@@ -101,6 +101,7 @@ class RoutesEndToEndTest {
         .containsExactly(268435456L, 1L, 61409.015625, "r", 150.0, 2.0, 1000f, 50f, 4294967295L);
     assertThat(Tables.isBlank(table.getCell(1, 6))).isTrue();
     assertRefused(get(0, "/v1/objects/" + (STAR + 1)), 404, "no object");
+    assertRefused(get(0, "/v1/objects/" + Long.MAX_VALUE), 404, "no object");
   }
 
   @Test
@@ -150,7 +151,7 @@ class RoutesEndToEndTest {
     JsonNode page = get(0, "/v1/exposures?from=2&limit=3").json();
     assertThat(page.findValuesAsText("exposureId")).containsExactly("2", "3", "4");
     assertThat(page.get("next").asInt()).isEqualTo(5);
-    JsonNode last = get(1, "/v1/exposures?fromMjd=61409.07&limit=2").json();
+    JsonNode last = get(1, "/v1/exposures?fromMjd=61409.07&limit=999999").json();
     assertThat(last.findValuesAsText("exposureId")).containsExactly("5", "6");
     assertThat(last.get("next").isNull()).isTrue();
     assertThat(get(2, "/v1/exposures/5").json()).isEqualTo(last.at("/exposures/0"));
