@@ -82,13 +82,17 @@ limit of 20. Only 3 was measured. It leaves three or four runs after 300 visits.
 grows with the logarithm of a shard's flushes, not of one field's visits, so ten years of a whole
 survey should come to about 25 times: some 2 MB a second over all replicas, at the survey's rate.
 
-## What the tests found
+## What went wrong
 
 The model test passed its first 16,526 seeds, and failed on the next. A first manifest had been
 renamed into place but its folder's sync had failed. A replacement then saw the manifest, wrote a
 run, and lost power: the run survived and the manifest did not, which reads as damage. The folder
 is now synced before anything found in it is relied on.
 
+Each merge used to check the free space alone. Shards grow in step, so once large merges took turns,
+64 of them could each pass that check and together fill the disk. They now share one allowance.
+This came from rereading, not from a failure; the test was written afterwards.
+
 The first scrub took runs in order of their numbers until none was left. Under steady ingest new
-runs kept it from ever returning to the oldest and largest. A round now ends at the newest run that
+runs could keep it from ever returning to the oldest and largest. A round now ends at the newest run that
 existed when it began.

@@ -1,7 +1,6 @@
 package skytile.store;
 
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** One merge of neighbouring runs, streamed a step at a time so that it can give way to others. */
 final class Merge implements AutoCloseable {
@@ -14,27 +13,28 @@ final class Merge implements AutoCloseable {
 
   private final List<Run> inputs;
   private final RunWriter writer;
+  private final MergeRoom room;
+  private long promisedBytes;
   private int table;
   private long nextKey;
   private List<TableCursor> cursors;
 
   /** The inputs stay open until the merge is closed, because nothing else retires them. */
-  Merge(List<Run> inputs, RunWriter writer) {
+  Merge(List<Run> inputs, RunWriter writer, MergeRoom room) {
+    this.room = room;
     this.inputs = inputs;
     this.writer = writer;
     cursors = cursors();
+    promise(inputBytes());
   }
 
-  /**
-   * The newest of these runs, as many as are due for a merge; none if none is. A merge may take
-   * only half of the free space, so that it is never what fills the disk.
-   */
-  static List<Run> due(List<Run> runs, LongSupplier freeBytes) {
+  /** The newest of these runs, as many as are due for a merge and have room; or none. */
+  static List<Run> due(List<Run> runs, MergeRoom room) {
     int first = runs.size();
     long newerBytes = 0;
     for (int run = runs.size() - 1; run >= 0; run--) {
       long bytes = runs.get(run).bytes();
-      if (bytes <= RATIO * newerBytes && bytes + newerBytes <= freeBytes.getAsLong() / 2) {
+      if (bytes <= RATIO * newerBytes && room.fits(bytes + newerBytes)) {
         first = run;
       }
       newerBytes += bytes;
@@ -63,7 +63,17 @@ final class Merge implements AutoCloseable {
         cursors = cursors();
       }
     }
+    promise(Math.max(0, inputBytes() - writer.position()));
     return false;
+  }
+
+  private long inputBytes() {
+    return inputs.stream().mapToLong(Run::bytes).sum();
+  }
+
+  private void promise(long bytes) {
+    room.promise(bytes - promisedBytes);
+    promisedBytes = bytes;
   }
 
   private boolean copyNextKey() {
@@ -92,6 +102,7 @@ final class Merge implements AutoCloseable {
 
   @Override
   public void close() {
+    promise(0);
     writer.close();
   }
 }

@@ -106,9 +106,9 @@ final class SegmentShard implements ShardStore {
     synchronized (merges) {
       List<Run> all = runs();
       int busy = merges.isEmpty() ? 0 : all.indexOf(merges.getFirst().inputs().getLast()) + 1;
-      List<Run> due = Merge.due(all.subList(busy, all.size()), files::freeBytes);
+      List<Run> due = Merge.due(all.subList(busy, all.size()), files.room());
       if (!due.isEmpty()) {
-        merges.push(new Merge(due, files.newRun()));
+        merges.push(new Merge(due, files.newRun(), files.room()));
       }
       if (merges.isEmpty()) {
         return false;

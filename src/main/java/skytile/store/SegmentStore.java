@@ -11,6 +11,7 @@ import skytile.world.Invariants;
 public final class SegmentStore implements Store {
   private final Disk disk;
   private final Tuning tuning;
+  private final MergeRoom room;
   private final Map<Integer, ShardFiles> shards = new ConcurrentHashMap<>();
 
   public SegmentStore(Disk disk) {
@@ -20,6 +21,7 @@ public final class SegmentStore implements Store {
   SegmentStore(Disk disk, Tuning tuning) {
     this.disk = disk;
     this.tuning = tuning;
+    this.room = new MergeRoom(disk);
   }
 
   @Override
@@ -54,7 +56,7 @@ public final class SegmentStore implements Store {
   }
 
   private ShardFiles files(int shard) {
-    return shards.computeIfAbsent(shard, _ -> new ShardFiles(disk, shard, tuning));
+    return shards.computeIfAbsent(shard, _ -> new ShardFiles(disk, shard, tuning, room));
   }
 
   private static final class OneRun implements Replacement {

@@ -22,6 +22,7 @@ final class ShardFiles {
   private final Disk disk;
   private final int shard;
   private final Tuning tuning;
+  private final MergeRoom room;
   private final String manifestName;
 
   // Guarded by this.
@@ -30,7 +31,8 @@ final class ShardFiles {
   private long nextNumber = 1;
   private boolean hasManifest;
 
-  ShardFiles(Disk disk, int shard, Tuning tuning) {
+  ShardFiles(Disk disk, int shard, Tuning tuning, MergeRoom room) {
+    this.room = room;
     this.disk = disk;
     this.shard = shard;
     this.tuning = tuning;
@@ -61,8 +63,8 @@ final class ShardFiles {
     return tuning;
   }
 
-  long freeBytes() {
-    return disk.freeBytes();
+  MergeRoom room() {
+    return room;
   }
 
   /** Learns which files are there, and would still be after a power cut. */

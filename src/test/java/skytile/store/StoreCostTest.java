@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.world.SimulatedDisk;
@@ -63,6 +64,25 @@ class StoreCostTest {
     shard.flush();
     shard.flush();
     assertThat(disk.writtenBytes()).isEqualTo(20);
+  }
+
+  @Test
+  void largeMergesOfManyShardsTakeTurnsRatherThanFillTheDisk() {
+    Store store = new SegmentStore(disk, new Tuning(16, 4, 500));
+    List<ShardStore> shards = IntStream.rangeClosed(1, 12).mapToObj(store::open).toList();
+    for (ShardStore each : shards) {
+      AgedField field = new AgedField(0, 30_000);
+      for (int exposure = 1; exposure <= 2; exposure++) {
+        each.append(List.of(field.slice(exposure)), exposure);
+        each.flush();
+      }
+    }
+    long free = 5 * shards.getFirst().diskBytes();
+    disk.fillUp(free);
+    while (!shards.stream().filter(ShardStore::merge).toList().isEmpty()) {
+      assertThat(disk.freeBytes()).isGreaterThan(free / 3);
+    }
+    assertThat(disk.list().stream().filter(name -> name.endsWith(".run"))).hasSize(12);
   }
 
   @Test
