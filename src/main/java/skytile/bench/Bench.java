@@ -53,6 +53,9 @@ public final class Bench {
   public Result run() throws IOException, InterruptedException, ExecutionException {
     Script script = script();
     long firstId = load(script) + 1;
+    if (options.cold && which == Case.NIGHT) {
+      processes.orElseThrow().restartAll();
+    }
     int full = requireNonNullElse(options.full, which.full);
     int filtered = requireNonNullElse(options.filtered, which.filtered);
     int count = requireNonNullElse(options.exposures, which.exposures);

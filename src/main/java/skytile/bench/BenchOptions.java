@@ -68,7 +68,7 @@ public final class BenchOptions {
       paramLabel = "hit|all",
       description =
           "Which objects get deep histories: those that will be hit, or all, which loads six times"
-              + " as much.")
+              + " as much. By default hit, but all for a cold or continuous run.")
   @Nullable History history;
 
   @Option(
@@ -150,6 +150,7 @@ public final class BenchOptions {
     require(
         warmUps >= 0 && pastVisits >= 0 && intervalSeconds >= 0 && afterExposure() >= 0,
         "--warm-ups, --past-visits, --interval and --after-exposure cannot be negative");
+    require(fields >= 2, "--fields must be at least 2");
     require(kill == null || pause == null, "give --kill or --pause, not both");
     require(victim().isEmpty() || warmUps > 0, "a fault needs a warm-up, to learn the usual wait");
     require(victim().isEmpty() || !lookUps, "look-ups go to every node, so none may fail");
@@ -169,7 +170,7 @@ public final class BenchOptions {
   String conditions() {
     return (parts > 0 ? ", a stream in " + parts + " parts" : "")
         + (clients > 1 ? ", client " + client + " of " + clients : "")
-        + (history == History.ALL ? ", all histories" : "")
+        + (allHistories() ? ", all histories" : "")
         + (extraObjects > 0 ? ", " + extraObjects + " extra objects" : "")
         + (cold ? ", cold" : "")
         + victim()
@@ -178,6 +179,11 @@ public final class BenchOptions {
                     (kill == null ? ", pausing " : ", killing ")
                         + (who == Victim.LEADER ? "the leader" : "another node"))
             .orElse("");
+  }
+
+  /** A cold read costs what lies between the histories that it wants, so those must be there. */
+  boolean allHistories() {
+    return history == null ? cold : history == History.ALL;
   }
 
   int scaled(int count) {

@@ -63,8 +63,7 @@ public enum Case {
     Position centre =
         new Position(360 * Seeds.uniform(seed, 0), decSpan * Seeds.uniform(seed, 1) - 45);
     // A long run hits every object sooner or later.
-    return new ReferenceField(
-        seed, centre, shape, isContinuous() || options.history == BenchOptions.History.ALL);
+    return new ReferenceField(seed, centre, shape, isContinuous() || options.allHistories());
   }
 
   @Override

@@ -15,6 +15,12 @@ import skytile.node.Setting;
 
 /** What can only be learnt from, or done to, nodes that run on this machine. */
 final class Processes {
+  record Usage(double coreSeconds, long diskBytesRead) {
+    Usage since(Usage before) {
+      return new Usage(coreSeconds - before.coreSeconds, diskBytesRead - before.diskBytesRead);
+    }
+  }
+
   private final LocalCluster cluster;
   private long peakAnonymousKib;
   private long peakResidentKib;
@@ -23,22 +29,33 @@ final class Processes {
     this.cluster = cluster;
   }
 
-  /** Of all nodes so far. Also samples their memory. */
-  double coreSeconds() throws IOException {
+  /** What all nodes together have used so far. Their memory is sampled too. */
+  Usage usage() throws IOException {
     Duration cpu = Duration.ZERO;
+    long readBytes = 0;
     for (ProcessHandle process : running()) {
       cpu = cpu.plus(process.info().totalCpuDuration().orElse(Duration.ZERO));
-      Path status = Path.of("/proc/" + process.pid() + "/status");
-      for (String line : Files.exists(status) ? Files.readAllLines(status) : List.<String>of()) {
-        String[] words = line.split("\\s+", -1);
-        if (words[0].equals("RssAnon:")) {
-          peakAnonymousKib = Math.max(peakAnonymousKib, Long.parseLong(words[1]));
-        } else if (words[0].equals("VmHWM:")) {
-          peakResidentKib = Math.max(peakResidentKib, Long.parseLong(words[1]));
-        }
-      }
+      readBytes += counter(process, "io", "read_bytes:");
+      peakAnonymousKib = Math.max(peakAnonymousKib, counter(process, "status", "RssAnon:"));
+      peakResidentKib = Math.max(peakResidentKib, counter(process, "status", "VmHWM:"));
     }
-    return cpu.toNanos() / 1e9;
+    return new Usage(cpu.toNanos() / 1e9, readBytes);
+  }
+
+  /** From Linux's /proc, or 0 on another system. */
+  private static long counter(ProcessHandle process, String file, String name) throws IOException {
+    Path path = Path.of("/proc/" + process.pid(), file);
+    List<String> lines = Files.exists(path) ? Files.readAllLines(path) : List.of();
+    return lines.stream()
+        .filter(line -> line.startsWith(name))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
+  }
+
+  /** Empties the nodes' own caches. */
+  void restartAll() throws IOException, InterruptedException {
+    cluster.down();
+    cluster.start();
   }
 
   Optional<String> memory() {

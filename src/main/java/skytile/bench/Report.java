@@ -2,7 +2,7 @@ package skytile.bench;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalDouble;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /** The figures of a case as text. */
@@ -12,16 +12,15 @@ final class Report {
   private Report() {}
 
   static String row(Timing timing, boolean uploaded) {
-    OptionalDouble cores = timing.round().coreSeconds();
+    Optional<Processes.Usage> usage =
+        timing.round().usage().filter(_ -> timing.round().receipts().size() == 1);
     return "%10d %,11d %9s %9.3f %8s%s"
         .formatted(
             timing.receipt().exposureId(),
             timing.detections(),
             uploaded ? "%.3f".formatted(timing.uploadSeconds()) : "",
             timing.waitSeconds(),
-            cores.isPresent() && timing.round().receipts().size() == 1
-                ? "%.2f".formatted(cores.getAsDouble())
-                : "",
+            usage.map(used -> "%.2f".formatted(used.coreSeconds())).orElse(""),
             timing.round().warmUp() ? "  warm-up" : "")
         .stripTrailing();
   }
@@ -60,20 +59,22 @@ final class Report {
       lines.add(
           "total: %.3f s for %d exposures with %,d detections, %.0f detections/s"
               .formatted(seconds, count, detections, detections / seconds));
-      timings
-          .getFirst()
-          .round()
-          .coreSeconds()
-          .ifPresent(
-              cores ->
-                  lines.add(
-                      "core-seconds: %.1f in all, %.3f an exposure"
-                          .formatted(cores, cores / timings.size())));
-    } else if (timings.getFirst().round().coreSeconds().isPresent()) {
+    }
+    // All exposures of a continuous run share one round.
+    List<Processes.Usage> used =
+        timings.stream()
+            .limit(which.isContinuous() ? 1 : count)
+            .flatMap(timing -> timing.round().usage().stream())
+            .toList();
+    if (!used.isEmpty()) {
+      Spread cores = Spread.of(used.stream().mapToDouble(Processes.Usage::coreSeconds));
       lines.add(
           "core-seconds: "
-              + Spread.of(timings.stream().mapToDouble(t -> t.round().coreSeconds().orElseThrow()))
-                  .in(""));
+              + (which.isContinuous()
+                  ? "mean %.3f".formatted(cores.median() / timings.size())
+                  : cores.in("")));
+      long read = used.stream().mapToLong(Processes.Usage::diskBytesRead).sum();
+      lines.add("read from disk: %.1f MB an exposure".formatted(read / 1e6 / timings.size()));
     }
     return lines;
   }

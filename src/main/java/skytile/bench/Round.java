@@ -2,17 +2,17 @@ package skytile.bench;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalDouble;
+import java.util.Optional;
 import skytile.survey.Player.Receipt;
 
 /**
  * What was measured of some exposures that one audience heard from start to end.
  *
  * @param tallies one for each subscriber
- * @param coreSeconds of all nodes together, if they are on this machine
+ * @param usage of the nodes, if they are on this machine
  */
 record Round(
-    boolean warmUp, List<Receipt> receipts, List<Tally> tallies, OptionalDouble coreSeconds) {
+    boolean warmUp, List<Receipt> receipts, List<Tally> tallies, Optional<Processes.Usage> usage) {
   /** From the last acknowledgment until every subscriber had everything. */
   Duration wholeWait() {
     long savedNanos = receipts.getLast().savedNanos();

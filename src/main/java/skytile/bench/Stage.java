@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -52,7 +51,7 @@ record Stage(
         new Audience(client, nodes, firstNode, interests, bill.from, bill.until)) {
       audience.awaitConnected();
       if (options.client != 0) {
-        return new Round(bill.warmUp, overhear(bill), audience.awaitEnd(), OptionalDouble.empty());
+        return new Round(bill.warmUp, overhear(bill), audience.awaitEnd(), Optional.empty());
       }
       Thread.sleep(Duration.ofNanos((long) (options.intervalSeconds * 1e9)));
       if (options.cold && !bill.warmUp) {
@@ -90,7 +89,7 @@ record Stage(
 
   private Round measure(Bill bill, Audience audience, LongConsumer onSaved)
       throws IOException, InterruptedException, ExecutionException {
-    double before = coreSeconds().orElse(0);
+    Optional<Processes.Usage> before = usage();
     List<Receipt> receipts = new ArrayList<>();
     Consumer<Receipt> noting =
         receipt -> {
@@ -102,8 +101,8 @@ record Stage(
     awaitPublished(client, bill.until);
     // What a killed node had used cannot be read any more.
     boolean whole = bill.fault.isEmpty() || options.kill == null;
-    OptionalDouble used =
-        coreSeconds().stream().filter(_ -> whole).map(after -> after - before).findAny();
+    Optional<Processes.Usage> used =
+        usage().filter(_ -> whole).flatMap(after -> before.map(after::since));
     receipts.sort(Comparator.comparingLong(Receipt::exposureId));
     return new Round(bill.warmUp, receipts, tallies, used);
   }
@@ -139,9 +138,7 @@ record Stage(
     return receipts;
   }
 
-  private OptionalDouble coreSeconds() throws IOException {
-    return processes.isEmpty()
-        ? OptionalDouble.empty()
-        : OptionalDouble.of(processes.get().coreSeconds());
+  private Optional<Processes.Usage> usage() throws IOException {
+    return processes.isEmpty() ? Optional.empty() : Optional.of(processes.get().usage());
   }
 }

@@ -61,6 +61,10 @@ public final class AlertStream implements AutoCloseable {
           container = connect();
         }
         if (!ready.addAll(container.nextBlock())) {
+          if (subscription.parameters().keySet().stream()
+              .noneMatch(name -> name.startsWith("until"))) {
+            throw new IOException("an endless stream ended, as it may behind a proxy");
+          }
           close();
         }
       } catch (IOException e) {

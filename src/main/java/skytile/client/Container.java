@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
@@ -17,6 +18,7 @@ import org.apache.avro.io.DecoderFactory;
 /** Cuts an Avro container of alerts, with or without progress marks, into its records. */
 public final class Container implements Closeable {
   private final DataFileStream<Object> blocks;
+  private final IdentityHashMap<Schema, Skip> rests = new IdentityHashMap<>();
 
   public Container(InputStream bytes) throws IOException {
     this.blocks = new DataFileStream<>(bytes, new GenericDatumReader<>());
@@ -48,9 +50,10 @@ public final class Container implements Closeable {
       int start = end - in.inputStream().available();
       // Both kinds of record begin with the number that is wanted here.
       long id = in.readLong();
-      for (Schema.Field field : type.getFields().subList(1, type.getFields().size())) {
-        GenericDatumReader.skip(field.schema(), in);
-      }
+      rests
+          .computeIfAbsent(
+              type, _ -> Skip.fields(type.getFields().subList(1, type.getFields().size())))
+          .over(in);
       events.add(
           type.getName().equals("Progress")
               ? new StreamEvent.Progress(id)

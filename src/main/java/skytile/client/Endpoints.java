@@ -29,6 +29,9 @@ public record Endpoints(List<URI> nodes, Optional<String> token, Optional<Path> 
     if (nodes.isEmpty()) {
       throw new BadInput("a cluster needs the URL of at least one node");
     }
+    if (token.filter(text -> !text.matches("\\p{Graph}+")).isPresent()) {
+      throw new BadInput("the token is empty, or holds a space or a character that no token has");
+    }
     for (URI node : nodes) {
       if (node.getHost() == null || !String.valueOf(node.getScheme()).matches("https?")) {
         throw new BadInput("'" + node + "' is not a node's URL, such as http://127.0.0.1:7400");

@@ -144,7 +144,7 @@ final class Catalog {
   }
 
   /** Small exposures stay on the caller's thread. */
-  private static IntStream rows(Sent sent) {
+  static IntStream rows(Sent sent) {
     IntStream rows = IntStream.range(0, sent.size());
     return sent.size() > 5000 ? rows.parallel() : rows;
   }

@@ -100,9 +100,10 @@ public final class Verifier {
   }
 
   private static void append(Sent sent, Catalog.Known[] objects) {
+    long[] digests = Catalog.rows(sent).mapToLong(sent::digest).toArray();
     for (int row = 0; row < objects.length; row++) {
       objects[row].detections++;
-      objects[row].history = Digest.append(objects[row].history, sent.digest(row));
+      objects[row].history = Digest.append(objects[row].history, digests[row]);
     }
   }
 

@@ -83,14 +83,18 @@ class ClientTest {
         FakeNode.answering(200, Map.of(), stream(alert(FIRST + 2), progress(7))));
     Subscription live =
         new Subscription(
-            Map.of("where", "a"), Optional.empty(), 0, Duration.ofSeconds(2), PATIENCE);
+            Map.of("where", "a", "until", "7"),
+            Optional.empty(),
+            0,
+            Duration.ofSeconds(2),
+            PATIENCE);
     try (AlertStream stream = client.alerts(live)) {
       assertThat(stream.nextAlerts())
           .extracting(each -> each.decode().get("rest").toString())
           .containsExactly("about " + FIRST, "about " + (FIRST + 1), "about " + (FIRST + 2));
     }
     assertThat(nodes.get(2).queries)
-        .containsExactly("after=" + (FIRST + 1) + "&progress=true&where=a");
+        .containsExactly("after=" + (FIRST + 1) + "&progress=true&until=7&where=a");
   }
 
   @Test
