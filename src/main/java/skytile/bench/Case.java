@@ -1,5 +1,7 @@
 package skytile.bench;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.Arrays;
 import java.util.Locale;
 import skytile.bench.ReferenceField.Shape;
@@ -37,7 +39,10 @@ public enum Case {
         .orElseThrow(
             () ->
                 new BadInput(
-                    "no case '%s'; there are %s".formatted(name, Arrays.toString(values()))));
+                    "no case '%s'; there are %s"
+                        .formatted(
+                            name,
+                            Arrays.stream(values()).map(Case::toString).collect(joining(", ")))));
   }
 
   /** Whether exposures follow each other without waiting for the subscribers. */

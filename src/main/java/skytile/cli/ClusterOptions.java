@@ -23,6 +23,7 @@ final class ClusterOptions {
 
   @Option(
       names = "--url",
+      showDefaultValue = Visibility.NEVER,
       split = ",",
       paramLabel = "URL",
       description = "A node of a remote cluster. Name several, so that one may fail.")

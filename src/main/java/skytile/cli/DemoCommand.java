@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.apache.avro.generic.GenericRecord;
@@ -45,6 +47,7 @@ final class DemoCommand implements Callable<Integer> {
   private static final int NIGHTS = 26;
   private static final int DAYS_BETWEEN_NIGHTS = 6;
   private static final int EXPOSURES = FIELDS * NIGHTS;
+  private static final int NIGHTS_SHOWN = 10;
   private static final int ALERTS_SHOWN = 6;
   private static final Duration LIVE_INTERVAL = Duration.ofSeconds(5);
 
@@ -84,7 +87,7 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the alerts of the last night. */
+  /** Returns the alerts of the last nights. */
   private List<StreamEvent.Alert> play(Client client, Recorder recorder, PrintWriter out)
       throws IOException, InterruptedException, ExecutionException {
     out.printf(
@@ -92,13 +95,13 @@ final class DemoCommand implements Callable<Integer> {
             + "Each exposure's alerts, and their wait from its acknowledgment:%n",
         NIGHTS, FIELDS);
     Subscription live = Subscription.range(1, EXPOSURES).givingUpAfter(Duration.ofMinutes(1));
-    List<StreamEvent.Alert> tonight = new ArrayList<>();
+    List<StreamEvent.Alert> latest = new ArrayList<>();
     Player player =
         new Player(this::upload, (upload, patience) -> recorder.save(client, upload, patience));
     try (AlertStream stream = client.alerts(live);
         Tape tape = recorder.tape("live", live)) {
       for (int night = 0; night < NIGHTS; night++) {
-        tonight.clear();
+
         StringBuilder line = new StringBuilder("  day %3d".formatted(night * DAYS_BETWEEN_NIGHTS));
         for (long id = (long) night * FIELDS + 1; id <= (night + 1L) * FIELDS; id++) {
           player.play(id, id);
@@ -107,12 +110,14 @@ final class DemoCommand implements Callable<Integer> {
           line.append(
               "  | %,6d in %4.0f ms"
                   .formatted(alerts.size(), (System.nanoTime() - savedNanos) / 1e6));
-          tonight.addAll(alerts);
+          if (night >= NIGHTS - NIGHTS_SHOWN) {
+            latest.addAll(alerts);
+          }
         }
         out.println(line);
       }
     }
-    return tonight;
+    return latest;
   }
 
   private static List<StreamEvent.Alert> through(long exposureId, AlertStream stream, Tape tape)
@@ -131,11 +136,15 @@ final class DemoCommand implements Callable<Integer> {
 
   private void show(List<StreamEvent.Alert> alerts, PrintWriter out) {
     out.printf(
-        "%nThe last night's likeliest slow outbursts, and what the simulator knows them to be:%n");
+        "%nThe last two months' likeliest slow outbursts, and what the simulator knows them to"
+            + " be:%n");
     out.println(Terminal.ALERT_HEADING + " truth");
+    Set<Object> shown = new HashSet<>();
     alerts.stream()
         .map(StreamEvent.Alert::decode)
+        .filter(alert -> (Float) alert.get("outburst") > 0)
         .sorted(Comparator.comparingDouble(alert -> -(Float) alert.get("outburst")))
+        .filter(alert -> shown.add(alert.get("objectId")))
         .limit(ALERTS_SHOWN)
         .forEach(alert -> out.println(Terminal.line(alert) + " " + truth(alert)));
   }

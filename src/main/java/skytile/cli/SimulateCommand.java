@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -44,6 +45,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--record",
+      showDefaultValue = Visibility.NEVER,
       paramLabel = "DIR",
       description = "Keep each upload and its answers here, for 'verify'.")
   private Optional<Path> record = Optional.empty();

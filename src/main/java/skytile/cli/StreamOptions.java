@@ -6,83 +6,76 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import skytile.client.Subscription;
 
 /** The parameters of the alert stream, as options. The cluster checks their values. */
 final class StreamOptions {
-  private final Map<String, Object> parameters = new TreeMap<>();
-  private final Map<String, Path> files = new TreeMap<>();
 
   @Option(
       names = "--from",
       paramLabel = "EXPOSURE",
       description = "Start here, however long ago. By default, only new alerts come.")
-  void from(long exposureId) {
-    parameters.put("from", exposureId);
-  }
+  private @Nullable Long from;
 
   @Option(names = "--from-mjd", paramLabel = "MJD", description = "Start at this time.")
-  void fromMjd(double mjd) {
-    parameters.put("fromMjd", mjd);
-  }
+  private @Nullable Double fromMjd;
 
   @Option(names = "--after", paramLabel = "ALERT", description = "Start just after this alert.")
-  void after(long alertId) {
-    parameters.put("after", alertId);
-  }
+  private @Nullable Long after;
 
   @Option(names = "--until", paramLabel = "EXPOSURE", description = "End with this exposure.")
-  void until(long exposureId) {
-    parameters.put("until", exposureId);
-  }
+  private @Nullable Long until;
 
   @Option(names = "--until-mjd", paramLabel = "MJD", description = "End at this time.")
-  void untilMjd(double mjd) {
-    parameters.put("untilMjd", mjd);
-  }
+  private @Nullable Double untilMjd;
 
   @Option(
       names = "--where",
       paramLabel = "CONDITION",
       description = "Such as \"snr > 10 AND band = 'r' AND nHistory >= 3\".")
-  void where(String condition) {
-    parameters.put("where", condition);
-  }
+  private @Nullable String where;
 
   @Option(
       names = "--watchlist",
       paramLabel = "FILE",
       description = "Only near these places: a table of ra, dec and radius in arcsec.")
-  void watchlist(Path file) {
-    files.put("watchlist", file);
-  }
+  private @Nullable Path watchlist;
 
   @Option(names = "--region", paramLabel = "FILE", description = "Only inside this MOC.")
-  void region(Path file) {
-    files.put("region", file);
-  }
+  private @Nullable Path region;
 
   @Option(names = "--part", paramLabel = "I/N", description = "One of N disjoint parts, from 0.")
-  void part(String part) {
-    parameters.put("part", part);
-  }
+  private @Nullable String part;
 
   @Option(names = "--light", description = "Leave the histories out.")
-  void light(boolean light) {
-    parameters.put("history", !light);
-  }
+  private boolean light;
 
   /** It starts on any node, so that many listeners spread over the cluster. */
   Subscription subscription() throws IOException {
     Subscription subscription =
         Subscription.live().startingOn(ThreadLocalRandom.current().nextInt(1 << 20));
-    for (Map.Entry<String, Object> each : parameters.entrySet()) {
-      subscription = subscription.with(each.getKey(), each.getValue());
+    Map<String, @Nullable Object> parameters = new TreeMap<>();
+    parameters.put("from", from);
+    parameters.put("fromMjd", fromMjd);
+    parameters.put("after", after);
+    parameters.put("until", until);
+    parameters.put("untilMjd", untilMjd);
+    parameters.put("where", where);
+    parameters.put("part", part);
+    parameters.put("history", !light);
+    for (Map.Entry<String, @Nullable Object> each : parameters.entrySet()) {
+      if (each.getValue() != null) {
+        subscription = subscription.with(each.getKey(), each.getValue());
+      }
     }
     Map<String, byte[]> parts = new TreeMap<>();
-    for (Map.Entry<String, Path> each : files.entrySet()) {
-      parts.put(each.getKey(), Files.readAllBytes(each.getValue()));
+    if (watchlist != null) {
+      parts.put("watchlist", Files.readAllBytes(watchlist));
+    }
+    if (region != null) {
+      parts.put("region", Files.readAllBytes(region));
     }
     return parts.isEmpty()
         ? subscription

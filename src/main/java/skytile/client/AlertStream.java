@@ -117,7 +117,8 @@ public final class AlertStream implements AutoCloseable {
       throw new Unavailable("no node serves the alert stream; the last was " + what);
     }
     if (tries == 1) {
-      LOG.info("resuming the alert stream, after {}", what);
+      LOG.warn(
+          "the alert stream failed, and every node will be tried until one serves it: {}", what);
     }
     if (tries % nodes.size() == 0) {
       Thread.sleep(PAUSE_AFTER_A_ROUND);
