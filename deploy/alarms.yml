@@ -25,7 +25,7 @@ groups:
           summary: No node leads the log, so no exposure can be saved.
 
       - alert: SkytileShardsUnavailable
-        expr: skytile_shards_unavailable > 0 and skytile_is_leader == 1
+        expr: max(skytile_shards_unavailable > 0)
         for: 15s
         labels: {severity: page}
         annotations:
@@ -39,7 +39,7 @@ groups:
           summary: The backlog is past half of the bound at which exposures are refused.
 
       - alert: SkytileNodeAway
-        expr: skytile_nodes_unreachable > 0 and skytile_is_leader == 1
+        expr: max(skytile_nodes_unreachable > 0)
         for: 2m
         labels: {severity: ticket}
         annotations:

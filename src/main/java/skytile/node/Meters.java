@@ -9,7 +9,9 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.File;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import skytile.feed.Status;
 import skytile.feed.Survey;
 import skytile.http.Response;
@@ -28,6 +30,7 @@ final class Meters {
   private final Scheduler loop;
   private final Survey survey;
   private volatile Status status;
+  private volatile Optional<Status> fromQuorum = Optional.empty();
 
   Meters(
       PrometheusMeterRegistry registry,
@@ -56,9 +59,10 @@ final class Meters {
     gauge("backlog.max.exposures", () -> maxBacklog);
     gauge("has.leader", () -> status.leader() >= 0 ? 1 : 0);
     gauge("is.leader", () -> status.leader() == self ? 1 : 0);
-    gauge("nodes.unreachable", () -> status.nodes().stream().filter(n -> !n.reachable()).count());
-    gauge("shards.degraded", () -> status.tiles().degraded());
-    gauge("shards.unavailable", () -> status.tiles().unavailable());
+    leaderGauge(
+        "nodes.unreachable", all -> all.nodes().stream().filter(n -> !n.reachable()).count());
+    leaderGauge("shards.degraded", all -> all.tiles().degraded());
+    leaderGauge("shards.unavailable", all -> all.tiles().unavailable());
     gauge("streams.open", streams::openStreams);
     gauge("disk.free.bytes", disk::getUsableSpace);
     gauge("disk.size.bytes", disk::getTotalSpace);
@@ -73,16 +77,25 @@ final class Meters {
   /** The leader alone knows every node's health and every wait, so it alone reports them. */
   private void refresh() {
     Status heard = survey.lastStatus();
+    status = heard;
     promise.see(heard.marks(), loop.nanoTime());
     if (heard.leader() == self) {
-      Futures.listen(loop, survey.status(), fresh -> status = fresh, _ -> status = heard);
+      Futures.listen(
+          loop,
+          survey.status(),
+          fresh -> fromQuorum = Optional.of(fresh),
+          _ -> fromQuorum = Optional.empty());
       Futures.listen(loop, survey.recentWaits(), promise::count, _ -> {});
     } else {
-      status = heard;
+      fromQuorum = Optional.empty();
       if (heard.leader() >= 0) {
         promise.skipThrough(heard.marks().lastPublished());
       }
     }
+  }
+
+  private void leaderGauge(String name, ToDoubleFunction<Status> value) {
+    gauge(name, () -> fromQuorum.map(value::applyAsDouble).orElse(Double.NaN));
   }
 
   private void gauge(String name, Supplier<Number> value) {

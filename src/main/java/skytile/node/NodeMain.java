@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -34,7 +36,11 @@ public final class NodeMain {
       Posix.detach();
     }
     Optional.ofNullable(Long.getLong(OWNER)).ifPresent(NodeMain::endWith);
-    run(Settings.read(Path.of(args[0])));
+    try {
+      run(Settings.read(Path.of(args[0])));
+    } catch (NoSuchFileException | AccessDeniedException e) {
+      throw new BadInput(e.getFile() + " is missing, or this user may not use it");
+    }
   }
 
   static Path pidFile(Settings settings) {
@@ -43,15 +49,21 @@ public final class NodeMain {
 
   private static void run(Settings settings) throws IOException, InterruptedException {
     Files.createDirectories(settings.path(Setting.RUN_DIR));
-    String taken = "node " + settings.nodeId() + " is already running";
-    try (FileChannel pid = HeldFile.hold(pidFile(settings), taken);
+    try (var _ = claimPidFile(settings);
         DataFolder data = DataFolder.open(settings)) {
-      pid.truncate(0)
-          .write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(UTF_8)));
       Node node = new Node(settings, data, NodeMain::halt);
       Runtime.getRuntime().addShutdownHook(new Thread(node::standDown, "stand-down"));
       new CountDownLatch(1).await();
     }
+  }
+
+  /** It overwrites in place, which works on a full disk too. */
+  private static FileChannel claimPidFile(Settings settings) throws IOException {
+    FileChannel file =
+        HeldFile.hold(pidFile(settings), "node " + settings.nodeId() + " is already running");
+    byte[] pid = (ProcessHandle.current().pid() + "\n").getBytes(UTF_8);
+    file.write(ByteBuffer.wrap(pid));
+    return file.truncate(pid.length);
   }
 
   private static void endWith(long owner) {

@@ -16,7 +16,12 @@ final class Strangers {
 
   synchronized void add(Channel channel) {
     waiting.add(channel);
-    var _ = channel.pipeline().get(SslHandler.class).handshakeFuture().addListener(_ -> forget(channel));
+    var _ =
+        channel
+            .pipeline()
+            .get(SslHandler.class)
+            .handshakeFuture()
+            .addListener(_ -> forget(channel));
     if (waiting.size() > MAX) {
       var _ = waiting.removeFirst().close();
     }

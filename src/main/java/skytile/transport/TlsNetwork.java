@@ -61,15 +61,16 @@ public final class TlsNetwork implements Network, AutoCloseable {
   @Override
   public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {
     Strangers strangers = new Strangers();
-var _ = new ServerBootstrap()
+    var _ =
+        new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
             .childHandler(
                 onOpen(
                     channel -> {
-new Answerer(channel.eventLoop(), handler).attachTo(channel, serverTls);
-strangers.add(channel);
-}))
+                      new Answerer(channel.eventLoop(), handler).attachTo(channel, serverTls);
+                      strangers.add(channel);
+                    }))
             .bind(listen)
             .syncUninterruptibly();
   }

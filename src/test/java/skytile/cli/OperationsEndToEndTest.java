@@ -1,5 +1,6 @@
 package skytile.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -128,6 +129,40 @@ class OperationsEndToEndTest {
     }
     Run.of("cluster", "found", "--settings", dir.resolve("node-0/node.properties").toString())
         .failsSaying("in use by a running node");
+  }
+
+  @Test
+  void theNodeCommandBecomesTheNodeUnderItsOwnPidAndMemoryLimit() throws Exception {
+    run("cluster plan 127.0.0.1:"
+            + port
+            + " --set warm-up=false --set marks-dir=marks --set memory-mib=1024")
+        .succeeds();
+    String file = dir.resolve("node-0/node.properties").toString();
+    Run.of("cluster", "found", "--settings", file).succeeds();
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    ProcessBuilder command =
+        new ProcessBuilder(
+                java,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "node",
+                "--settings",
+                file)
+            .redirectErrorStream(true);
+    Process node = command.start();
+    try {
+      local().awaitReady(0);
+      assertThat(pids()).containsExactly(node.pid());
+      assertThat(node.info().commandLine().orElseThrow()).contains("-Xmx512m");
+      Process second = command.start();
+      assertThat(second.getInputStream()).asString(UTF_8).contains("node 0 is already running");
+      assertThat(second.waitFor()).isEqualTo(78);
+      node.destroy();
+      assertThat(node.waitFor()).isEqualTo(143);
+    } finally {
+      node.destroyForcibly();
+    }
   }
 
   private Run run(String words) {

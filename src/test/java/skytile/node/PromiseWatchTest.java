@@ -45,7 +45,16 @@ class PromiseWatchTest {
 
   private static Wait waitOf(long id, int size, int seconds) {
     Exposure exposure =
-        new Exposure(id, 61_000, Band.R, new int[size], new double[size], new double[size], new float[size], new float[size], new int[size]);
+        new Exposure(
+            id,
+            61_000,
+            Band.R,
+            new int[size],
+            new double[size],
+            new double[size],
+            new float[size],
+            new float[size],
+            new int[size]);
     return new Wait(ExposureRecord.of(exposure, Recipe.CURRENT), SECONDS.toNanos(seconds));
   }
 }

@@ -1,6 +1,5 @@
 package skytile.transport;
 
-import javax.net.ssl.SSLEngine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -8,6 +7,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
 
 class StrangersTest {
@@ -17,8 +17,8 @@ class StrangersTest {
     List<EmbeddedChannel> channels = new ArrayList<>();
     for (int i = 0; i < Strangers.MAX + 3; i++) {
       SSLEngine engine = SSLContext.getDefault().createSSLEngine();
-engine.setUseClientMode(false);
-channels.add(new EmbeddedChannel(new SslHandler(engine)));
+      engine.setUseClientMode(false);
+      channels.add(new EmbeddedChannel(new SslHandler(engine)));
       strangers.add(channels.getLast());
       if (i == 10) {
         channels.getLast().close().await();
