@@ -1,0 +1,56 @@
+# Sending files
+
+## The problem
+
+`ingest` must leave nothing half saved, change nothing when run twice, and cope both with one file of many gigabytes and with
+13,637 exposures of a row or two. The watcher must also decide that a file is finished, and that decision is final: an exposure
+that is saved short can never be completed, and one that is overtaken can never be saved.
+
+All figures are single runs on a 32-core machine that other work shared, with load averages of 50 to 77.
+
+## Read everything first
+
+Rows of one exposure may lie anywhere in a table, or in 200 files, and the last row may be the bad one. Holding all rows in memory
+has no bound, and reading the files twice lets them change in between. So one pass appends each row to a temporary file, 56 bytes
+with a link to the previous row of its exposure. Each exposure is then assembled once to check it and once to send it.
+
+20 million rows of 500 exposures, shuffled, which is the worst order, went through `--dry-run` with a 256 MiB heap in 52 s from
+1.4 GB of CSV and 51 s from Parquet. The two being equal shows that parsing is not the cost; a profile put the links first, each a cache
+miss. The pass is on one thread, which is the next thing to change if archives need more.
+
+## Many requests, in order
+
+The target of 30 s for the ZTF table leaves 2.2 ms an exposure, less than one synced commit can be relied on to take. So up to 64
+requests are open, each naming its predecessor, and the cluster keeps the order. The window opens by one with each success, so a
+wrong token or a rival sender is met once and not 64 times. No other window was measured.
+
+| table, on three nodes | exposures | first run | second run | alerts / rows | objects split |
+| --- | --- | --- | --- | --- | --- |
+| ZTF | 13,637 | 15.4 s | 9.8 s | 20,267 / 20,267 | 5 of 1,642 (0.3%) |
+| Rubin | 1,460 | 7.9 s | 6.0 s | 31,845 / 31,845 | 0 of 57 |
+
+The ZTF run sent 31 exposures in its first second and about 2,000 a second near its end, as the code warmed up.
+
+Skipping by time and band alone would make the second run almost free, but a corrected file would then be passed over in silence.
+Repeats are sent again, before anything new, and the cluster compares their content.
+
+Naming the last saved exposure as `previous` defeats the guard against overtaking, while always naming `id - 1` refuses every
+survey whose ids have gaps. So a gap is refused only where neither the files nor the last saved ids show one.
+
+## When is a file finished?
+
+| sign | fails when |
+| --- | --- |
+| unchanged for 2 s | the writer pauses |
+| no writer has it open | the writer reopens it, or is on another machine or account |
+| it parses, and text ends with a line end | the cut falls between rows |
+| a marker, or a rename | the writer has to be changed |
+
+Only the last is proof, but demanding it would make a plain `cp` into the folder do nothing. The default asks for the first three
+together, and `--markers` for the last. What passes wrongly is a writer that is closed or unseen, and pauses for over 2 s between whole
+rows. Open writers are found by asking for a read lease, one system call about the file itself, and not by searching every process's
+descriptors.
+
+The watcher's log was first checked against the cluster only at the start and after an outage. A cluster restored from a backup
+while the watcher sat idle would then have been sent the next exposure, overtaking those that it had lost. The log is now checked
+before each send.
