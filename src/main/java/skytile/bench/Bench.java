@@ -1,5 +1,6 @@
 package skytile.bench;
 
+import java.util.concurrent.FutureTask;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -52,7 +53,16 @@ public final class Bench {
 
   public Result run() throws IOException, InterruptedException, ExecutionException {
     Script script = script();
-    long firstId = load(script) + 1;
+    long lastSaved = client.status().lastSaved();
+    long firstId = Math.max(lastSaved, script.lastOfPast()) + 1;
+    
+    double radiusArcsec = processes.map(Processes::matchRadiusArcsec).orElse(DEFAULT_RADIUS_ARCSEC);
+    FutureTask<Verifier> reference = new FutureTask<>(() -> Checker.knowing(script, firstId - 1, radiusArcsec));
+    // It is worked out while the cluster loads, and never while a clock runs. Several clients must
+    // be ready at the same moment, so they leave it for afterwards.
+    Thread meanwhile = Thread.ofPlatform().name("reference").daemon().start(options.clients == 1 ? reference : () -> {});
+    load(script, lastSaved, firstId - 1);
+    meanwhile.join();
     if (options.cold && which == Case.NIGHT) {
       processes.orElseThrow().restartAll();
     }
@@ -81,9 +91,10 @@ public final class Bench {
     }
 
     out.printf("%s: checking what was received%n", which);
-    Verifier verifier =
-        new Verifier(processes.map(Processes::matchRadiusArcsec).orElse(DEFAULT_RADIUS_ARCSEC));
-    List<Timing> timings = check(rounds, new Checker(client, script, interests, verifier));
+    
+    reference.run();
+Verifier verifier = reference.get();
+List<Timing> timings = check(rounds, new Checker(client, script, interests, verifier));
     out.println(verifier.findings());
 
     List<String> lines = new ArrayList<>();
@@ -141,10 +152,8 @@ public final class Bench {
     return new Script(options.seed, after, firstMjd, ballast, which.workload(options));
   }
 
-  /** Returns the last exposure that is saved, once it is published. */
-  private long load(Script script) throws InterruptedException, ExecutionException {
-    long lastSaved = client.status().lastSaved();
-    long last = Math.max(lastSaved, script.lastOfPast());
+  /** Returns once the last is published. */
+  private void load(Script script, long lastSaved, long last) throws InterruptedException, ExecutionException {
     out.printf("%s: loading %s%n", which, script.workload().describe());
     long startNanos = System.nanoTime();
     if (options.client == 0) {
@@ -163,10 +172,10 @@ public final class Bench {
     out.printf(
         "%s: loaded %d exposures in %.1f s%n",
         which, last - lastSaved, (System.nanoTime() - startNanos) / 1e9);
-    return last;
+    
   }
 
-  private List<Timing> check(List<Round> rounds, Checker checker) throws InterruptedException {
+  private List<Timing> check(List<Round> rounds, Checker checker) throws InterruptedException, ExecutionException {
     List<Timing> timings = new ArrayList<>();
     for (Round round : rounds) {
       timings.addAll(checker.check(round));

@@ -1,5 +1,9 @@
 package skytile.bench;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,29 +37,35 @@ final class Checker {
   private final Script script;
   private final List<Interest> interests;
   private final Verifier verifier;
-  private long known;
+  
 
+  /** The verifier must know every exposure before the first round's. */
   Checker(Client client, Script script, List<Interest> interests, Verifier verifier) {
     this.client = client;
     this.script = script;
     this.interests = interests;
     this.verifier = verifier;
-    this.known = script.firstOfWorkload() - 1;
   }
 
-  /** Rounds must come in order. */
-  List<Timing> check(Round round) throws InterruptedException {
-    LongStream.range(known + 1, round.receipts().getFirst().exposureId())
+  /** A verifier that knows the script's exposures up to this one. */
+  static Verifier knowing(Script script, long lastId, double radiusArcsec) {
+    Verifier verifier = new Verifier(radiusArcsec);
+    LongStream.rangeClosed(script.firstOfWorkload(), lastId)
         .boxed()
         .gather(Gatherers.mapConcurrent(4, script::exposure))
         .forEachOrdered(past -> verifier.savedAsHistory(sent(past)));
+    return verifier;
+  }
+
+  /** Rounds must come in order. */
+  List<Timing> check(Round round) throws InterruptedException, ExecutionException {
     Map<Interest, Tally> due = new LinkedHashMap<>();
     due.put(new Interest.Everything(), new Tally());
     interests.forEach(interest -> due.putIfAbsent(interest, new Tally()));
     List<Timing> timings = new ArrayList<>();
     for (Receipt receipt : round.receipts()) {
       timings.add(check(round, receipt, due));
-      known = receipt.exposureId();
+      
     }
     for (int i = 0; i < interests.size(); i++) {
       Interest interest = interests.get(i);
@@ -74,7 +84,7 @@ final class Checker {
   }
 
   private Timing check(Round round, Receipt receipt, Map<Interest, Tally> due)
-      throws InterruptedException {
+      throws InterruptedException, ExecutionException {
     long id = receipt.exposureId();
     Exposure exposure = script.exposure(id);
     verifier.saved(sent(exposure));
@@ -134,7 +144,7 @@ final class Checker {
   }
 
   /** Every part is read again, also those that other clients hold: only all can be complete. */
-  private void checkParts(long id, Map<Interest, Tally> due) throws InterruptedException {
+  private void checkParts(long id, Map<Interest, Tally> due) throws InterruptedException, ExecutionException {
     int count =
         interests.stream().mapToInt(i -> i instanceof Interest.Part p ? p.of() : 0).max().orElse(0);
     List<Verifier.Subscriber> parts = new ArrayList<>();
@@ -150,15 +160,18 @@ final class Checker {
 
   private Verifier.Subscriber replay(
       long id, Interest interest, BiConsumer<List<StreamEvent.Alert>, List<Seen>> reader)
-      throws InterruptedException {
+      throws InterruptedException, ExecutionException {
     Verifier.Subscriber subscriber = verifier.subscriber("replay " + interest.query(), false);
     Subscription again = Subscription.range(id, id).givingUpAfter(Duration.ofMinutes(1));
     for (Map.Entry<String, String> each : interest.query().entrySet()) {
       again = again.with(each.getKey(), each.getValue());
     }
-    try (AlertStream stream = client.alerts(again)) {
-      for (var batch = stream.nextAlerts(); !batch.isEmpty(); batch = stream.nextAlerts()) {
+    try (ExecutorService fetcher = Executors.newSingleThreadExecutor();
+        AlertStream stream = client.alerts(again)) {
+      for (var batch = stream.nextAlerts(); !batch.isEmpty(); ) {
+        Future<List<StreamEvent.Alert>> next = fetcher.submit(stream::nextAlerts);
         reader.accept(batch, subscriber.got(batch));
+        batch = next.get();
       }
     }
     return subscriber;

@@ -30,7 +30,7 @@ class CheckerEndToEndTest {
       Stage.Bill bill = new Stage.Bill(false, id, id, script::upload, _ -> 0, Optional.empty());
       Round round = new Stage(client, Optional.empty(), options, interests).play(bill);
 
-      Verifier verifier = new Verifier(2);
+      Verifier verifier = Checker.knowing(script, script.lastOfPast(), 2);
       Timing timing = new Checker(client, script, interests, verifier).check(round).getFirst();
       assertThat(verifier.findings().broken()).as("%s", verifier.findings()).isEmpty();
       assertThat(timing.detections()).isEqualTo(800);
@@ -48,8 +48,8 @@ class CheckerEndToEndTest {
 
   private static Set<Promise> broken(
       Client client, Script script, List<Interest> interests, Round round)
-      throws InterruptedException {
-    Verifier verifier = new Verifier(2);
+      throws Exception {
+    Verifier verifier = Checker.knowing(script, script.lastOfPast(), 2);
     new Checker(client, script, interests, verifier).check(round);
     return verifier.findings().broken();
   }
