@@ -1,6 +1,5 @@
 package skytile.bench;
 
-import java.util.concurrent.FutureTask;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import skytile.client.Client;
@@ -55,12 +55,17 @@ public final class Bench {
     Script script = script();
     long lastSaved = client.status().lastSaved();
     long firstId = Math.max(lastSaved, script.lastOfPast()) + 1;
-    
+
     double radiusArcsec = processes.map(Processes::matchRadiusArcsec).orElse(DEFAULT_RADIUS_ARCSEC);
-    FutureTask<Verifier> reference = new FutureTask<>(() -> Checker.knowing(script, firstId - 1, radiusArcsec));
+    FutureTask<Verifier> reference =
+        new FutureTask<>(() -> Checker.knowing(script, firstId - 1, radiusArcsec));
     // It is worked out while the cluster loads, and never while a clock runs. Several clients must
     // be ready at the same moment, so they leave it for afterwards.
-    Thread meanwhile = Thread.ofPlatform().name("reference").daemon().start(options.clients == 1 ? reference : () -> {});
+    Thread meanwhile =
+        Thread.ofPlatform()
+            .name("reference")
+            .daemon()
+            .start(options.clients == 1 ? reference : () -> {});
     load(script, lastSaved, firstId - 1);
     meanwhile.join();
     if (options.cold && which == Case.NIGHT) {
@@ -91,10 +96,10 @@ public final class Bench {
     }
 
     out.printf("%s: checking what was received%n", which);
-    
+
     reference.run();
-Verifier verifier = reference.get();
-List<Timing> timings = check(rounds, new Checker(client, script, interests, verifier));
+    Verifier verifier = reference.get();
+    List<Timing> timings = check(rounds, new Checker(client, script, interests, verifier));
     out.println(verifier.findings());
 
     List<String> lines = new ArrayList<>();
@@ -153,7 +158,8 @@ List<Timing> timings = check(rounds, new Checker(client, script, interests, veri
   }
 
   /** Returns once the last is published. */
-  private void load(Script script, long lastSaved, long last) throws InterruptedException, ExecutionException {
+  private void load(Script script, long lastSaved, long last)
+      throws InterruptedException, ExecutionException {
     out.printf("%s: loading %s%n", which, script.workload().describe());
     long startNanos = System.nanoTime();
     if (options.client == 0) {
@@ -172,10 +178,10 @@ List<Timing> timings = check(rounds, new Checker(client, script, interests, veri
     out.printf(
         "%s: loaded %d exposures in %.1f s%n",
         which, last - lastSaved, (System.nanoTime() - startNanos) / 1e9);
-    
   }
 
-  private List<Timing> check(List<Round> rounds, Checker checker) throws InterruptedException, ExecutionException {
+  private List<Timing> check(List<Round> rounds, Checker checker)
+      throws InterruptedException, ExecutionException {
     List<Timing> timings = new ArrayList<>();
     for (Round round : rounds) {
       timings.addAll(checker.check(round));

@@ -1,9 +1,5 @@
 package skytile.bench;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +8,10 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -37,7 +37,6 @@ final class Checker {
   private final Script script;
   private final List<Interest> interests;
   private final Verifier verifier;
-  
 
   /** The verifier must know every exposure before the first round's. */
   Checker(Client client, Script script, List<Interest> interests, Verifier verifier) {
@@ -65,7 +64,6 @@ final class Checker {
     List<Timing> timings = new ArrayList<>();
     for (Receipt receipt : round.receipts()) {
       timings.add(check(round, receipt, due));
-      
     }
     for (int i = 0; i < interests.size(); i++) {
       Interest interest = interests.get(i);
@@ -144,7 +142,8 @@ final class Checker {
   }
 
   /** Every part is read again, also those that other clients hold: only all can be complete. */
-  private void checkParts(long id, Map<Interest, Tally> due) throws InterruptedException, ExecutionException {
+  private void checkParts(long id, Map<Interest, Tally> due)
+      throws InterruptedException, ExecutionException {
     int count =
         interests.stream().mapToInt(i -> i instanceof Interest.Part p ? p.of() : 0).max().orElse(0);
     List<Verifier.Subscriber> parts = new ArrayList<>();

@@ -44,8 +44,8 @@ record Stage(
 
   Round play(Bill bill) throws IOException, InterruptedException, ExecutionException {
     // Better now than as a pause of all subscribers while they are timed.
-System.gc();
-List<URI> nodes = new ArrayList<>(client.endpoints().nodes());
+    System.gc();
+    List<URI> nodes = new ArrayList<>(client.endpoints().nodes());
     bill.fault.filter(Fault::spareSubscribers).ifPresent(fault -> nodes.remove(fault.node));
     // Moving on by a node each round keeps a lone subscriber from always having the leader.
     int firstNode = (int) (bill.from % nodes.size()) + options.client * interests.size();

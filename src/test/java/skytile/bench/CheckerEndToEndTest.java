@@ -47,8 +47,7 @@ class CheckerEndToEndTest {
   }
 
   private static Set<Promise> broken(
-      Client client, Script script, List<Interest> interests, Round round)
-      throws Exception {
+      Client client, Script script, List<Interest> interests, Round round) throws Exception {
     Verifier verifier = Checker.knowing(script, script.lastOfPast(), 2);
     new Checker(client, script, interests, verifier).check(round);
     return verifier.findings().broken();
