@@ -34,7 +34,7 @@ public final class Container implements Closeable {
     try {
       return blocks.hasNext() ? split(blocks.getBlockCount(), blocks.nextBlock()) : List.of();
     } catch (AvroRuntimeException e) {
-      throw new IOException(e.getMessage(), e);
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getMessage(), e);
     }
   }
 

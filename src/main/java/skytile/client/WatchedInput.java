@@ -12,6 +12,7 @@ import java.time.Duration;
 final class WatchedInput extends FilterInputStream {
   private final Thread watchdog;
   private volatile boolean reading;
+  private volatile boolean silent;
   private volatile long sinceNanos;
 
   WatchedInput(InputStream body, Duration silence) {
@@ -24,6 +25,7 @@ final class WatchedInput extends FilterInputStream {
       while (!reading || System.nanoTime() - sinceNanos < silence.toNanos()) {
         Thread.sleep(silence.dividedBy(20));
       }
+      silent = true;
     } catch (InterruptedException | IOException closed) {
       // Either way the body is closed now, and its reader finds out.
     }
@@ -35,6 +37,9 @@ final class WatchedInput extends FilterInputStream {
     reading = true;
     try {
       return in.read(bytes, offset, length);
+    } catch (IOException e) {
+      // The client's own message is "closed", whatever the cause.
+      throw new IOException(silent ? "it fell silent" : "it was cut", e);
     } finally {
       reading = false;
     }

@@ -66,8 +66,10 @@ class ToolsEndToEndTest {
 
       String bench = "bench --scale 0.01 --exposures 2 --warm-ups 1 --interval 0 --filtered 4";
       Run.of(bench, home).failsSaying("give --after-exposure 8");
-      assertThat(Run.of(bench + " --after-exposure 8 --kill leader", home).succeeds())
+      assertThat(Run.of(bench + " --after-exposure 8", home).succeeds())
           .contains("ordinary wait: median", "ordinary core-seconds", "ordinary check: all right");
+      assertThat(Run.of(bench + " --after-exposure 8 --kill leader", home).succeeds())
+          .contains("loaded 0 exposures", "ordinary wait: median", "ordinary check: all right");
       Run.of(bench + " --after-exposure 8 --seed 2", home).failsSaying("was refused");
     }
   }
