@@ -2,7 +2,7 @@
 
 Figures are from a 32-core virtual machine shared with other builds, at the loads given.
 
-## The first exposures were ten times slower
+## The first exposures were many times slower
 
 On a fresh three-node cluster, the first exposure of 400,000 CSV rows took 1.2 s to be acknowledged and 2.6 s more to
 reach a subscriber. The sixth took 0.2 and 0.3 s. The difference is the JIT, and it would strike at the worst time: just
