@@ -4,14 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +19,6 @@ import skytile.rejoin.Report;
 import skytile.rejoin.Standing;
 import skytile.rejoin.Verdict;
 import skytile.world.Futures;
-import skytile.world.Unavailable;
 
 /**
  * The life of a node's log, on one thread: read the folder, wait for the guard, run a session until
@@ -36,7 +30,6 @@ final class Keeper implements Inquiry.Subject {
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_A_SECOND = 10;
   private static final long MIN_FREE_BYTES = 32 << 20;
-  private static final long MAX_CLOSE_MILLIS = 60_000;
 
   private final Parts parts;
   private final Inquiry inquiry;
@@ -66,6 +59,7 @@ final class Keeper implements Inquiry.Subject {
 
   void stop() {
     stopped = true;
+    session().ifPresent(running -> running.end("the node is stopping"));
     wanted.release();
   }
 
@@ -81,7 +75,7 @@ final class Keeper implements Inquiry.Subject {
   private void awaitEntry() throws IOException, InterruptedException {
     outside = null;
     LogFolder.Inspection found = parts.folder().inspect();
-    outside = found.standing();
+    outside = found.standing().knowing(parts.highWater().mark().committed());
     while (!stopped) {
       wanted.drainPermits();
       switch (judge(found)) {
@@ -141,96 +135,16 @@ final class Keeper implements Inquiry.Subject {
     Session running = new Session(parts, entry, base);
     running.start();
     session = running;
-    Thread scrub = Thread.ofPlatform().name("log-scrub").daemon().start(new Scrub(running));
-    // Not on this thread, which must be free to give up the lead when the disk hangs.
-    Thread floor =
-        Thread.ofPlatform().name("log-floor").daemon().start(() -> recordFloor(running, entry));
-    try {
-      watch(running, entry);
-    } catch (IOException
-        | UncheckedIOException
-        | IllegalStateException
-        | IllegalArgumentException e) {
-      running.end(e.toString()); // Ratis throws the last two once its log has closed
-    } finally {
-      running.end("the node is stopping");
-      session = null;
-      close(running);
-      scrub.join();
-      floor.join();
+    if (stopped || order.get() != null) {
+      running.end("the node is stopping, or an operator said to go on");
     }
+    new Watchdog(running, inquiry, this::say).run();
+    session = null;
     Session.Ending ending = running.ending().join();
     if (ending.replacement().isPresent()) {
       parts.folder().replace(ending.replacement());
     }
-    parts.folder().record(entry.starts(), running.floor());
-  }
-
-  private void watch(Session running, Verdict.Enter entry) throws IOException {
-    for (long tick = 0; !stopped && !running.ending().isDone(); tick++) {
-      running.checkHealth();
-      running.lead().tick();
-      boolean leaderless = running.isLeaderless();
-      if (order.get() != null) {
-        running.end("an operator said to go on");
-      } else if (!leaderless) {
-
-        say(running.isBelowFloor() ? "catching up with " + entry.floor() : "");
-      }
-      if (tick == 0 || (leaderless && tick % TICKS_A_SECOND == 0)) {
-        lookAround(running); // the first time, so that the others know of this start
-      }
-      running.rest(Duration.ofMillis(TICK_MILLIS));
-    }
-  }
-
-  /** What was committed is worth a sync a second: it tells later rot from a torn last write. */
-  private void recordFloor(Session running, Verdict.Enter entry) {
-    Position recorded = entry.floor();
-    try {
-      while (running.rest(Duration.ofSeconds(1))) {
-        Position floor = running.floor();
-        if (recorded.isBelow(floor)) {
-          parts.folder().record(entry.starts(), floor);
-          recorded = floor;
-        }
-      }
-    } catch (UncheckedIOException e) {
-      running.end("the log's folder cannot be written: " + e.getMessage());
-    }
-  }
-
-  private void lookAround(Session running) {
-    Futures.listen(
-        onOwnThread(running::standing).thenCompose(inquiry::askAll),
-        guard -> {
-          if (guard.dismissal().isPresent()) {
-            running.end("this node is no longer a voter");
-          } else if (running.isLeaderless() && !running.ending().isDone()) {
-            say(guard.whyNoLeader());
-          }
-        },
-        _ -> {});
-  }
-
-  /** A Ratis that does not close may still write, so nothing but a new process is safe then. */
-  private void close(Session running) throws InterruptedException {
-    say("restarting the log: " + running.ending().join().reason());
-    FutureTask<Boolean> closing =
-        new FutureTask<>(
-            () -> {
-              running.close();
-              return true;
-            });
-    Thread.ofPlatform().name("log-close").daemon().start(closing);
-    try {
-      for (long waited = 0; !closing.isDone() && waited < MAX_CLOSE_MILLIS; waited += 10) {
-        Thread.sleep(10); // counted in steps, so that a pause of the process does not use it up
-      }
-      closing.get(0, MILLISECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      throw new IllegalStateException("Raft did not close", e);
-    }
+    running.recordFloor();
   }
 
   private void say(String text) {
@@ -255,10 +169,10 @@ final class Keeper implements Inquiry.Subject {
     return session()
         .map(
             running ->
-                onOwnThread(
-                    () ->
-                        new Report(
-                            running.standing(), running.lead().roleTowards(asker), askerStarts)))
+                running
+                    .standing()
+                    .thenApply(
+                        it -> new Report(it, running.lead().roleTowards(asker), askerStarts)))
         .orElseGet(() -> Futures.unavailable(waitingFor));
   }
 
@@ -279,18 +193,6 @@ final class Keeper implements Inquiry.Subject {
   @Override
   public void overruled(Verdict.Enter given) {
     order.set(given);
-  }
-
-  private static <T> CompletableFuture<T> onOwnThread(Callable<T> step) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            result.complete(step.call());
-          } catch (Exception e) {
-            result.completeExceptionally(new Unavailable(e.toString()));
-          }
-        });
-    return result;
+    session().ifPresent(running -> running.end("an operator said to go on"));
   }
 }

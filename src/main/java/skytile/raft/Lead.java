@@ -3,23 +3,16 @@ package skytile.raft;
 import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -37,43 +30,28 @@ import skytile.world.Unavailable;
 
 /** What only a leader does. Nothing here blocks its caller. */
 final class Lead {
-  private record Read(long number, long term, long commitIndex, CompletableFuture<Void> done) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(Lead.class);
   private static final long HAND_OVER_MILLIS = 2000;
   private static final long MAX_SILENCE_MILLIS = 2000;
   private static final int MAX_SLOW_TICKS = 20;
 
   private final Session session;
-  private final Machine machine;
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private final Lane lane;
-  private final Set<Replicator> replicators = ConcurrentHashMap.newKeySet();
-  private final Queue<Read> reads = new ArrayDeque<>();
-  private volatile long lastRead;
   private long othersHeld;
   private long flushed;
   private int slowTicks;
 
-  Lead(Session session, Machine machine) {
+  Lead(Session session) {
     this.session = session;
     this.lane = new Lane(session, "log-append");
-    this.machine = machine;
     this.division = session.division();
   }
 
-  void add(Replicator replicator) {
-    replicators.add(replicator);
-  }
-
-  void remove(Replicator replicator) {
-    replicators.remove(replicator);
-  }
-
   CompletableFuture<Position> append(byte[] entry) {
-    long term = term();
+    long term = session.term();
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)
@@ -85,66 +63,12 @@ final class Lead {
             .build();
     return submit(
             () -> {
-              if (term() != term) {
+              if (session.term() != term) {
                 throw new IOException("the lead was lost");
               }
               return ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
             })
         .thenApply(reply -> new Position(term, reply.getLogIndex()));
-  }
-
-  /** Ratis's own quorum read asks nobody if nothing was committed since the last one. */
-  CompletableFuture<Void> confirm() {
-    CompletableFuture<Void> done = new CompletableFuture<>();
-    long term = term();
-    if (!session.leads()) {
-      return Futures.unavailable("this node does not lead");
-    }
-    synchronized (reads) {
-      long number = lastRead + 1;
-      reads.add(new Read(number, term, session.log().getLastCommittedIndex(), done));
-      lastRead = number;
-    }
-    replicators.forEach(Replicator::notifyLogAppender);
-    settleReads();
-    return done;
-  }
-
-  long lastRead() {
-    return lastRead;
-  }
-
-  void settleReads() {
-    List<Runnable> ends = new ArrayList<>();
-    synchronized (reads) {
-      for (Read next; (next = reads.peek()) != null; reads.remove()) {
-        Read read = next;
-        if (!session.leads() || term() != read.term()) {
-          ends.add(() -> read.done().completeExceptionally(new Unavailable("the lead was lost")));
-        } else if (machine.appliedIndex() >= read.commitIndex()
-            && hasMajority(it -> it.confirmedRead() >= read.number())) {
-          ends.add(() -> read.done().complete(null));
-        } else {
-          break;
-        }
-      }
-    }
-    ends.forEach(Runnable::run);
-  }
-
-  private boolean hasMajority(Predicate<Replicator> agrees) {
-    List<RaftPeerId> agreed =
-        new ArrayList<>(
-            replicators.stream().filter(agrees).map(Replicator::getFollowerId).toList());
-    agreed.add(division.getId());
-    RaftConfiguration conf = division.getRaftConf();
-    return isMajority(agreed, conf.getCurrentPeers())
-        && isMajority(agreed, conf.getPreviousPeers());
-  }
-
-  private static boolean isMajority(List<RaftPeerId> agreed, Collection<RaftPeer> voters) {
-    long count = voters.stream().filter(voter -> agreed.contains(voter.getId())).count();
-    return voters.isEmpty() || 2 * count > voters.size();
   }
 
   Report.Role roleTowards(int asker) {
@@ -155,7 +79,8 @@ final class Lead {
     boolean wanted =
         conf.getLogEntryIndex() > session.log().getLastCommittedIndex()
             || conf.getPeer(Protos.id(asker)) != null
-            || replicators.stream().anyMatch(it -> Protos.node(it.getFollowerId()) == asker);
+            || session.quorum().replicators().stream()
+                .anyMatch(it -> Protos.node(it.getFollowerId()) == asker);
     return wanted ? Report.Role.LEADER : Report.Role.LEADER_WITHOUT_ASKER;
   }
 
@@ -206,7 +131,7 @@ final class Lead {
    * synced.
    */
   void tick() {
-    if (!division.getInfo().isLeader() || replicators.isEmpty()) {
+    if (!division.getInfo().isLeader() || session.quorum().replicators().isEmpty()) {
       slowTicks = 0;
       othersHeld = 0;
       return;
@@ -218,9 +143,11 @@ final class Lead {
       slowTicks--;
     }
     flushed = nowFlushed;
-    var ahead = replicators.stream().max(comparingLong(it -> it.getFollower().getMatchIndex()));
+    var ahead =
+        session.quorum().replicators().stream()
+            .max(comparingLong(it -> it.getFollower().getMatchIndex()));
     othersHeld = ahead.map(it -> it.getFollower().getMatchIndex()).orElse(0L);
-    if (!hasMajority(it -> silenceMillis(it) < MAX_SILENCE_MILLIS)) {
+    if (!session.quorum().hasMajority(it -> silenceMillis(it) < MAX_SILENCE_MILLIS)) {
       var _ = handOver(null);
     } else if (slowTicks > MAX_SLOW_TICKS && ahead.isPresent()) {
       LOG.warn("handing over, because this node's disk is slower than its followers'");
@@ -231,10 +158,6 @@ final class Lead {
 
   private static long silenceMillis(Replicator replicator) {
     return replicator.getFollower().getLastRpcResponseTime().elapsedTimeMs();
-  }
-
-  private long term() {
-    return division.getInfo().getCurrentTerm();
   }
 
   private CompletableFuture<RaftClientReply> submit(
@@ -252,6 +175,6 @@ final class Lead {
 
   void close() {
     lane.close();
-    settleReads();
+    session.quorum().settleReads();
   }
 }

@@ -14,7 +14,6 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -79,7 +78,7 @@ final class Machine extends BaseStateMachine {
     parts.highWater().raise(at.term(), at, at);
     parts.feed().apply(at, entry);
     updateLastAppliedTermIndex(at.term(), at.index());
-    session.lead().settleReads();
+    session.quorum().settleReads();
   }
 
   /** Ratis calls this before each sync of the open segment. */
@@ -117,14 +116,14 @@ final class Machine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderReady() {
-    DivisionInfo info = session.division().getInfo();
-    parts.feed().leading(info.getCurrentTerm(), session::leads);
+
+    parts.feed().leading(session.term(), session::leads);
   }
 
   @Override
   public void notifyNotLeader(Collection<TransactionContext> pending) {
     session.inbound().leaderSeen();
     parts.feed().following();
-    session.lead().settleReads();
+    session.quorum().settleReads();
   }
 }

@@ -121,7 +121,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> confirmLead() {
-    return inSession(session -> session.lead().confirm());
+    return inSession(session -> session.quorum().confirm());
   }
 
   @Override

@@ -87,13 +87,13 @@ final class Replicator extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException {
-    session.lead().add(this);
+    session.quorum().add(this);
     try {
       while (isRunning() && !session.ending().isDone()) {
         step();
       }
     } finally {
-      session.lead().remove(this);
+      session.quorum().remove(this);
       restartRound();
     }
   }
@@ -119,7 +119,7 @@ final class Replicator extends LogAppenderBase {
   }
 
   private void beat() {
-    long read = session.lead().lastRead();
+    long read = session.quorum().lastRead();
     long commit = Math.min(getRaftLog().getLastCommittedIndex(), follower.getMatchIndex());
     boolean news = openBeats == 0 && (commit > toldCommit || read > askedRead);
     if (news || System.nanoTime() - beatNanos >= BEAT_NANOS) {
@@ -134,7 +134,7 @@ final class Replicator extends LogAppenderBase {
           reply,
           answer -> {
             confirmedRead = Math.max(confirmedRead, read);
-            session.lead().settleReads();
+            session.quorum().settleReads();
             if (answer.getResult() != SUCCESS && sentIn == round) {
               mismatch(answer);
             }

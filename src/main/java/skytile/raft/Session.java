@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.rejoin.Position;
 import skytile.rejoin.Standing;
 import skytile.rejoin.Verdict;
+import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /**
@@ -42,6 +43,7 @@ final class Session {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Lead lead;
+  private final Quorum quorum;
   private final Inbound inbound;
   private final Object voteLock = new Object();
   private @Nullable RaftStorageMetadata syncedVote;
@@ -62,7 +64,8 @@ final class Session {
             .setStateMachine(machine)
             .build();
     this.division = server.getDivision(group);
-    this.lead = new Lead(this, machine);
+    this.lead = new Lead(this);
+    this.quorum = new Quorum(this, machine);
     this.inbound = new Inbound(this);
   }
 
@@ -88,6 +91,14 @@ final class Session {
 
   Lead lead() {
     return lead;
+  }
+
+  Quorum quorum() {
+    return quorum;
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
   }
 
   Inbound inbound() {
@@ -134,6 +145,12 @@ final class Session {
     return entry.floor().max(parts.highWater().mark().committed());
   }
 
+  Position recordFloor() {
+    Position floor = floor();
+    parts.folder().record(entry.starts(), floor);
+    return floor;
+  }
+
   boolean isBelowFloor() {
     return last().isBelow(floor());
   }
@@ -156,15 +173,19 @@ final class Session {
   }
 
   /** Waits for the sync: a floor set by an entry that a power cut then drops is never reached. */
-  Standing standing() throws InterruptedException {
+  CompletableFuture<Standing> standing() {
+    return CompletableFuture.supplyAsync(this::syncedStanding, Thread::startVirtualThread)
+        .exceptionallyCompose(failure -> Futures.unavailable(Futures.cause(failure).toString()));
+  }
+
+  private Standing syncedStanding() {
     Position floor = floor();
     Position last = last();
-    long term = division.getInfo().getCurrentTerm();
+    long term = term();
     for (int waited = 0; log().getFlushIndex() < last.index(); waited++) {
-      if (waited == MAX_SYNC_WAIT_MILLIS) {
+      if (waited == MAX_SYNC_WAIT_MILLIS || !rest(Duration.ofMillis(1))) {
         throw new Unavailable("the log's disk is slow");
       }
-      Thread.sleep(1);
     }
     int node = parts.settings().self().id();
     return new Standing(
@@ -192,7 +213,7 @@ final class Session {
       end("Raft has closed itself");
       return;
     }
-    boolean unwritten = log().loadMetadata().getTerm() < division.getInfo().getCurrentTerm();
+    boolean unwritten = log().loadMetadata().getTerm() < term();
     unwrittenTermTicks = unwritten ? unwrittenTermTicks + 1 : 0;
     if (unwrittenTermTicks > MAX_UNWRITTEN_TERM_TICKS) {
       end("the term cannot be written");

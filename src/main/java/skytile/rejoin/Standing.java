@@ -17,6 +17,11 @@ public record Standing(
     return !log.equals(Position.NONE);
   }
 
+  /** The same, on a machine that remembers this commit. */
+  public Standing knowing(Position committed) {
+    return new Standing(node, term, log, floor.max(committed), voters, starts);
+  }
+
   public boolean counts(int voter) {
     return voters.stream().anyMatch(each -> each.id() == voter);
   }

@@ -3,6 +3,10 @@ package skytile.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -182,8 +186,12 @@ class RejoinEndToEndTest {
   }
 
   private Reply status(int node) throws Exception {
-    try (Client client = new Client(cluster.endpoints().only(node))) {
-      return client.get("/v1/status", "application/json", Duration.ofSeconds(6));
+    URI url = cluster.local().urls().get(node).resolve("/v1/status");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var reply =
+          http.send(
+              HttpRequest.newBuilder(url).timeout(PATIENCE).build(), BodyHandlers.ofByteArray());
+      return new Reply(url, reply.statusCode(), reply.headers(), reply.body());
     }
   }
 

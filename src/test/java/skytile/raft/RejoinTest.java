@@ -69,6 +69,23 @@ class RejoinTest {
   }
 
   @Test
+  void aCommitThatOneMachineRemembersStopsTheOthersFromGoingOnWithoutIt() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(2);
+      voters.assertNothingLost(0, 1);
+      voters.stop(0, 1);
+      voters.wipe(0);
+      voters.wipe(1);
+      voters.reboot(1);
+      IntStream.range(0, 3).forEach(voters::start);
+
+      voters.assertNoLeader();
+      assertThat(voters.node(1).log().waitingFor()).contains("once reached");
+    }
+  }
+
+  @Test
   void aFollowerThatIsWipedUnderAnIdleLeaderCatchesUpAndCountsAgain() {
     try (Voters voters = new Voters(root, 3)) {
       voters.assertNothingLost(0, 1, 2);
