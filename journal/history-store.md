@@ -71,6 +71,18 @@ Prefetching is `posix_madvise` on a mapping that is never touched, because Java 
 file descriptors. Mapping anew for each call took 45-70 ms an exposure, against 6 ms with one
 mapping a file.
 
+The cold figures above prefetch each shard's objects first, which RocksDB cannot. I expected that to
+matter a great deal. Later, with the machine at a load of 45 to 70, I timed it against plain reads,
+and against advising the rest of a call once one read proved slow (seconds, two runs each):
+
+| cold | prefetch first | plain reads | advice after a slow read |
+| --- | --- | --- | --- |
+| ordinary | 0.40-0.44 | 0.29-0.41 | 0.35-0.36 |
+| crowded | 2.5-2.7 | 2.0-2.2 | 2.5-2.8 |
+
+It gained nothing there. That disk reads 8 MB ahead, where Linux's default is 128 KB, and was being
+shared. A disk with the default was not tried.
+
 The first two exposures in a fresh JVM cost 3 to 10 core-seconds more, until the index walk is
 compiled. A node has to warm these reads before it says that it is ready.
 
