@@ -47,7 +47,7 @@ public final class AlertSource {
    */
   private final SharedCache<Batch, Built> light =
       new SharedCache<>(
-          LIGHT_CACHE_BYTES,
+          () -> LIGHT_CACHE_BYTES,
           built -> 512L + (Recipe.MAX_HEAD_BYTES + 32L) * built.alerts().size(),
           _ -> {});
 

@@ -34,6 +34,7 @@ public final class BlockWriter implements Subscriber {
   private List<ByteBuf> pieces = new ArrayList<>();
   private @Nullable ByteBuf copies;
   private long weight;
+  private long firstAlertId;
   private int count;
   private int length;
   private long completeThrough;
@@ -42,7 +43,7 @@ public final class BlockWriter implements Subscriber {
     this.subscription = subscription;
     this.format = format;
     this.outlet = outlet;
-    outbox = new Outbox(outlet, subscription.spare());
+    outbox = new Outbox(outlet, subscription.memory());
     isSentAsItIs = format instanceof AvroContainer avro && avro.isUncompressed();
     completeThrough = subscription.start().from() - 1;
   }
@@ -93,6 +94,8 @@ public final class BlockWriter implements Subscriber {
       closeCopies();
       pieces.add(slice.get());
       weight += added / SLICE_DISCOUNT;
+    } else if (subscription.memory().isExhausted()) {
+      throw new Unavailable("stalled readers of very large alerts fill this node's memory");
     } else if (tag == 0) {
       window.copy(from, end, extend(added));
     } else {
@@ -101,6 +104,7 @@ public final class BlockWriter implements Subscriber {
         window.copy(row, row + 1, out.put((byte) 0));
       }
     }
+    firstAlertId = count == 0 ? window.alertId(from) : firstAlertId;
     count += end - from;
     length += added;
     if (length >= BLOCK_BYTES) {
@@ -141,11 +145,8 @@ public final class BlockWriter implements Subscriber {
 
   /** Room for this many more copied bytes. */
   private ByteBuffer extend(int bytes) {
-    if (bytes > BLOCK_BYTES * 2 && outbox.isOverdrawn()) {
-      throw new Unavailable("this node has no memory left for copies of very large alerts");
-    }
     if (copies == null) {
-      copies = isSentAsItIs ? outlet.allocator().ioBuffer(bytes) : Unpooled.buffer(bytes);
+      copies = isSentAsItIs ? subscription.memory().buffer(bytes) : Unpooled.buffer(bytes);
     }
     int at = copies.ensureWritable(bytes).writerIndex();
     return copies.writerIndex(at + bytes).internalNioBuffer(at, bytes);
@@ -172,8 +173,14 @@ public final class BlockWriter implements Subscriber {
       byte[] raw = pieces.getFirst().array();
       int alerts = count;
       int bytes = length;
+      Selection selection = subscription.selection();
+      Optional<Lane.BlockKey> key =
+          Optional.of(
+                  new Lane.BlockKey(
+                      format, selection.share(), selection.history(), firstAlertId, count))
+              .filter(_ -> selection.filter().isEmpty());
       outbox.add(
-          subscription.render(bytes, () -> format.block(alerts, raw, bytes)),
+          subscription.lane().render(key, bytes, () -> format.block(alerts, raw, bytes)),
           (long) format.growth() * bytes);
     }
     pieces = new ArrayList<>();

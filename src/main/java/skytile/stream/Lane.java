@@ -2,6 +2,7 @@ package skytile.stream;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
   private record PlanKey(long first, long last, Share share, boolean history) {}
 
+  /** Names a block of an unfiltered stream, whose alerts follow from its first and their count. */
+  record BlockKey(Format format, Share share, boolean history, long firstAlertId, int count) {}
+
   private final Owners owners;
   private final Places places;
   private final Executor executor;
@@ -22,6 +26,7 @@ final class Lane {
   private final @Nullable Lane faster;
   private final SharedCache<PlanKey, Plan> plans;
   private final SharedCache<Batch, Window> windows;
+  private final SharedCache<BlockKey, byte[]> blocks;
   private final Gate listings;
   private final Gate fetches;
   private final Gate renders;
@@ -45,8 +50,13 @@ final class Lane {
     this.budget = budget;
     this.windowBytes = windowBytes;
     this.faster = faster;
-    plans = new SharedCache<>(budget.planCacheBytes(), Plan::heapBytes, _ -> {});
-    windows = new SharedCache<>(budget.windowCacheBytes(), Window::weight, Window::free);
+    plans = new SharedCache<>(budget::heapCacheBytes, Plan::heapBytes, _ -> {});
+    windows =
+        new SharedCache<>(
+            faster == null ? owners.memory()::cacheBytes : budget::windowCacheBytes,
+            Window::weight,
+            Window::free);
+    blocks = new SharedCache<>(budget::heapCacheBytes, block -> 256L + block.length, _ -> {});
     listings = new Gate(Math.max(1, budget.fetches() / 4), executor);
     fetches = new Gate(budget.fetches(), executor);
     fetchedBytes =
@@ -82,8 +92,11 @@ final class Lane {
         : faster.windows.leaseIfPresent(batch).orElseGet(() -> load(batch));
   }
 
-  <T> CompletableFuture<T> render(int bytes, Supplier<T> work) {
-    return renders.run(bytes / windowBytes, () -> CompletableFuture.completedFuture(work.get()));
+  /** Compresses a block or turns it into JSON, once for all who give the same key. */
+  CompletableFuture<byte[]> render(Optional<BlockKey> key, int bytes, Supplier<byte[]> work) {
+    Supplier<CompletableFuture<byte[]>> job =
+        () -> renders.run(bytes / windowBytes, () -> CompletableFuture.completedFuture(work.get()));
+    return key.map(shared -> blocks.get(shared, job)).orElseGet(job);
   }
 
   private SharedCache<Batch, Window>.Lease load(Batch batch) {

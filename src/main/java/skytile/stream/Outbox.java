@@ -7,26 +7,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.world.Futures;
 
 /**
- * One connection's blocks that are being rendered or sent, in order, on its executor. It has room
- * for a small allowance of its own. While its reader waits for rendering, it may borrow from a
- * reserve that the node shares, so that one stream can use many cores.
+ * One connection's blocks that are being rendered or sent, in order, on its executor. It always has
+ * room for one. While the node has memory, it takes enough to keep the socket busy, and to render
+ * on many cores for a reader that is waiting.
  */
 final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
-  private static final int OWN_BYTES = 256 << 10;
+  private static final int OWN_BYTES = 32 << 10;
+  private static final int UNSENT_BYTES = 256 << 10;
   private static final int MOST_BYTES = 12 << 20;
-  private static final int OVERDRAFT_BYTES = 128 << 20;
 
   private record Item(CompletableFuture<List<ByteBuf>> bytes, long weight, boolean wasReady) {}
 
   private final Outlet outlet;
-  private final AtomicLong spare;
+  private final WindowMemory memory;
   private final Queue<Item> items = new ArrayDeque<>();
   private CompletableFuture<?> room = CompletableFuture.completedFuture(null);
   private long held;
@@ -34,25 +33,13 @@ final class Outbox {
   private boolean isSendDue;
   private boolean ending;
 
-  /**
-   * Makes an outbox.
-   *
-   * @param spare the bytes that are left in the node's reserve
-   */
-  Outbox(Outlet outlet, AtomicLong spare) {
+  Outbox(Outlet outlet, WindowMemory memory) {
     this.outlet = outlet;
-    this.spare = spare;
+    this.memory = memory;
   }
 
   CompletableFuture<?> room() {
     return room;
-  }
-
-  /**
-   * Whether the node's connections hold far more than they should, as only huge alerts make them.
-   */
-  boolean isOverdrawn() {
-    return spare.get() < -OVERDRAFT_BYTES;
   }
 
   /** Adds bytes that count as this much memory. What one step adds is written together. */
@@ -122,15 +109,12 @@ final class Outbox {
   }
 
   private void hold(long more) {
-    long borrowed = Math.max(0, held + more - OWN_BYTES) - Math.max(0, held - OWN_BYTES);
     held += more;
-    if (borrowed != 0) {
-      spare.addAndGet(-borrowed);
-    }
+    memory.queue(more);
   }
 
   private void checkRoom() {
-    if (held < OWN_BYTES || (unsent < OWN_BYTES && held < MOST_BYTES && spare.get() > 0)) {
+    if (held < OWN_BYTES || (unsent < UNSENT_BYTES && held < MOST_BYTES && !memory.isTight())) {
       room.complete(null);
     } else if (room.isDone()) {
       room = new CompletableFuture<>();

@@ -43,6 +43,10 @@ final class Owners {
     this.pool = pool;
   }
 
+  WindowMemory memory() {
+    return pool;
+  }
+
   /** Each shard's alerts in the span. Success shows that the span is published. */
   CompletableFuture<List<Rows>> list(Span span, Share share, boolean live) {
     return withMap(

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +18,13 @@ import skytile.world.Futures;
  * may use it.
  */
 final class SharedCache<K, V> {
-  private final long maxWeight;
+  private final LongSupplier maxWeight;
   private final ToLongFunction<V> weigh;
   private final Consumer<V> free;
   private final LinkedHashMap<K, Lease> entries = new LinkedHashMap<>();
   private long weight;
 
-  SharedCache(long maxWeight, ToLongFunction<V> weigh, Consumer<V> free) {
+  SharedCache(LongSupplier maxWeight, ToLongFunction<V> weigh, Consumer<V> free) {
     this.maxWeight = maxWeight;
     this.weigh = weigh;
     this.free = free;
@@ -94,7 +95,7 @@ final class SharedCache<K, V> {
 
   private void evict() {
     for (Iterator<Lease> oldest = entries.values().iterator();
-        weight > maxWeight && oldest.hasNext(); ) {
+        weight > maxWeight.getAsLong() && oldest.hasNext(); ) {
       Lease entry = oldest.next();
       if (entry.holders == 0 && entry.loaded != null) {
         oldest.remove();

@@ -2,7 +2,6 @@ package skytile.stream;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import skytile.cluster.Replicas;
 import skytile.feed.Survey;
 import skytile.world.Scheduler;
@@ -14,16 +13,12 @@ import skytile.world.World;
  * thread may use it.
  */
 public final class Streams {
-  /** What all connections together may hold beyond their own allowances. */
-  private static final long SPARE_BYTES = 128 << 20;
-
   private final World world;
   private final Survey survey;
   private final Owners owners;
   private final Places places;
   private final Lane live;
   private final Lane replay;
-  private final AtomicLong spare = new AtomicLong(SPARE_BYTES);
 
   public Streams(World world, Survey survey, Replicas replicas, StreamLimits limits) {
     this.world = world;
@@ -32,7 +27,7 @@ public final class Streams {
         new Owners(
             replicas,
             survey::map,
-            new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes() / 4));
+            new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes()));
     places = new Places(limits);
     live = new Lane(owners, places, world.workers(), limits.live(), limits.windowBytes(), null);
     replay =
@@ -66,8 +61,8 @@ public final class Streams {
     return survey;
   }
 
-  AtomicLong spare() {
-    return spare;
+  WindowMemory memory() {
+    return owners.memory();
   }
 
   Places places() {

@@ -3,9 +3,7 @@ package skytile.stream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 
@@ -13,6 +11,9 @@ import skytile.world.Scheduler;
 public final class Subscription {
   /** A subscriber that has not reached the newest exposure for this long changes lane. */
   private static final Duration LIVE_FOR = Duration.ofSeconds(60);
+
+  /** A subscriber that comes over from a failed node may have missed this many exposures. */
+  private static final int NEARLY_CURRENT = 2;
 
   private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
@@ -34,7 +35,7 @@ public final class Subscription {
     this.selection = selection;
     this.start = start;
     this.place = place;
-    boolean isCurrent = start.from() >= start.lastPublished();
+    boolean isCurrent = start.from() >= start.lastPublished() - NEARLY_CURRENT;
     caughtUpNanos = streams.loop().nanoTime() - (isCurrent ? 0 : LIVE_FOR.toNanos());
     Futures.whenDone(closed, place::leave);
   }
@@ -114,12 +115,7 @@ public final class Subscription {
     return !streams.loop().hasPassed(LIVE_FOR, caughtUpNanos);
   }
 
-  AtomicLong spare() {
-    return streams.spare();
-  }
-
-  /** Runs work that is too heavy for the subscriber's own executor. */
-  <T> CompletableFuture<T> render(int bytes, Supplier<T> work) {
-    return lane().render(bytes, work);
+  WindowMemory memory() {
+    return streams.memory();
   }
 }

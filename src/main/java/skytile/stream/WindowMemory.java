@@ -8,21 +8,22 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The memory of a node's windows, outside the heap. Connections may borrow slices of it, but of so
- * few windows that stalled readers cannot keep much alive that the caches have dropped. Any thread
- * may use it.
+ * A node's memory for alerts outside the heap, under one budget: what connections hold, the live
+ * cache gives up. Connections may borrow slices of windows, but of so few that stalled readers
+ * cannot keep much alive that the caches have dropped. Any thread may use it.
  */
 final class WindowMemory {
-  /** Chunks of 16 MiB in a few arenas, and no cache for each thread, which would hoard windows. */
+  /** Chunks of 8 MiB in two arenas, and no cache for each thread, which would hoard windows. */
   private static final ByteBufAllocator POOL =
-      new PooledByteBufAllocator(true, 0, 4, 8192, 11, 0, 0, false);
-
-  private static final int MAX_SPARE_WINDOWS = 32;
+      new PooledByteBufAllocator(true, 0, 2, 8192, 10, 0, 0, false);
 
   private final int windowBytes;
-  private final long maxLentBytes;
+  private final long budgetBytes;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong orphanedBytes = new AtomicLong();
 
   /** Windows leave in the order they came, so the pool would free and clear whole chunks. */
   private final Deque<ByteBuf> spare = new ArrayDeque<>();
@@ -31,9 +32,34 @@ final class WindowMemory {
 
   private long lentBytes;
 
-  WindowMemory(int windowBytes, long maxLentBytes) {
+  WindowMemory(int windowBytes, long budgetBytes) {
     this.windowBytes = windowBytes;
-    this.maxLentBytes = maxLentBytes;
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** What is left for the live cache. */
+  long cacheBytes() {
+    return Math.max(budgetBytes / 8, budgetBytes - queuedBytes.get() - orphanedBytes.get());
+  }
+
+  /** Notes a change in what connections have queued. */
+  void queue(long bytes) {
+    queuedBytes.addAndGet(bytes);
+  }
+
+  /** Whether connections have queued so much that each must do with one block. */
+  boolean isTight() {
+    return queuedBytes.get() > budgetBytes / 4;
+  }
+
+  /** Whether they have queued more still, which takes stalled readers of very large alerts. */
+  boolean isExhausted() {
+    return queuedBytes.get() > budgetBytes * 3 / 4;
+  }
+
+  /** A buffer for a connection's own copies, from the pool that dropped windows return to. */
+  ByteBuf buffer(int length) {
+    return POOL.buffer(length);
   }
 
   /** One window's bytes. */
@@ -55,7 +81,7 @@ final class WindowMemory {
       synchronized (WindowMemory.this) {
         if (!isLent) {
           collect();
-          if (lentBytes >= maxLentBytes) {
+          if (lentBytes >= budgetBytes / 4) {
             return Optional.empty();
           }
           isLent = true;
@@ -69,7 +95,9 @@ final class WindowMemory {
     void free() {
       synchronized (WindowMemory.this) {
         isFreed = true;
-        if (!isLent) {
+        if (isLent) {
+          orphanedBytes.addAndGet(bytes.capacity());
+        } else {
           recycle(bytes);
         }
       }
@@ -82,6 +110,7 @@ final class WindowMemory {
     }
     ByteBuf reused;
     synchronized (this) {
+      collect();
       reused = spare.pollLast();
     }
     return new Area(reused != null ? reused : POOL.buffer(windowBytes, windowBytes));
@@ -96,6 +125,7 @@ final class WindowMemory {
         area.isLent = false;
         lentBytes -= area.bytes.capacity();
         if (area.isFreed) {
+          orphanedBytes.addAndGet(-area.bytes.capacity());
           recycle(area.bytes);
         }
       }
@@ -103,7 +133,7 @@ final class WindowMemory {
   }
 
   private void recycle(ByteBuf bytes) {
-    if (bytes.capacity() == windowBytes && spare.size() < MAX_SPARE_WINDOWS) {
+    if (bytes.capacity() == windowBytes && spare.size() < budgetBytes / 32 / windowBytes) {
       spare.addLast(bytes);
     } else {
       bytes.release();

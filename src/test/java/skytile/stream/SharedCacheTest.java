@@ -12,7 +12,7 @@ import skytile.world.Futures;
 class SharedCacheTest {
   private final List<String> freed = new ArrayList<>();
   private final SharedCache<Integer, String> cache =
-      new SharedCache<>(4, String::length, freed::add);
+      new SharedCache<>(() -> 4, String::length, freed::add);
 
   @Test
   void theOldestGoesButNeverUnderALease() {
