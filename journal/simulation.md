@@ -1,0 +1,37 @@
+# The deterministic simulation
+
+## The problem
+
+A test on real processes meets a few dozen faults a minute and cannot repeat a failure. The bugs that we feared
+need three things to coincide, such as a move, a change of leader and a restart.
+
+## The choice
+
+The logic gets its clock, threads, disk and network from interfaces, and the simulation runs up to eight nodes of it
+on one thread. A seed costs about 0.1 core-seconds. Ratis has its own threads and clock, so a model stands in for it;
+the model gives only what `ReplicatedLog` promises, and gives that late.
+
+Each seed leaves out a third of the kinds of fault. With all kinds on, the cluster is mostly down, and little happens.
+
+Only one node at a time may have lost synced bytes. Without that limit a seed soon wipes every replica of a shard,
+and the only thing left to check is that nothing wrong is served.
+
+## What it found
+
+On its first run 87 of 100 seeds failed. The simulated clocks start at any value, as `System.nanoTime` may. The
+heartbeat compared the clock with a field that started at 0, so a node with a negative clock never reported. Linux
+would never have shown it. We spent a while suspecting the model log.
+
+## Can it fail?
+
+It then passed 4,300 seeds straight, which made us doubt it. We planted bugs, and ran 300 seeds against each.
+
+| planted bug | seeds that failed | first sign |
+| --- | --- | --- |
+| no edge margin: only tiles that hold a detection are asked | 267 | the verifier: wrong object |
+| a double append: a slice at a replica's own position is appended again | 13 | the store's invariant |
+| a shard that answers while it is empty | 260 | the verifier: missing alerts |
+| acknowledging before the commit | 39 | `lastSaved` below what was acknowledged |
+| trimming past what is applied, not what is synced | 90 | no progress after healing |
+
+The sixth, no guard on a forgetful voter, lies inside what the model replaces; see `fault-tests.md`.
