@@ -40,3 +40,17 @@ Simple Cone Search has no paging. Cutting its table without a word would be a wr
 1.03 has no mark for an overflow, so a cone that is too large is an error unless the client set `MAXREC`.
 Its first tables were VOTable 1.4, where astropy's validator rejects the old UCDs that the protocol
 demands; they are now 1.1.
+
+## With 100 million objects
+
+Three nodes with one replica of each shard, just bulk-loaded and so in the page cache, at a machine load
+of about 30. `bench ordinary --exposures 30 --look-ups` timed 543 of each kind during ingest, in ms:
+
+| look-up | median | 99th percentile | worst |
+| --- | --- | --- | --- |
+| alert | 10.9 | 46.3 | 114.5 |
+| light curve | 8.2 | 28.4 | 39.6 |
+| cone of 1 arcminute | 8.9 | 36.5 | 72.3 |
+
+That is inside 50 ms, narrowly for alerts. An earlier run, on the shared workers with a small catalog and
+a machine load of 73, missed: 103, 65 and 237 ms. A cold cache was not measured.
