@@ -12,5 +12,7 @@
     </encoder>
   </appender>
   <logger name="skytile" level="${skytile.log:-INFO}"/>
+  <!-- These warn at each retry. The publisher reports a lasting fault once. -->
+  <logger name="org.apache.kafka.clients" level="${skytile.log.libraries:-ERROR}"/>
   <root level="${skytile.log.libraries:-WARN}"><appender-ref ref="stdout"/></root>
 </configuration>

@@ -65,6 +65,12 @@ final class ClusterCommand {
       String why = late.get(node.settings().nodeId());
       say(node, why == null ? "is ready" : "is not ready yet: " + why);
     }
+    Optional<String> kafka = cluster.nodes().getFirst().settings().kafkaBrokers();
+    if (kafka.isPresent()) {
+      String state =
+          cluster.kafkaProblem().map(why -> "is not ready yet: " + why).orElse("is ready");
+      out().println("Kafka at " + kafka.get() + " " + state);
+    }
     out().println("Tokens and addresses: " + cluster.dir().resolve("cluster.json"));
   }
 

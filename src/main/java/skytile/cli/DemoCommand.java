@@ -69,6 +69,13 @@ final class DemoCommand implements Callable<Integer> {
     try (ScratchCluster cluster =
             new ScratchCluster(Path.of(System.getProperty("java.io.tmpdir")), 3, all);
         Client client = cluster.client()) {
+      cluster
+          .local()
+          .node(0)
+          .settings()
+          .kafkaBrokers()
+          .ifPresent(
+              kafka -> out.println("Alerts also go to the Kafka topic 'alerts' at " + kafka));
       Path record = cluster.local().dir().resolve("record");
       try (Recorder recorder = new Recorder(record)) {
         show(play(client, recorder, out), out);

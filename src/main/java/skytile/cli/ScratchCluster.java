@@ -9,7 +9,6 @@ import org.apache.commons.io.file.PathUtils;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.node.LocalCluster;
-import skytile.node.LocalNode;
 import skytile.node.Ports;
 
 /** A cluster in a new folder, which goes with all its data when it is closed, or on Ctrl-C. */
@@ -46,9 +45,7 @@ final class ScratchCluster implements AutoCloseable {
   private synchronized void destroy() {
     try {
       if (Files.exists(cluster.dir())) {
-        for (LocalNode node : cluster.nodes()) {
-          node.kill();
-        }
+        cluster.kill();
         PathUtils.deleteDirectory(cluster.dir());
       }
     } catch (IOException e) {

@@ -23,7 +23,7 @@ import skytile.world.Unavailable;
     exitCodeList = {
       "0:all is well",
       "1:no majority, or no answer",
-      "3:working, but a node is away"
+      "3:working, but a node is away or Kafka is not publishing"
     })
 final class StatusCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
@@ -46,7 +46,8 @@ final class StatusCommand implements Callable<Integer> {
     }
     out.flush();
     boolean whole =
-        status.path("nodes").valueStream().allMatch(n -> n.path("reachable").asBoolean());
+        status.path("nodes").valueStream().allMatch(n -> n.path("reachable").asBoolean())
+            && status.at("/kafka/problem").asText().isEmpty();
     return status.has("error") ? 1 : whole ? 0 : 3;
   }
 
@@ -70,8 +71,20 @@ final class StatusCommand implements Callable<Integer> {
         status.path("lastSaved"), status.path("lastPublished"), status.path("backlog"));
     JsonNode tiles = status.path("tiles");
     out.printf(
-        "shards     %s healthy, %s degraded, %s unavailable%n%n",
+        "shards     %s healthy, %s degraded, %s unavailable%n",
         tiles.path("healthy"), tiles.path("degraded"), tiles.path("unavailable"));
+    JsonNode kafka = status.path("kafka");
+    if (!kafka.isMissingNode()) {
+      out.println(
+          ("kafka      " + kafka.path("state").asText() + "  " + kafka.path("problem").asText())
+              .strip());
+      for (JsonNode topic : kafka.path("topics")) {
+        out.printf(
+            "           %s complete through %s%n",
+            topic.path("name").asText(), topic.path("completeThrough"));
+      }
+    }
+    out.println();
     out.printf(ROW, "node", "address", "zone", "log", "shards", "state");
     for (JsonNode node : status.path("nodes")) {
       String voter = node.path("voter").asBoolean() ? "voter" : "";

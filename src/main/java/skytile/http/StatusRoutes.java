@@ -5,10 +5,13 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.feed.Status;
 import skytile.feed.Survey;
+import skytile.kafka.KafkaStatus;
+import skytile.kafka.Publisher;
 import skytile.ledger.Marks;
 import skytile.lookup.Lookups;
 import skytile.world.Unavailable;
@@ -45,14 +48,16 @@ final class StatusRoutes {
       @JsonUnwrapped Marks marks,
       Optional<Integer> leader,
       List<NodeView> nodes,
-      Status.Tiles tiles) {
-    static StatusView of(Status status, Optional<String> error) {
+      Status.Tiles tiles,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<KafkaStatus> kafka) {
+    static StatusView of(Status status, Optional<String> error, Optional<KafkaStatus> kafka) {
       return new StatusView(
           error,
           status.marks(),
           Optional.of(status.leader()).filter(leader -> leader >= 0),
           status.nodes().stream().map(NodeView::of).toList(),
-          status.tiles());
+          status.tiles(),
+          kafka);
     }
   }
 
@@ -73,12 +78,14 @@ final class StatusRoutes {
 
   private final Survey survey;
   private final Lookups lookups;
+  private final Optional<Publisher> kafka;
   private final Turnstile statusTurns = new Turnstile("status requests", 32);
   private final Turnstile registerTurns = new Turnstile("requests for exposures", 8);
 
-  StatusRoutes(Survey survey, Lookups lookups) {
+  StatusRoutes(Survey survey, Lookups lookups, Optional<Publisher> kafka) {
     this.survey = survey;
     this.lookups = lookups;
+    this.kafka = kafka;
   }
 
   List<Route> routes() {
@@ -92,12 +99,17 @@ final class StatusRoutes {
   }
 
   private Response status() {
+    Optional<CompletableFuture<KafkaStatus>> asked = kafka.map(Publisher::status);
     try {
       Status fresh = statusTurns.pass(() -> Call.await(survey.status()));
-      return Response.json(200, StatusView.of(fresh, Optional.empty()));
+      return Response.json(200, StatusView.of(fresh, Optional.empty(), asked.map(Call::await)));
     } catch (Unavailable why) {
       return Response.json(
-              503, StatusView.of(survey.lastStatus(), Optional.ofNullable(why.getMessage())))
+              503,
+              StatusView.of(
+                  survey.lastStatus(),
+                  Optional.ofNullable(why.getMessage()),
+                  asked.map(Call::await)))
           .withHeader("Retry-After", "1");
     }
   }

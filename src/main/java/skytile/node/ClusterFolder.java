@@ -28,6 +28,7 @@ import skytile.world.BadInput;
  * <pre>
  * cluster.json            for clients: the nodes' URLs and the tokens
  * secrets/                the certificate authority and the tokens
+ * kafka/                  the embedded broker's data and log
  * node-N/node.properties  with node-N/secrets/, all that one node needs
  * </pre>
  */
@@ -190,6 +191,10 @@ public record ClusterFolder(Path dir) {
     if (nodes.getFirst().usesHttps()) {
       json.put("ca", nodes.getFirst().httpsIdentity().ca().toString());
     }
+    nodes.getFirst().kafkaBrokers().ifPresent(brokers -> json.put("kafka", brokers));
+    if (nodes.getFirst().embedsKafka()) {
+      json.put("kafkaPidFile", LocalBroker.pidFile(kafka()).toString());
+    }
     ArrayNode list = json.putArray("nodes");
     for (Settings node : nodes) {
       list.addObject()
@@ -241,6 +246,10 @@ public record ClusterFolder(Path dir) {
         .filter(id -> Files.exists(settingsFile(id)))
         .boxed()
         .toList();
+  }
+
+  Path kafka() {
+    return dir.resolve("kafka");
   }
 
   private Path secrets() {

@@ -1,6 +1,7 @@
 package skytile.node;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import skytile.feed.Status;
@@ -8,6 +9,8 @@ import skytile.feed.Survey;
 import skytile.http.Call;
 import skytile.http.Response;
 import skytile.http.Route;
+import skytile.kafka.KafkaStatus;
+import skytile.kafka.Publisher;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 
@@ -15,6 +18,7 @@ import skytile.world.Unavailable;
 final class Health {
   static final String LIVE = "/healthz";
   static final String READY = "/readyz";
+  static final String KAFKA = "/readyz/kafka";
 
   private static final int STUCK_SECONDS = 10;
 
@@ -22,19 +26,28 @@ final class Health {
   private final Scheduler loop;
   private final Survey survey;
   private final CompletableFuture<?> warm;
+  private final Optional<Publisher> publisher;
   private CompletableFuture<Status> asked =
       CompletableFuture.failedFuture(new Unavailable("not asked yet"));
 
-  Health(int self, Scheduler loop, Survey survey, CompletableFuture<?> warm) {
+  Health(
+      int self,
+      Scheduler loop,
+      Survey survey,
+      CompletableFuture<?> warm,
+      Optional<Publisher> publisher) {
     this.self = self;
     this.loop = loop;
     this.survey = survey;
     this.warm = warm;
+    this.publisher = publisher;
   }
 
   List<Route> routes() {
     return List.of(
-        Route.get(LIVE, _ -> live()).asVital(), Route.get(READY, _ -> ready()).asVital());
+        Route.get(LIVE, _ -> live()).asVital(),
+        Route.get(READY, _ -> ready()).asVital(),
+        Route.get(KAFKA, _ -> kafka()).asVital());
   }
 
   /** It does not depend on other nodes: a restart cures nothing that is wrong with them. */
@@ -57,6 +70,13 @@ final class Health {
             .orElseThrow(() -> new Unavailable("node " + self + " is not a member of the cluster"));
     return answer(
         node.reachable(), node.connected() ? node.waitingFor() : "the leader does not hear it");
+  }
+
+  private Response kafka() {
+    KafkaStatus status =
+        Call.await(publisher.orElseThrow(() -> new Unavailable("Kafka is off")).status());
+    return answer(
+        status.state() == KafkaStatus.State.PUBLISHING, status.state() + ": " + status.problem());
   }
 
   /** However many clients poll, the leader has one question from here at a time. */

@@ -1,5 +1,6 @@
 package skytile.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -34,6 +35,14 @@ final class HeldFile {
     }
     channel.close();
     throw new BadInput(whenTaken);
+  }
+
+  /**
+   * Holds the file, and writes this process's id over the old one, which works on a full disk too.
+   */
+  static FileChannel holdPid(Path file, String whenTaken) throws IOException {
+    FileChannel channel = hold(file, whenTaken);
+    return channel.truncate(channel.write(UTF_8.encode(ProcessHandle.current().pid() + "\n")));
   }
 
   /** Never ask this of a file that this process holds: closing any handle drops a POSIX lock. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -31,6 +32,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final ClusterFolder folder;
   private final List<LocalNode> nodes;
+  private final LocalBroker broker;
   private final List<String> javaOptions;
 
   private LocalCluster(ClusterFolder folder, Lifetime lifetime) throws IOException {
@@ -42,6 +44,7 @@ public final class LocalCluster implements AutoCloseable {
               + dir()
               + " is planned for several machines: start and stop each node on its own");
     }
+    this.broker = new LocalBroker(folder.kafka(), nodes.getFirst().settings());
     this.javaOptions =
         List.of(
             switch (lifetime) {
@@ -111,8 +114,11 @@ public final class LocalCluster implements AutoCloseable {
    */
   public Map<Integer, String> start() throws IOException, InterruptedException {
     folder.describe();
-    List<LocalNode> started = new ArrayList<>();
+    List<LocalProcess> started = new ArrayList<>();
     try {
+      if (nodes.getFirst().settings().embedsKafka() && broker.spawnUnlessRunning(javaOptions)) {
+        started.add(broker);
+      }
       for (LocalNode node : nodes) {
         if (spawnUnlessRunning(node)) {
           started.add(node);
@@ -123,6 +129,9 @@ public final class LocalCluster implements AutoCloseable {
         throw new Unavailable(
             "no node is ready after %d s: %s. They still run; see: skytile status --dir %s"
                 .formatted(PATIENCE.toSeconds(), late, dir()));
+      }
+      if (nodes.getFirst().settings().embedsKafka()) {
+        poll(nodes, Health.KAFKA, WAIT_FOR_THE_REST, left -> left < nodes.size());
       }
       return poll(nodes, Health.READY, WAIT_FOR_THE_REST, left -> left == 0);
     } catch (IOException | InterruptedException | BadInput e) {
@@ -161,6 +170,25 @@ public final class LocalCluster implements AutoCloseable {
 
   public void down() throws IOException, InterruptedException {
     stop(nodes);
+    broker.stop();
+  }
+
+  /** Ends every process as a crash would. */
+  public void kill() throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      node.kill();
+    }
+    broker.kill();
+  }
+
+  /** It runs only if Kafka is embedded. */
+  public LocalBroker broker() {
+    return broker;
+  }
+
+  /** Why Kafka is not being published to at this moment, if it is on and is not. */
+  public Optional<String> kafkaProblem() {
+    return nodes.getFirst().probe(Health.KAFKA);
   }
 
   @Override
@@ -204,12 +232,11 @@ public final class LocalCluster implements AutoCloseable {
       return false;
     }
     Ports.requireFree(node.settings());
-    node.spawn(javaOptions);
+    node.spawn(NodeJvm.command(node.settings(), javaOptions));
     return true;
   }
 
-  private static void await(List<LocalNode> some, String route)
-      throws IOException, InterruptedException {
+  private void await(List<LocalNode> some, String route) throws IOException, InterruptedException {
     Map<Integer, String> late = poll(some, route, PATIENCE, left -> left == 0);
     if (!late.isEmpty()) {
       throw new Unavailable(
@@ -218,13 +245,16 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Asks until few enough nodes fail or time is up, and returns why those fail, by id. */
-  private static Map<Integer, String> poll(
+  private Map<Integer, String> poll(
       List<LocalNode> some, String route, Duration patience, IntPredicate fewEnough)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
     Map<Integer, String> late = new TreeMap<>();
     some.forEach(node -> late.put(node.settings().nodeId(), "not asked"));
     while (true) {
+      if (route.equals(Health.KAFKA)) {
+        broker.requireAlive();
+      }
       for (LocalNode node : some) {
         node.requireAlive();
         late.computeIfPresent(node.settings().nodeId(), (_, _) -> node.probe(route).orElse(null));
@@ -236,12 +266,13 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static void stop(List<LocalNode> some) throws IOException, InterruptedException {
-    for (LocalNode node : some) {
-      node.signalStop();
+  private static void stop(List<? extends LocalProcess> some)
+      throws IOException, InterruptedException {
+    for (LocalProcess process : some) {
+      process.signalStop();
     }
-    for (LocalNode node : some) {
-      node.stop();
+    for (LocalProcess process : some) {
+      process.stop();
     }
   }
 }

@@ -27,9 +27,12 @@ import skytile.http.HttpLimits;
 import skytile.http.HttpServer;
 import skytile.http.MemberRoutes;
 import skytile.http.PublicApi;
+import skytile.http.RegistryRoutes;
 import skytile.http.RejoinRoute;
 import skytile.http.Route;
 import skytile.http.StreamRoutes;
+import skytile.kafka.KafkaSettings;
+import skytile.kafka.Publisher;
 import skytile.lookup.Lookups;
 import skytile.raft.RatisLog;
 import skytile.security.NodeIdentity;
@@ -56,11 +59,13 @@ final class Node {
   private final World world;
   private final RatisLog log;
   private final Services services;
+  private final Optional<Publisher> publisher;
 
   Node(Settings settings, DataFolder data, Consumer<Throwable> onBug) throws IOException {
     this.settings = settings;
     settings.tokens().check();
     Optional<SslContext> https = https();
+    Optional<KafkaSettings> kafka = Wiring.kafka(settings);
     Ports.requireFree(settings);
     Preload.requireNoneUnderWay(data);
     Disk shards = new FolderDisk(data.shards());
@@ -81,6 +86,11 @@ final class Node {
             _ -> log,
             Wiring.services(settings, shards));
     services.start(LoadCheck.start(world, services.survey(), shards));
+    publisher =
+        kafka.map(
+            chosen ->
+                new Publisher(chosen, services.peers(), services.survey(), services.streams()));
+    publisher.ifPresent(Publisher::start);
     world.loop().execute(this::checkCharter);
     new HttpServer(
         settings.listenAt(self.port()), https, settings.tokens(), routes(warm), HttpLimits.DEFAULT);
@@ -117,14 +127,15 @@ final class Node {
     Survey survey = services.survey();
     Lookups lookups = new Lookups(survey, services.replicas(), services.streams(), world.lookups());
     return Stream.of(
-            new Health(settings.nodeId(), world.loop(), survey, warm).routes(),
+            new Health(settings.nodeId(), world.loop(), survey, warm, publisher).routes(),
             List.of(
                 new Meters(registry, settings, world.loop(), survey, services.streams()).route()),
             new MemberRoutes(survey).routes(),
             BackupRoutes.routes(survey, services.replicas()),
             List.of(RejoinRoute.of(log)),
             new StreamRoutes(services.streams()).routes(),
-            PublicApi.routes(survey, lookups))
+            new RegistryRoutes(Wiring.topics(settings)).routes(),
+            PublicApi.routes(survey, lookups, publisher))
         .flatMap(List::stream)
         .toList();
   }

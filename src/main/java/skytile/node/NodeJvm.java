@@ -18,31 +18,40 @@ public final class NodeJvm {
 
   static List<String> command(Settings settings, List<String> options) {
     int memoryMib = settings.get(Setting.MEMORY_MIB);
-    List<String> command =
+    List<String> all =
         new ArrayList<>(
             List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 // The last eighth is for code, thread stacks and the collector.
                 "-Xmx" + memoryMib / 2 + "m",
                 "-Xms" + memoryMib / 2 + "m",
                 "-XX:MaxDirectMemorySize=" + memoryMib * 3 / 8 + "m",
-                "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseG1GC",
                 // In small regions, each large array would start a marking cycle.
                 "-XX:G1HeapRegionSize="
                     + Math.clamp(Integer.highestOneBit(memoryMib / 256), 1, 32)
                     + "m",
                 "-XX:MaxTenuringThreshold=2", // what outlives a request is cached for long
-                "-XX:+UseTransparentHugePages",
+                "-XX:+UseTransparentHugePages"));
+    all.addAll(options);
+    all.addAll(settings.get(Setting.JAVA_OPTIONS));
+    return command(all, NodeMain.class, settings.file());
+  }
+
+  /** A JVM that runs one of this program's classes. */
+  static List<String> command(List<String> options, Class<?> main, Path... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem", // or a busy disk could stall a collection
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Djdk.nio.maxCachedBufferSize=1048576", // or each thread keeps its largest read
                 "-Dlogback.configurationFile=logback-node.xml"));
     command.addAll(options);
-    command.addAll(settings.get(Setting.JAVA_OPTIONS));
-    command.addAll(
-        List.of("-cp", classPath(), NodeMain.class.getName(), settings.file().toString()));
+    command.addAll(List.of("-cp", classPath(), main.getName()));
+    Arrays.stream(arguments).map(Path::toString).forEach(command::add);
     return command;
   }
 

@@ -1,10 +1,6 @@
 package skytile.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -32,10 +28,7 @@ public final class NodeMain {
 
   public static void main(String[] args) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> halt(bug));
-    if (Boolean.getBoolean(DETACH)) {
-      Posix.detach();
-    }
-    Optional.ofNullable(Long.getLong(OWNER)).ifPresent(NodeMain::endWith);
+    obeyLifetime();
     try {
       run(Settings.read(Path.of(args[0])));
     } catch (NoSuchFileException | AccessDeniedException e) {
@@ -49,7 +42,9 @@ public final class NodeMain {
 
   private static void run(Settings settings) throws IOException, InterruptedException {
     Files.createDirectories(settings.path(Setting.RUN_DIR));
-    try (var _ = claimPidFile(settings);
+    try (var _ =
+            HeldFile.holdPid(
+                pidFile(settings), "node " + settings.nodeId() + " is already running");
         DataFolder data = DataFolder.open(settings)) {
       Node node = new Node(settings, data, NodeMain::halt);
       Runtime.getRuntime().addShutdownHook(new Thread(node::standDown, "stand-down"));
@@ -57,13 +52,12 @@ public final class NodeMain {
     }
   }
 
-  /** It overwrites in place, which works on a full disk too. */
-  private static FileChannel claimPidFile(Settings settings) throws IOException {
-    FileChannel file =
-        HeldFile.hold(pidFile(settings), "node " + settings.nodeId() + " is already running");
-    byte[] pid = (ProcessHandle.current().pid() + "\n").getBytes(UTF_8);
-    file.write(ByteBuffer.wrap(pid));
-    return file.truncate(pid.length);
+  /** Outlives the terminal, or ends with its owner, as the system properties say. */
+  static void obeyLifetime() {
+    if (Boolean.getBoolean(DETACH)) {
+      Posix.detach();
+    }
+    Optional.ofNullable(Long.getLong(OWNER)).ifPresent(NodeMain::endWith);
   }
 
   private static void endWith(long owner) {
@@ -78,7 +72,7 @@ public final class NodeMain {
   }
 
   /** State that a bug has touched is not to be trusted, and a restart rebuilds it from the log. */
-  private static void halt(Throwable failure) {
+  static void halt(Throwable failure) {
     boolean mistake = failure instanceof BadInput;
     try {
       if (mistake) {

@@ -32,13 +32,17 @@ public final class Ports {
   static void requireFree(Settings settings) {
     int first = settings.self().port();
     for (int port = first; port < first + Address.PORTS_USED; port++) {
-      try {
-        bind(settings.listenAt(port));
-      } catch (IOException e) {
-        throw new BadInput(
-            "node %d cannot listen on %s port %d: %s"
-                .formatted(settings.nodeId(), settings.get(Setting.LISTEN), port, e.getMessage()));
-      }
+      requireFree("node " + settings.nodeId(), settings.listenAt(port));
+    }
+  }
+
+  static void requireFree(String user, InetSocketAddress address) {
+    try {
+      bind(address);
+    } catch (IOException e) {
+      throw new BadInput(
+          "%s cannot listen on %s port %d: %s"
+              .formatted(user, address.getHostString(), address.getPort(), e.getMessage()));
     }
   }
 

@@ -12,6 +12,8 @@ import java.util.function.Function;
 import org.apache.commons.text.similarity.JaroWinklerSimilarity;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Charter;
+import skytile.exposure.Ids;
+import skytile.kafka.Topic;
 import skytile.world.BadInput;
 
 /**
@@ -25,6 +27,7 @@ public record Setting<T>(
     String key, @Nullable String fallback, String expected, Function<String, T> parser) {
   static final int MAX_NODES = 1000;
 
+  private static final int MAX_TOPICS = 32;
   private static final List<Setting<?>> ALL = new ArrayList<>();
 
   public static final Setting<UUID> CLUSTER_ID = of("cluster-id", null, "a UUID", UUID::fromString);
@@ -58,6 +61,22 @@ public record Setting<T>(
       whole("scrub-mib-per-second", "16", 1, 1 << 16);
   public static final Setting<String> KAFKA =
       of("kafka", "", "'embedded', or HOST:PORT addresses of brokers", Setting::kafka);
+  public static final Setting<List<Topic>> KAFKA_TOPICS =
+      of(
+          "kafka-topics",
+          "",
+          "'NAME: CONDITION' for each of up to "
+              + MAX_TOPICS
+              + " different names, with semicolons between them",
+          Setting::topics);
+  public static final Setting<Integer> KAFKA_PARTITIONS = whole("kafka-partitions", "8", 1, 256);
+  public static final Setting<Long> KAFKA_FROM =
+      of(
+          "kafka-from",
+          "1",
+          "an exposure's id",
+          text -> within(Long.parseLong(text), 1L, Ids.MAX_EXPOSURE));
+  public static final Setting<Path> KAFKA_CLIENT_FILE = path("kafka-client-file", null);
 
   public static final Setting<String> LISTEN = of("listen", "127.0.0.1", "an address", any -> any);
   public static final Setting<Boolean> HTTPS = of("https", null, "true or false", Setting::flag);
@@ -155,6 +174,15 @@ public record Setting<T>(
       case "false" -> false;
       default -> throw new IllegalArgumentException();
     };
+  }
+
+  private static List<Topic> topics(String text) {
+    List<Topic> topics = split(text, ";").stream().map(Topic::parse).toList();
+    if (topics.size() > MAX_TOPICS
+        || topics.stream().map(Topic::name).distinct().count() < topics.size()) {
+      throw new IllegalArgumentException();
+    }
+    return topics;
   }
 
   private static String kafka(String text) {

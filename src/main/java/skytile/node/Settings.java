@@ -149,6 +149,17 @@ public final class Settings {
     return new Tokens(path(Setting.SECRETS_DIR));
   }
 
+  /** Where Kafka is, if it is on. */
+  public Optional<String> kafkaBrokers() {
+    return embedsKafka()
+        ? Optional.of(LocalBroker.address(this).toString())
+        : find(Setting.KAFKA).filter(brokers -> !brokers.isBlank());
+  }
+
+  boolean embedsKafka() {
+    return get(Setting.KAFKA).equals(EMBEDDED_KAFKA);
+  }
+
   static boolean isLoopback(String host) {
     try {
       return host.equals("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
@@ -178,6 +189,9 @@ public final class Settings {
                 .count()
             == 1,
         "nodes lists another node too near " + own + ": a node uses its port and the next two");
+    require(
+        !embedsKafka() || isOnThisMachine(),
+        "kafka=embedded is for a cluster on one machine: give the addresses of your brokers");
     require(tileOwners() > 0, "stream-only-nodes leaves no node to hold tiles");
     require(
         charter().replicas() <= tileOwners(),

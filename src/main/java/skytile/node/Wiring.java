@@ -3,11 +3,16 @@ package skytile.node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import skytile.archive.Contents;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
 import skytile.control.Controller;
+import skytile.kafka.KafkaSettings;
+import skytile.kafka.Topic;
 import skytile.raft.LogSettings;
 import skytile.raft.RatisLog;
 import skytile.stream.StreamLimits;
@@ -58,6 +63,27 @@ public final class Wiring {
             Duration.ofSeconds(settings.get(Setting.FLUSH_SECONDS)),
             settings.get(Setting.SCRUB_MIB_PER_SECOND) * MIB),
         StreamLimits.forHeap(Runtime.getRuntime().maxMemory()));
+  }
+
+  static List<Topic> topics(Settings settings) {
+    return Stream.concat(Stream.of(Topic.ALL_ALERTS), settings.get(Setting.KAFKA_TOPICS).stream())
+        .toList();
+  }
+
+  static Optional<KafkaSettings> kafka(Settings settings) throws IOException {
+    if (settings.kafkaBrokers().isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new KafkaSettings(
+            settings.get(Setting.CLUSTER_ID),
+            settings.kafkaBrokers().orElseThrow(),
+            settings.find(Setting.KAFKA_CLIENT_FILE).isPresent()
+                ? SettingsFile.read(settings.path(Setting.KAFKA_CLIENT_FILE))
+                : Map.of(),
+            topics(settings),
+            settings.get(Setting.KAFKA_PARTITIONS),
+            settings.get(Setting.KAFKA_FROM)));
   }
 
   static ClusterMap firstMap(Settings settings) {

@@ -56,11 +56,19 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void pause(int id) throws IOException, InterruptedException {
-    signal("STOP", id);
+    pause(cluster.node(id));
   }
 
   public void resume(int id) throws IOException, InterruptedException {
-    signal("CONT", id);
+    resume(cluster.node(id));
+  }
+
+  public static void pause(LocalProcess process) throws IOException, InterruptedException {
+    signal("STOP", process);
+  }
+
+  public static void resume(LocalProcess process) throws IOException, InterruptedException {
+    signal("CONT", process);
   }
 
   /** Kills the node if it runs, and returns once it listens again. */
@@ -84,9 +92,7 @@ public final class TestCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try {
-      for (LocalNode node : cluster.nodes()) {
-        node.kill();
-      }
+      cluster.kill();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -102,8 +108,9 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  private void signal(String name, int id) throws IOException, InterruptedException {
-    long pid = cluster.node(id).process().orElseThrow().pid();
+  private static void signal(String name, LocalProcess target)
+      throws IOException, InterruptedException {
+    long pid = target.process().orElseThrow().pid();
     assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor())
         .isZero();
   }

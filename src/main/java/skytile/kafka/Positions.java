@@ -1,0 +1,97 @@
+package skytile.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import skytile.world.BadInput;
+import skytile.world.Unavailable;
+
+/**
+ * The compacted topic that holds each topic's {@link Position}, as JSON. A consumer group's offsets
+ * would not do: brokers forget them after an idle week.
+ */
+final class Positions {
+  static final String TOPIC = "skytile-positions";
+
+  private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration STALL = Duration.ofSeconds(15);
+  private static final ObjectMapper JSON =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  private Positions() {}
+
+  static ProducerRecord<byte[], byte[]> record(String topic, Position position) {
+    byte[] json = JSON.valueToTree(position).toString().getBytes(UTF_8);
+    return new ProducerRecord<>(TOPIC, PARTITION.partition(), topic.getBytes(UTF_8), json);
+  }
+
+  /** Where each topic goes on. Valid only if the earlier publishers have been fenced. */
+  static Map<String, Position> recover(KafkaSettings settings, Topics topics)
+      throws ExecutionException, InterruptedException, IOException {
+    Map<String, TopicDescription> described = topics.provide();
+    Map<String, byte[]> stored = read(settings, topics.end(PARTITION));
+    Map<String, Position> positions = new HashMap<>();
+    for (TopicDescription topic : described.values()) {
+      byte[] json = stored.get(topic.name());
+      Position last = json == null ? null : JSON.readValue(json, Position.class);
+      positions.put(topic.name(), choose(settings, topics, topic, last));
+    }
+    return positions;
+  }
+
+  private static Position choose(
+      KafkaSettings settings, Topics topics, TopicDescription topic, @Nullable Position last)
+      throws ExecutionException, InterruptedException {
+    String topicId = topic.topicId().toString();
+    boolean isKnown = last != null && last.topicId().equals(topicId);
+    if (last != null && isKnown && last.cluster().equals(settings.cluster())) {
+      return last;
+    }
+    if (isKnown || !topics.isEmpty(topic)) {
+      throw new BadInput(
+          "topic '%s' is another cluster's, or its position in '%s' is lost, so alerts could repeat"
+                  .formatted(topic.name(), TOPIC)
+              + " there. Delete the topic to begin it again");
+    }
+    return new Position(
+        settings.cluster(), topicId, topic.partitions().size(), settings.fromExposure() - 1, 0);
+  }
+
+  /**
+   * Reads to the very end of the log. Its stable end could lie before our last commit, behind an
+   * open transaction of someone else's.
+   */
+  private static Map<String, byte[]> read(KafkaSettings settings, long end) {
+    Map<String, byte[]> stored = new HashMap<>();
+    Duration call = Duration.ofMillis(KafkaSettings.CALL_MILLIS);
+    try (Consumer<byte[], byte[]> consumer = settings.consumer()) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seekToBeginning(List.of(PARTITION));
+      long heardNanos = System.nanoTime();
+      while (consumer.position(PARTITION, call) < end) {
+        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
+          stored.put(new String(record.key(), UTF_8), record.value());
+          heardNanos = System.nanoTime();
+        }
+        if (System.nanoTime() - heardNanos > STALL.toNanos()) {
+          throw new Unavailable("topic '" + TOPIC + "' cannot be read to its end");
+        }
+      }
+    }
+    return stored;
+  }
+}

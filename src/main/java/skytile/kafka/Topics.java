@@ -1,0 +1,96 @@
+package skytile.kafka;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes and inspects topics. One that exists already is used as its operator set it up. */
+final class Topics implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
+  private static final int REPLICAS = 3;
+
+  /** Only closed segments are compacted, and every new publisher reads what is left. */
+  private static final int POSITION_SEGMENT_BYTES = 1 << 20;
+
+  private final KafkaSettings settings;
+  private final Admin admin;
+
+  Topics(KafkaSettings settings) {
+    this.settings = settings;
+    admin = settings.admin();
+  }
+
+  /** Makes the topics that are missing, and describes those for alerts. */
+  Map<String, TopicDescription> provide() throws ExecutionException, InterruptedException {
+    List<String> names = settings.topics().stream().map(Topic::name).toList();
+    Set<String> existing = admin.listTopics().names().get();
+    int replicas = Math.min(REPLICAS, admin.describeCluster().nodes().get().size());
+    List<NewTopic> missing =
+        Stream.concat(names.stream(), Stream.of(Positions.TOPIC))
+            .filter(name -> !existing.contains(name))
+            .map(name -> draft(name, replicas))
+            .toList();
+    admin.createTopics(missing).all().get();
+    missing.forEach(made -> LOG.info("made Kafka topic {}, replicas: {}", made.name(), replicas));
+    return admin.describeTopics(names).allTopicNames().get();
+  }
+
+  /** The offset after a partition's last record, committed or not. */
+  long end(TopicPartition partition) throws ExecutionException, InterruptedException {
+    return ends(Stream.of(partition)).getFirst();
+  }
+
+  /** Whether nothing has ever been written to it. */
+  boolean isEmpty(TopicDescription topic) throws ExecutionException, InterruptedException {
+    return ends(
+            topic.partitions().stream()
+                .map(each -> new TopicPartition(topic.name(), each.partition())))
+        .stream()
+        .allMatch(end -> end == 0);
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+
+  private List<Long> ends(Stream<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
+    Map<TopicPartition, OffsetSpec> asked =
+        partitions.collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest()));
+    return admin.listOffsets(asked).all().get().values().stream().map(end -> end.offset()).toList();
+  }
+
+  private NewTopic draft(String name, int replicas) {
+    String inSync = String.valueOf(Math.min(2, replicas));
+    return name.equals(Positions.TOPIC)
+        ? new NewTopic(name, 1, (short) replicas)
+            .configs(
+                Map.of(
+                    TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                    inSync,
+                    TopicConfig.CLEANUP_POLICY_CONFIG,
+                    TopicConfig.CLEANUP_POLICY_COMPACT,
+                    TopicConfig.SEGMENT_BYTES_CONFIG,
+                    String.valueOf(POSITION_SEGMENT_BYTES)))
+        : new NewTopic(name, settings.partitions(), (short) replicas)
+            .configs(
+                Map.of(
+                    TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                    inSync,
+                    TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+                    String.valueOf(KafkaSettings.MAX_RECORD_BYTES)));
+  }
+}

@@ -1,0 +1,147 @@
+package skytile.kafka;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * One producer's transactions, each of some alerts and the positions that they lead to.
+ *
+ * <p>Why each alert is committed once: all of a cluster's producers have one transactional id.
+ * {@link #begin} first fences the earlier ones, which also settles their last transaction, and only
+ * then reads the positions. After any failure this producer is dropped, so a commit of unknown
+ * outcome is never guessed at: the next producer reads what became of it.
+ */
+final class Transactions implements AutoCloseable {
+  /** A consumer reads one transaction while the next is written. It also bounds memory. */
+  private static final int MAX_BYTES = 32 << 20;
+
+  private static final Duration MAX_AGE = Duration.ofSeconds(1);
+
+  private final KafkaSettings settings;
+  private final Progress progress;
+  private final Producer<byte[], byte[]> producer;
+  private final Map<String, Position> positions = new HashMap<>();
+  private final Map<String, Long> lastAlerts = new HashMap<>();
+  private boolean isOpen;
+  private boolean endsAnExposure;
+  private long openedNanos;
+  private long bytes;
+  private int alerts;
+
+  Transactions(KafkaSettings settings, Progress progress) {
+    this.settings = settings;
+    this.progress = progress;
+    producer = settings.producer();
+  }
+
+  /** Takes over from whoever published before. */
+  void begin() throws ExecutionException, InterruptedException, IOException {
+    producer.initTransactions();
+    try (Topics topics = new Topics(settings)) {
+      positions.putAll(Positions.recover(settings, topics));
+    }
+    // A new topic's position is committed before any alert, even an aborted one, is written there.
+    open();
+    commit();
+  }
+
+  Position position(String topic) {
+    return Objects.requireNonNull(positions.get(topic));
+  }
+
+  /** An alert that was refused before goes alone, so that all before it reach the consumers. */
+  void add(Tap.Alert alert) {
+    boolean alone = progress.wasRefused(alert);
+    if (isOpen && (alone || bytes + alert.value().length > MAX_BYTES)) {
+      commit();
+    }
+    open();
+    // What Kafka's Java client does with a key, but over the partitions that there were at first.
+    int partition =
+        Utils.toPositive(Utils.murmur2(alert.key())) % position(alert.topic()).partitions();
+    String topic = alert.topic();
+    long alertId = alert.alertId();
+    var _ =
+        producer.send(
+            new ProducerRecord<>(topic, partition, alert.key(), alert.value()),
+            (_, failure) -> {
+              if (failure != null) {
+                progress.sendFailed(topic, alertId, failure);
+              }
+            });
+    lastAlerts.put(topic, alertId);
+    bytes += alert.value().length;
+    alerts++;
+    if (alone) {
+      commit();
+    }
+  }
+
+  void add(Tap.Completed completed) {
+    open();
+    lastAlerts.remove(completed.topic());
+    positions.put(completed.topic(), position(completed.topic()).completed(completed.exposureId()));
+    endsAnExposure = true;
+  }
+
+  /** With more at hand, as in a backlog of small exposures, one commit serves many. */
+  void commitIfDue(boolean moreAtHand) {
+    if (isOpen
+        && ((endsAnExposure && !moreAtHand)
+            || System.nanoTime() - openedNanos > MAX_AGE.toNanos())) {
+      commit();
+    }
+  }
+
+  /** Leaves an open transaction for the next producer's fencing to abort. */
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+  }
+
+  private void open() {
+    if (!isOpen) {
+      producer.beginTransaction();
+      isOpen = true;
+      openedNanos = System.nanoTime();
+    }
+  }
+
+  private void commit() {
+    lastAlerts.forEach((topic, alertId) -> positions.put(topic, position(topic).after(alertId)));
+    positions.forEach(
+        (topic, position) -> {
+          var _ = producer.send(Positions.record(topic, position));
+        });
+    awaitCommit();
+    progress.committed(positions, alerts);
+    lastAlerts.clear();
+    isOpen = false;
+    endsAnExposure = false;
+    bytes = 0;
+    alerts = 0;
+  }
+
+  /** A commit that timed out is still under way, and may be waited for again. */
+  private void awaitCommit() {
+    for (int waited = 0; ; waited += KafkaSettings.CALL_MILLIS) {
+      try {
+        producer.commitTransaction();
+        return;
+      } catch (TimeoutException slow) {
+        if (waited >= KafkaSettings.TRANSACTION_MILLIS) {
+          throw slow;
+        }
+        progress.failed(slow);
+      }
+    }
+  }
+}
