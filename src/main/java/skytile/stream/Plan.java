@@ -104,6 +104,7 @@ final class Plan {
     private final List<Batch> batches = new ArrayList<>();
     private final Rows.Builder open = new Rows.Builder();
     private long bytes;
+    private int position;
 
     Builder(int recipe, boolean history, int windowBytes) {
       this.recipe = recipe;
@@ -133,7 +134,8 @@ final class Plan {
 
     private void close() {
       if (open.size() > 0) {
-        batches.add(new Batch(open.take(), recipe, history));
+        batches.add(new Batch(open.take(), recipe, history, position));
+        position += batches.getLast().rows().size();
       }
       bytes = 0;
     }
