@@ -9,8 +9,8 @@ import skytile.survey.Survey;
 /**
  * The simulated survey: a visit to each field every four days, then one night without a break. One
  * exposure in a hundred of that night is of the crowded field, so 1,200 hold some 50 million
- * detections. Fields are few, so that their histories are as long as the reference field's and yet
- * fit on one machine's disk.
+ * detections. Fields are few, so that their histories come near the reference field's and yet fit
+ * on one machine's disk.
  */
 final class Night implements Workload {
   private static final int DAYS_BETWEEN_VISITS = 4;
