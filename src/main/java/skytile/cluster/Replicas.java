@@ -35,7 +35,6 @@ public final class Replicas {
         new Patience(Duration.ofSeconds(2), Duration.ofSeconds(30));
   }
 
-  private static final boolean TWO_AT_ONCE = Boolean.getBoolean("skytile.twoAtOnce");
   private static final Duration PAUSE_WHEN_ALL_REFUSE = Duration.ofMillis(50);
 
   private final Scheduler loop;
@@ -149,9 +148,6 @@ public final class Replicas {
             }
           });
       suspicion.watch(node, call, patience.slow(), passOver);
-      if (TWO_AT_ONCE && asked.isEmpty()) {
-        passOver.run();
-      }
       Futures.whenDone(result, () -> call.cancel(false));
       return result;
     }

@@ -37,7 +37,7 @@ public final class Resolver {
   private record Early(long after, ExposureRecord exposure, CompletableFuture<byte[]> objectIds) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
-  private static final int MAX_EXPOSURES = Boolean.getBoolean("skytile.oneByOne") ? 1 : 256;
+  private static final int MAX_EXPOSURES = 256;
   private static final int MAX_DETECTIONS = 100_000;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
 
