@@ -39,13 +39,13 @@ final class Lane {
    */
   Lane(
       Owners owners,
-      Herd herd,
+      Places places,
       Executor executor,
       StreamLimits.Budget budget,
       int windowBytes,
       @Nullable Lane faster) {
     this.owners = owners;
-    this.places = herd.places();
+    this.places = places;
     this.executor = executor;
     this.budget = budget;
     this.windowBytes = windowBytes;
@@ -55,8 +55,7 @@ final class Lane {
         new SharedCache<>(
             faster == null ? owners.memory()::cacheBytes : budget::windowCacheBytes,
             Window::weight,
-            Window::free,
-            faster == null ? herd::distances : () -> _ -> Long.MAX_VALUE);
+            Window::free);
     blocks = new SharedCache<>(budget::heapCacheBytes, block -> 256L + block.length, _ -> {});
     listings = new Gate(Math.max(1, budget.fetches() / 4), executor);
     fetches = new Gate(budget.fetches(), executor);

@@ -32,14 +32,6 @@ final class Places {
     return filters > 0;
   }
 
-  /** The {@link Batch#mark marks} of the streams that have read since then. */
-  synchronized long[] marksSince(long nanos) {
-    return open.stream()
-        .filter(place -> place.mark >= 0 && place.readNanos - nanos >= 0)
-        .mapToLong(place -> place.mark)
-        .toArray();
-  }
-
   /** How many times over a part's alerts are wanted with their histories, replays aside. */
   synchronized double demand(Share share) {
     double sum = 0;
@@ -77,8 +69,6 @@ final class Places {
     private final boolean isFiltered;
     private boolean isReplay;
     private volatile double wanted;
-    private volatile long mark = -1;
-    private volatile long readNanos;
 
     private Place(Selection selection, boolean isReplay) {
       bytes = selection.filter().map(Filter::memoryBytes).orElse(0L);
@@ -96,11 +86,6 @@ final class Places {
 
     void want(double fraction) {
       wanted = fraction;
-    }
-
-    void read(Batch batch, long nowNanos) {
-      mark = batch.mark();
-      readNanos = nowNanos;
     }
 
     void caughtUp() {

@@ -104,7 +104,6 @@ final class Plan {
     private final List<Batch> batches = new ArrayList<>();
     private final Rows.Builder open = new Rows.Builder();
     private long bytes;
-    private int position;
 
     Builder(int recipe, boolean history, int windowBytes) {
       this.recipe = recipe;
@@ -134,8 +133,7 @@ final class Plan {
 
     private void close() {
       if (open.size() > 0) {
-        batches.add(new Batch(open.take(), recipe, history, position));
-        position += batches.getLast().rows().size();
+        batches.add(new Batch(open.take(), recipe, history));
       }
       bytes = 0;
     }

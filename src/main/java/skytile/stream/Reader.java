@@ -47,7 +47,6 @@ final class Reader {
       }
       depth = Math.min(depth, lane.maxReadAhead());
       current = index;
-      subscription.reading(plan.batch(index));
       askFor(plan, Math.max(asked, index + 1), index + 1 + depth);
       asked = Math.max(asked, index + 1 + depth);
     }

@@ -1,9 +1,7 @@
 package skytile.stream;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -14,38 +12,22 @@ import org.jspecify.annotations.Nullable;
 import skytile.world.Futures;
 
 /**
- * Loads each value once for all who want it, and keeps values up to a weight. A value is never
- * freed under a lease, and a failed load is forgotten. Any thread may use it.
+ * Loads each value once for all who want it, and keeps the newest up to a weight. Use does not
+ * renew a value: subscribers pass through in order, so what the last of them has just read is the
+ * least wanted. A value is never freed under a lease, and a failed load is forgotten. Any thread
+ * may use it.
  */
 final class SharedCache<K, V> {
-  private static final int MAX_CANDIDATES = 1024;
-
   private final LongSupplier maxWeight;
   private final ToLongFunction<V> weigh;
   private final Consumer<V> free;
-  private final Supplier<ToLongFunction<K>> waits;
   private final LinkedHashMap<K, Lease> entries = new LinkedHashMap<>();
   private long weight;
 
-  /** Drops the oldest value first. */
   SharedCache(LongSupplier maxWeight, ToLongFunction<V> weigh, Consumer<V> free) {
-    this(maxWeight, weigh, free, () -> _ -> Long.MAX_VALUE);
-  }
-
-  /**
-   * Drops the value that is wanted last, and the oldest of those.
-   *
-   * @param waits tells how long each key will now go unwanted, in any unit
-   */
-  SharedCache(
-      LongSupplier maxWeight,
-      ToLongFunction<V> weigh,
-      Consumer<V> free,
-      Supplier<ToLongFunction<K>> waits) {
     this.maxWeight = maxWeight;
     this.weigh = weigh;
     this.free = free;
-    this.waits = waits;
   }
 
   /** A hold on a value. Each that is given out is released once. */
@@ -112,32 +94,14 @@ final class SharedCache<K, V> {
   }
 
   private void evict() {
-    while (weight > maxWeight.getAsLong()) {
-      Optional<K> victim = wantedLast();
-      if (victim.isEmpty()) {
-        return;
-      }
-      V value = requireNonNull(requireNonNull(entries.remove(victim.get())).loaded);
-      weight -= weigh.applyAsLong(value);
-      free.accept(value);
-    }
-  }
-
-  private Optional<K> wantedLast() {
-    ToLongFunction<K> waitOf = waits.get();
-    K victim = null;
-    long longest = -1;
-    int looked = 0;
-    for (Map.Entry<K, Lease> entry : entries.entrySet()) {
-      if (entry.getValue().holders == 0 && entry.getValue().loaded != null) {
-        long wait = waitOf.applyAsLong(entry.getKey());
-        victim = wait > longest ? entry.getKey() : victim;
-        longest = Math.max(longest, wait);
-        if (longest == Long.MAX_VALUE || ++looked == MAX_CANDIDATES) {
-          break;
-        }
+    for (Iterator<Lease> oldest = entries.values().iterator();
+        weight > maxWeight.getAsLong() && oldest.hasNext(); ) {
+      Lease entry = oldest.next();
+      if (entry.holders == 0 && entry.loaded != null) {
+        oldest.remove();
+        weight -= weigh.applyAsLong(entry.loaded);
+        free.accept(entry.loaded);
       }
     }
-    return Optional.ofNullable(victim);
   }
 }

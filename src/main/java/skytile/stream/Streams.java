@@ -29,10 +29,9 @@ public final class Streams {
             survey::map,
             new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes()));
     places = new Places(limits);
-    Herd herd = new Herd(world.loop(), places);
-    live = new Lane(owners, herd, world.workers(), limits.live(), limits.windowBytes(), null);
+    live = new Lane(owners, places, world.workers(), limits.live(), limits.windowBytes(), null);
     replay =
-        new Lane(owners, herd, world.background(), limits.replay(), limits.windowBytes(), live);
+        new Lane(owners, places, world.background(), limits.replay(), limits.windowBytes(), live);
   }
 
   /**

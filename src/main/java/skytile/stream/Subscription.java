@@ -102,10 +102,6 @@ public final class Subscription {
     place.want(place.wanted() + (passed - place.wanted() * seen) / (seen + MEMORY_ALERTS));
   }
 
-  void reading(Batch batch) {
-    place.read(batch, streams.loop().nanoTime());
-  }
-
   void caughtUp() {
     caughtUpNanos = streams.loop().nanoTime();
     place.caughtUp();

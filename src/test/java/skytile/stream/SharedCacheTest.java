@@ -40,29 +40,6 @@ class SharedCacheTest {
   }
 
   @Test
-  void readersFurtherApartThanTheCacheLoadOnlyTheExcessTwice() {
-    long[] marks = new long[2];
-    List<Integer> loads = new ArrayList<>();
-    SharedCache<Batch, Integer> windows =
-        new SharedCache<>(() -> 80, _ -> 1, _ -> {}, () -> Herd.distances(marks.clone()));
-    Rows rows = new Rows(new long[1], new long[1], new int[1]);
-    for (int step = 0; step < 200; step++) {
-      int position = step % 100;
-      marks[step / 100] = position;
-      marks[0] = step < 100 ? position : 100;
-      var loaded =
-          windows.get(
-              new Batch(rows, 1, true, position),
-              () -> {
-                loads.add(position);
-                return completedFuture(position);
-              });
-      assertThat(loaded).isCompletedWithValue(position);
-    }
-    assertThat(loads).hasSizeBetween(120, 122);
-  }
-
-  @Test
   void aFailureIsNotKept() {
     assertThat(cache.get(1, () -> Futures.unavailable("away"))).isCompletedExceptionally();
     assertThat(cache.get(1, () -> completedFuture("a"))).isCompletedWithValue("a");
