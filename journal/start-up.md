@@ -41,7 +41,8 @@ fits only one build on one JDK, so it can neither ship in the archive nor be mad
 Since no alert waits for one restarting node, it is left to `java-options`.
 
 Huge pages, a full heap from the start and the parallel collector were each tried twice, at a load of 60 to 80. The noise
-was larger than any difference, so G1 stays, for its shorter pauses beside an election timeout.
+was larger than any difference, so G1 stays, for its shorter pauses beside an election timeout. Under streaming load a full
+heap, huge pages and larger regions did cut its pauses, and nodes now use them: see [streaming](streaming.md#the-collector).
 
 ## Stopping is crashing
 
