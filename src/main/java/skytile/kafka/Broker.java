@@ -30,6 +30,11 @@ public final class Broker {
     properties.setProperty(
         "listeners", "PLAINTEXT://%s:%d,CONTROLLER://%s".formatted(host, port, controller));
     properties.setProperty("controller.quorum.voters", "0@" + controller);
+    run(folder, cluster, properties);
+  }
+
+  /** The same for any broker, whose properties lack only its folder. */
+  public static void run(Path folder, UUID cluster, Properties properties) throws IOException {
     properties.setProperty("log.dirs", folder.resolve("data").toString());
     Path file = folder.resolve("server.properties");
     format(file, properties, cluster);
