@@ -71,8 +71,9 @@ final class Postgres {
 
   /** Statements are prepared, and values are binary, from their first use. */
   Connection connect() throws SQLException {
-    String url = "jdbc:postgresql://127.0.0.1:%d/postgres?prepareThreshold=-1&sslmode=disable";
-    return DriverManager.getConnection(url.formatted(port), "peer", password);
+    String url =
+        "jdbc:postgresql://127.0.0.1:" + port + "/postgres?prepareThreshold=-1&sslmode=disable";
+    return DriverManager.getConnection(url, "peer", password);
   }
 
   /** PostgreSQL refuses to run as root. */
