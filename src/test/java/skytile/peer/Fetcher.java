@@ -2,6 +2,7 @@ package skytile.peer;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -40,7 +41,8 @@ final class Fetcher implements AutoCloseable {
 
   /** The partitions are of one topic. */
   Fetcher(int port, List<TopicPartition> partitions, ByteBuffer buffer) throws IOException {
-    this.channel = SocketChannel.open(new InetSocketAddress(Brokers.HOST, port));
+    this.channel =
+        SocketChannel.open(new InetSocketAddress(InetAddress.ofLiteral(Brokers.HOST), port));
     this.channel.socket().setTcpNoDelay(true);
     this.partitions = new ArrayList<>(partitions);
     this.buffer = buffer;
