@@ -100,6 +100,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</argLine>
+          <!-- One test class at a time for each eight cores, since many start a cluster. -->
+          <forkCount>0.125C</forkCount>
         </configuration>
       </plugin>
       <plugin>
