@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import skytile.world.BadInput;
@@ -16,15 +18,24 @@ public final class Ports {
   private static final int LOWEST = 10_000;
   private static final int HIGHEST = 32_000;
 
+  /** One of a node's ports that nothing uses, so holding it open can mark the others as taken. */
+  private static final int SPARE = 5;
+
+  private static final Queue<ServerSocket> CLAIMS = new ConcurrentLinkedQueue<>();
+
   private Ports() {}
 
-  /** A base port with room for this many nodes, all of whose ports were free a moment ago. */
+  /**
+   * A base port with room for this many nodes, all of whose ports were free a moment ago. Until
+   * this process ends, no other that calls this is given them, even while their nodes are down.
+   */
   public static int freeBase(int nodes) {
     int span = nodes * A_NODE;
     return ThreadLocalRandom.current()
         .ints(100, LOWEST / A_NODE, (HIGHEST - span) / A_NODE)
         .map(slot -> slot * A_NODE)
         .filter(base -> IntStream.range(base, base + span).allMatch(Ports::isFreeOnLoopback))
+        .filter(base -> IntStream.range(0, nodes).allMatch(id -> claim(base + id * A_NODE + SPARE)))
         .findFirst()
         .orElseThrow(() -> new BadInput("found no " + span + " free ports in a row"));
   }
@@ -50,6 +61,14 @@ public final class Ports {
     try {
       bind(new InetSocketAddress(InetAddress.ofLiteral(LocalCluster.HOST), port));
       return true;
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+
+  private static boolean claim(int port) {
+    try {
+      return CLAIMS.add(new ServerSocket(port, 1, InetAddress.ofLiteral(LocalCluster.HOST)));
     } catch (IOException inUse) {
       return false;
     }
