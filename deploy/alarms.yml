@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: The backlog is past half of the bound at which exposures are refused.
 
+      - alert: SkytileKafkaStopped
+        expr: max(skytile_kafka_state{state="publishing"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Kafka gets no alerts. "skytile status" says why.
+
       - alert: SkytileNodeAway
         expr: max(skytile_nodes_unreachable > 0)
         for: 2m

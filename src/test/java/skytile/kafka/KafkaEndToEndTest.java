@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import skytile.node.Setting;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -40,9 +41,8 @@ class KafkaEndToEndTest {
 
   @BeforeAll
   static void start() throws Exception {
-    kafka =
-        KafkaCluster.start(
-            dir, 1, Map.of("kafka-from", "" + FIRST, "kafka-topics", "faint: snr < 3"));
+    Path client = Files.writeString(dir.resolve("client.properties"), "transaction.timeout.ms=77000\ntransactional.id=mine\nacks=0\n");
+    kafka = KafkaCluster.start(dir, 1, Map.of("kafka-from", "" + FIRST, "kafka-topics", "faint: snr < 3", "kafka-client-file", client.toString()));
     admin = Admin.create(kafka.access());
   }
 
@@ -136,6 +136,12 @@ class KafkaEndToEndTest {
       again.begin();
       assertThat(again.position("taken").completeThrough()).isZero();
     }
+  }
+
+  @Test
+  void theClientFileTunesTheProducerButCannotUndoItsFencing() throws Exception {
+    String id = "skytile-" + kafka.cluster().local().node(0).settings().get(Setting.CLUSTER_ID);
+    assertThat(admin.describeTransactions(List.of(id)).description(id).get().transactionTimeoutMs()).isEqualTo(77_000);
   }
 
   @Test

@@ -65,6 +65,8 @@ class SettingsTest {
           https               | yes      | true or false
           https-key           | key.pem  | set together
           kafka               | embeded  | 'embedded', or HOST:PORT
+          kafka-topics        | snr > 5  | 'NAME: CONDITION'
+          kafka-topics        | a: snr > 5; a: snr < 5 | 32 different names
           marks-dir           | data/run | outside data-dir
           node-id             | 1        | cannot be given
           """)
