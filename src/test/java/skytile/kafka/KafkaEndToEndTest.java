@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import skytile.node.Setting;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -29,6 +28,7 @@ import skytile.client.Reply;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.exposure.Ids;
+import skytile.node.Setting;
 import skytile.world.BadInput;
 
 class KafkaEndToEndTest {
@@ -41,8 +41,21 @@ class KafkaEndToEndTest {
 
   @BeforeAll
   static void start() throws Exception {
-    Path client = Files.writeString(dir.resolve("client.properties"), "transaction.timeout.ms=77000\ntransactional.id=mine\nacks=0\n");
-    kafka = KafkaCluster.start(dir, 1, Map.of("kafka-from", "" + FIRST, "kafka-topics", "faint: snr < 3", "kafka-client-file", client.toString()));
+    Path client =
+        Files.writeString(
+            dir.resolve("client.properties"),
+            "transaction.timeout.ms=77000\ntransactional.id=mine\nacks=0\n");
+    kafka =
+        KafkaCluster.start(
+            dir,
+            1,
+            Map.of(
+                "kafka-from",
+                "" + FIRST,
+                "kafka-topics",
+                "faint: snr < 3",
+                "kafka-client-file",
+                client.toString()));
     admin = Admin.create(kafka.access());
   }
 
@@ -141,7 +154,8 @@ class KafkaEndToEndTest {
   @Test
   void theClientFileTunesTheProducerButCannotUndoItsFencing() throws Exception {
     String id = "skytile-" + kafka.cluster().local().node(0).settings().get(Setting.CLUSTER_ID);
-    assertThat(admin.describeTransactions(List.of(id)).description(id).get().transactionTimeoutMs()).isEqualTo(77_000);
+    assertThat(admin.describeTransactions(List.of(id)).description(id).get().transactionTimeoutMs())
+        .isEqualTo(77_000);
   }
 
   @Test

@@ -1,0 +1,45 @@
+"""Searches the survey so far for slow outbursts, lists them, and plots the likeliest."""
+
+import argparse
+from pathlib import Path
+
+from matplotlib.figure import Figure
+
+import skytile
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("plots", type=Path, help="a folder for the plots")
+    parser.add_argument("urls", nargs="+", help="the nodes")
+    parser.add_argument("--least", type=float, default=0.5, help="the least outburst score")
+    parser.add_argument("--top", type=int, default=10, help="how many to show")
+    args = parser.parse_args()
+
+    client = skytile.Client(args.urls)
+    first_mjd: dict[int, float] = {}
+    best: dict[int, float] = {}
+    # The nodes filter, and histories are fetched only for the few that are plotted.
+    for alert in client.alerts(
+        from_exposure=1,
+        until_exposure=client.status()["lastPublished"],
+        where=f"isPrimary AND outburst > {args.least}",
+        history=False,
+    ):
+        star = alert["objectId"]
+        first_mjd.setdefault(star, alert["detection"]["mjd"])
+        best[star] = max(best.get(star, 0), alert["outburst"])
+
+    args.plots.mkdir(parents=True, exist_ok=True)
+    print("objectId outburst flaggedMjd")
+    for star in sorted(best, key=lambda star: -best[star])[: args.top]:
+        print(star, f"{best[star]:.3f}", f"{first_mjd[star]:.2f}")
+        figure = Figure(layout="constrained")
+        axes = skytile.plot_light_curve(client.light_curve(star), figure.subplots())
+        axes.axvline(first_mjd[star], color="grey", linestyle=":")
+        axes.set_title(f"object {star}")
+        figure.savefig(args.plots / f"{star}.png")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,24 @@
+"""Reads alerts, light curves and cones from a skytile cluster."""
+
+from .client import Client
+from .errors import NotFound, Refused, SkytileError, Unavailable
+from .parts import read_in_parts
+from .plot import plot_light_curve
+from .records import Alert, Detection, SkyObject
+from .selection import Selection
+from .stream import Stream
+
+__all__ = [
+    "Alert",
+    "Client",
+    "Detection",
+    "NotFound",
+    "Refused",
+    "Selection",
+    "SkyObject",
+    "SkytileError",
+    "Stream",
+    "Unavailable",
+    "plot_light_curve",
+    "read_in_parts",
+]

@@ -1,0 +1,135 @@
+import io
+import json
+import math
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack, cast
+
+import fastavro
+
+from .nodes import Nodes
+from .records import Alert, SkyObject
+from .selection import AnyPath, Selection
+from .stream import Stream
+
+if TYPE_CHECKING:
+    import pandas
+
+T = TypeVar("T")
+
+
+class Client:
+    """A cluster's public interface, on whichever of its nodes answers.
+
+    Args:
+        urls: one node's URL, or several so that one may fail.
+        ca: the PEM certificate to trust for HTTPS, in place of the system's.
+        silence: the seconds that a node may send nothing before another is tried. A stream has a
+            heartbeat every 10.
+        patience: the seconds that all nodes may fail a request before `Unavailable` is raised.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        ca: AnyPath | None = None,
+        silence: float = 15,
+        patience: float = 30,
+    ) -> None:
+        self._urls = [urls] if isinstance(urls, str) else list(urls)
+        self._ca = None if ca is None else str(ca)
+        self._silence = silence
+        self._patience = patience
+        self._nodes = Nodes(self._urls, self._ca, silence)
+
+    @classmethod
+    def local(cls, folder: AnyPath) -> Self:
+        """The cluster that ``skytile cluster up --dir FOLDER`` made."""
+        cluster = json.loads(Path(folder, "cluster.json").read_bytes())
+        return cls([node["url"] for node in cluster["nodes"]], ca=cluster.get("ca"))
+
+    def alerts(
+        self,
+        *,
+        position_file: AnyPath | None = None,
+        part: tuple[int, int] = (0, 1),
+        outage: float = math.inf,
+        **selection: Unpack[Selection],
+    ) -> Stream:
+        """Opens the alert stream. It ends only at ``until_exposure`` or ``until_mjd``.
+
+        Args:
+            position_file: remembers how far you have come, and then overrides the start. An alert
+                counts as handled once you ask for the next, so a crash repeats only that one.
+            part: (i, n) reads one of n disjoint parts.
+            outage: the seconds that an open stream waits for some node to work again.
+        """
+        return Stream(
+            Nodes(self._urls, self._ca, self._silence),
+            selection,
+            part=f"{part[0]}/{part[1]}",
+            position_file=position_file,
+            patience=self._patience,
+            outage=outage,
+        )
+
+    def alert(self, alert_id: int | str) -> Alert:
+        """One alert, as the stream gave it."""
+        container = self._get(f"/v1/alerts/{_id(alert_id)}", fastavro.reader, format="avro")
+        return cast(Alert, next(container))
+
+    def light_curve(self, object_id: int | str) -> "pandas.DataFrame":
+        """All of an object's detections, oldest first. It needs pandas."""
+        import pandas
+
+        def read(body: io.BytesIO) -> pandas.DataFrame:
+            table = pandas.read_csv(body, float_precision="round_trip")
+            return table.astype({"flux": "float32", "fluxErr": "float32"})
+
+        return self._get(f"/v1/objects/{_id(object_id)}", read, format="csv")
+
+    def cone(self, ra: float, dec: float, radius_arcsec: float) -> Iterator[SkyObject]:
+        """The objects whose anchors are in a cone, by rising id."""
+        for found in self._pages("/v1/objects", "objects", ra=ra, dec=dec, radius=radius_arcsec):
+            yield cast(SkyObject, found | {"objectId": int(found["objectId"])})
+
+    def exposures(self) -> Iterator[dict[str, Any]]:
+        """Each saved exposure's id, time, band, count of alerts and footprint."""
+        return self._pages("/v1/exposures", "exposures")
+
+    def status(self) -> dict[str, Any]:
+        """The cluster's progress and health."""
+        return cast(dict[str, Any], self._get("/v1/status", json.load))
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {
+            "urls": self._urls,
+            "ca": self._ca,
+            "silence": self._silence,
+            "patience": self._patience,
+        }
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        Client.__init__(self, **state)
+
+    def _get(self, path: str, read: Callable[[io.BytesIO], T], **query: object) -> T:
+        return self._nodes.request(
+            path, query, lambda answer: read(io.BytesIO(answer.data)), self._patience
+        )
+
+    def _pages(self, path: str, items: str, **query: object) -> Iterator[dict[str, Any]]:
+        while True:
+            page = self._get(path, json.load, **query)
+            yield from page[items]
+            if page["next"] is None:
+                return
+            query["next"] = page["next"]
+
+
+def _id(given: int | str) -> str:
+    """A float is refused: it has lost the id's last digits, and could name a neighbour."""
+    text = str(given)
+    if not (text.isascii() and text.isdigit()):
+        raise ValueError(f"an id is a whole number or its digits, not {given!r}")
+    return text

@@ -1,0 +1,34 @@
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    import pandas
+    from matplotlib.axes import Axes
+
+# Bands differ in marker too, for print and for colour-blind readers.
+_STYLES = {
+    "u": ("tab:purple", "P"),
+    "g": ("tab:green", "o"),
+    "r": ("tab:red", "s"),
+    "i": ("tab:orange", "^"),
+    "z": ("tab:blue", "D"),
+    "y": ("tab:brown", "v"),
+}
+
+
+def plot_light_curve(curve: "pandas.DataFrame", axes: "Axes | None" = None) -> "Axes":
+    """Draws `Client.light_curve`, or a table of an alert's history, with a series for each band."""
+    if axes is None:
+        from matplotlib import pyplot
+
+        _, axes = pyplot.subplots(layout="constrained")
+    for band, (colour, marker) in _STYLES.items():
+        points = curve[curve["band"] == band]
+        if len(points):
+            errors = points["fluxErr"].abs()
+            axes.errorbar(
+                points["mjd"], points["flux"], errors, fmt=marker, color=colour, ms=4, label=band
+            )
+    axes.set(xlabel="MJD", ylabel="difference flux (nJy)")
+    axes.ticklabel_format(axis="x", useOffset=False)
+    axes.legend(title="band")
+    return axes

@@ -1,0 +1,43 @@
+"""What the cluster sends, as plain dictionaries. docs/alerts.md defines each field."""
+
+from typing import Literal, TypedDict
+
+
+class Detection(TypedDict):
+    detectionId: int
+    mjd: float
+    band: Literal["u", "g", "r", "i", "z", "y"]
+    ra: float
+    dec: float
+    flux: float
+    fluxErr: float
+    flags: int
+
+
+class Alert(TypedDict):
+    alertId: int
+    objectId: int
+    exposureId: int
+    detection: Detection
+    isPrimary: bool
+    nHistory: int
+    score: float
+    outburst: float
+    nNights: int
+    firstMjd: float
+    daysSincePrevious: float
+    separationArcsec: float
+    baselineFlux: float
+    peakFlux: float
+    rise30: float
+    rise180: float
+    history: list[Detection]
+
+
+class SkyObject(TypedDict):
+    """An object's anchor, and its distance from the centre of a cone."""
+
+    objectId: int
+    ra: float
+    dec: float
+    separationArcsec: float

@@ -1,0 +1,70 @@
+"""Which alerts a stream carries."""
+
+import csv
+import io
+import os
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TypeAlias, TypedDict
+
+AnyPath: TypeAlias = str | os.PathLike[str]
+Cones: TypeAlias = Iterable[tuple[float, float, float]]
+
+
+class Selection(TypedDict, total=False):
+    """The keywords that choose alerts. With no start, a stream begins with the next exposure."""
+
+    from_exposure: int | None
+    from_mjd: float | None
+    after: int | None
+    """The id of the alert to go on after."""
+    until_exposure: int | None
+    until_mjd: float | None
+    where: str | None
+    """An SQL condition, such as ``snr > 10 AND band = 'r'``."""
+    watchlist: AnyPath | bytes | Cones | None
+    """A CSV or Avro file, its bytes, or (ra, dec, radius in arcsec) for each cone."""
+    region: AnyPath | bytes | None
+    """A MOC's file, or its bytes."""
+    history: bool
+    """False leaves each alert's history empty, which is many times faster to read."""
+
+
+STARTS = ("from", "fromMjd", "after")
+
+_PARAMETERS = {
+    "from_exposure": "from",
+    "from_mjd": "fromMjd",
+    "after": "after",
+    "until_exposure": "until",
+    "until_mjd": "untilMjd",
+    "where": "where",
+}
+
+
+def query_of(selection: Selection) -> dict[str, object]:
+    unknown = selection.keys() - Selection.__optional_keys__
+    if unknown:
+        raise TypeError(
+            f"unknown keywords {sorted(unknown)}; there are {sorted(Selection.__optional_keys__)}"
+        )
+    query = {name: selection.get(key) for key, name in _PARAMETERS.items()}
+    query["history"] = "true" if selection.get("history", True) else "false"
+    return {name: value for name, value in query.items() if value is not None}
+
+
+def files_of(selection: Selection) -> dict[str, bytes]:
+    sources = {"watchlist": selection.get("watchlist"), "region": selection.get("region")}
+    return {name: _read(source) for name, source in sources.items() if source is not None}
+
+
+def _read(source: AnyPath | bytes | Cones) -> bytes:
+    if isinstance(source, bytes):
+        return source
+    if isinstance(source, str | os.PathLike):
+        return Path(source).read_bytes()
+    text = io.StringIO()
+    table = csv.writer(text)
+    table.writerow(("ra", "dec", "radius"))
+    table.writerows(source)
+    return text.getvalue().encode()

@@ -1,0 +1,120 @@
+"""The alert stream, carried on across cuts, silence and restarts."""
+
+import time
+from collections.abc import Generator, Iterator
+from contextlib import ExitStack
+from typing import IO, Any, NamedTuple, Self, cast
+
+import fastavro
+import urllib3
+
+from .nodes import CUTS, Nodes
+from .position import Position, PositionFile
+from .records import Alert
+from .selection import STARTS, AnyPath, Selection, files_of, query_of
+
+_EXPOSURE_SHIFT = 28
+_PAUSE_AFTER_CUT_SECONDS = 0.1
+_SYNC_SECONDS = 1.0
+
+
+class _Connection(NamedTuple):
+    response: urllib3.BaseHTTPResponse
+    records: Iterator[Any]
+    start: int
+
+
+def _begin(response: urllib3.BaseHTTPResponse) -> _Connection:
+    """The first record is word of progress, which names the exposure before the start."""
+    records: Iterator[Any] = fastavro.reader(cast(IO[bytes], response))
+    return _Connection(response, records, next(records)["completeThrough"] + 1)
+
+
+class Stream(Iterator[Alert]):
+    """Each wanted alert once and in order, from whichever node works. See `Client.alerts`."""
+
+    def __init__(
+        self,
+        nodes: Nodes,
+        selection: Selection,
+        *,
+        part: str,
+        position_file: AnyPath | None,
+        patience: float,
+        outage: float,
+    ) -> None:
+        self._nodes = nodes
+        self._outage = outage
+        self._query = query_of(selection) | {"part": part, "progress": "true"}
+        self._files = files_of(selection)
+        self._file = None if position_file is None else PositionFile(position_file, part)
+        self._position = self._file.found if self._file else None
+        self._synced = float("-inf")
+        self._alerts = self._read(patience)
+        next(self._alerts)  # connects, so that a mistake shows here and a live start is now
+
+    def __next__(self) -> Alert:
+        return cast(Alert, next(self._alerts))
+
+    def close(self) -> None:
+        self._alerts.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _read(self, patience: float) -> Generator[Alert | None, None, None]:
+        with ExitStack() as held:
+            if self._file:
+                held.callback(self._file.close)
+            connection = self._connect(patience)
+            held.callback(lambda: connection.response.close())  # whichever is then the last
+            yield None
+            while True:
+                try:
+                    yield from self._follow(connection)
+                    if "until" in self._query or "untilMjd" in self._query:
+                        return
+                    self._nodes.pass_over("an endless stream ended")
+                except CUTS as cut:
+                    self._nodes.pass_over(cut)
+                connection.response.close()
+                time.sleep(_PAUSE_AFTER_CUT_SECONDS)
+                connection = self._connect(self._outage)
+
+    def _connect(self, patience: float) -> _Connection:
+        query = self._query
+        if self._position:
+            query = query | dict.fromkeys(STARTS) | {self._position.name: self._position.value}
+        connection = self._nodes.request("/v1/alerts", query, _begin, patience, self._files)
+        if not any(name in query for name in STARTS):
+            self._reach(Position("from", connection.start))
+            self._sync()
+        return connection
+
+    def _follow(self, connection: _Connection) -> Iterator[Alert]:
+        # Word of an earlier exposure than this is a mere heartbeat, and must not move us back.
+        unfinished = connection.start
+        for record in connection.records:
+            if "alertId" in record:
+                alert_id = record["alertId"]
+                yield record
+                unfinished = alert_id >> _EXPOSURE_SHIFT
+                self._reach(Position("after", alert_id))
+            else:
+                if record["completeThrough"] >= unfinished:
+                    unfinished = record["completeThrough"] + 1
+                    self._reach(Position("from", unfinished))
+                self._sync()
+
+    def _reach(self, position: Position) -> None:
+        self._position = position
+        if self._file:
+            self._file.write(position)
+
+    def _sync(self) -> None:
+        if self._file and time.monotonic() - self._synced >= _SYNC_SECONDS:
+            self._file.sync()
+            self._synced = time.monotonic()

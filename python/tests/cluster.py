@@ -1,0 +1,122 @@
+"""A real cluster of three nodes and a Kafka broker, and the faults that a test can deal it."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import fastavro
+import requests
+
+ROOT = Path(__file__).parents[2]
+NODES = 3
+SETTINGS = ["kafka=embedded", "warm-up=false", "memory-mib=1024", "marks-dir=marks"]
+
+
+def free_ports(count):
+    while True:
+        base = random.randrange(10_000, 32_000, 10)
+        with ExitStack() as held:
+            try:
+                for port in range(base, base + count):
+                    held.enter_context(socket.create_server(("127.0.0.1", port)))
+            except OSError:
+                continue
+        return base
+
+
+class Cluster:
+    def __init__(self, folder):
+        self.folder = folder
+        settings = [f"--set={setting}" for setting in SETTINGS]
+        self.run("up", f"--nodes={NODES}", f"--base-port={free_ports(10 * NODES)}", *settings)
+        self.described = json.loads((folder / "cluster.json").read_text())
+        self.urls = [node["url"] for node in self.described["nodes"]]
+        self.last = 0
+        self.mjd = 61_000.0
+        self.away = set()
+
+    def run(self, *words):
+        subprocess.run([ROOT / "skytile", "cluster", *words, "--dir", self.folder], check=True)
+
+    def working_url(self):
+        return next(url for node, url in enumerate(self.urls) if node not in self.away)
+
+    def save(self, rows, band="r", days=0.001):
+        """Saves (ra, dec, flux, fluxErr) rows as the next exposure, and gives their alerts' ids."""
+        self.last += 1
+        self.mjd += days
+        table = "ra,dec,flux,fluxErr\n" + "".join(",".join(map(str, row)) + "\n" for row in rows)
+        token = self.described["ingestToken"]
+        while True:
+            answer = requests.put(
+                f"{self.working_url()}/v1/exposures/{self.last}",
+                params={"mjd": self.mjd, "band": band},
+                headers={"Authorization": f"Bearer {token}", "Content-Type": "text/csv"},
+                data=table,
+            )
+            if answer.status_code not in (429, 503):
+                answer.raise_for_status()
+                return [(self.last << 28) + row for row in range(len(rows))]
+            time.sleep(0.1)
+
+    def status(self, wanted=lambda _: True):
+        while True:
+            answer = requests.get(f"{self.working_url()}/v1/status")
+            if answer.ok and wanted(answer.json()):
+                return answer.json()
+            time.sleep(0.05)
+
+    def await_published(self):
+        self.status(lambda status: status["lastPublished"] == self.last)
+
+    def streamed(self, first, **query):
+        """The alerts from an exposure to the last, as stock libraries read them."""
+        query |= {"from": first, "until": self.last}
+        with requests.get(f"{self.working_url()}/v1/alerts", params=query, stream=True) as answer:
+            return list(fastavro.reader(answer.raw))
+
+    @contextmanager
+    def killed(self, node):
+        with self._without(node, signal.SIGKILL):
+            yield
+
+    @contextmanager
+    def paused(self, node):
+        with self._without(node, signal.SIGSTOP):
+            try:
+                yield
+            finally:
+                self._signal(node, signal.SIGCONT)
+
+    @contextmanager
+    def _without(self, node, blow):
+        self._signal(node, blow)
+        self.away.add(node)
+        try:
+            yield
+        finally:
+            self.away.remove(node)
+            self.run("up")
+
+    def _signal(self, node, which):
+        os.kill(int(Path(self.described["nodes"][node]["pidFile"]).read_text()), which)
+
+
+def field(seed, size):
+    """Stars that are scattered over the sky, and so far apart."""
+    chance = random.Random(seed)
+    return [
+        (chance.uniform(0, 360), chance.uniform(-80, -5), chance.uniform(10, 400), 10)
+        for _ in range(size)
+    ]
+
+
+def text(alerts):
+    """For comparing alerts, as NaN equals nothing."""
+    return [repr(alert) for alert in alerts]

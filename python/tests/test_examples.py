@@ -1,0 +1,51 @@
+import random
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing
+
+from cluster import ROOT, field
+
+EXAMPLES = ROOT / "python" / "examples"
+
+
+def test_the_trigger_neither_repeats_nor_misses_across_its_crashes(cluster, tmp_path):
+    cluster.await_published()
+    queue = tmp_path / "queue.db"
+    command = [sys.executable, EXAMPLES / "trigger.py", queue, *cluster.urls]
+    chance, wanted, announced = random.Random(1), [], []
+    for life in range(6):
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as trigger:
+            try:
+                assert trigger.stdout.readline() == "listening\n"
+                for _ in range(chance.randrange(1, 9) if life else 0):
+                    announced.append(trigger.stdout.readline())
+            finally:
+                trigger.kill()
+            announced += trigger.stdout.readlines()
+        stars = field(100 + life, 100)
+        ids = cluster.save(stars)
+        wanted += [alert_id for alert_id, star in zip(ids, stars, strict=True) if star[2] > 200]
+    announced += subprocess.check_output(
+        [*command, f"--until={cluster.last}"], text=True
+    ).splitlines()[1:]
+
+    with closing(sqlite3.connect(queue)) as requests:
+        assert [row[0] for row in requests.execute("SELECT alertId FROM requests")] == wanted
+    assert len({line.split()[1] for line in announced}) == len(announced)
+
+
+def test_the_hunt_finds_a_slow_riser_among_flares_and_steady_stars(cluster, tmp_path):
+    chance = random.Random(2)
+    for night in range(70):
+        riser = 2000 * 10 ** (0.4 * 3 * min(1, max(0, night - 45) / 20))
+        flare = 40_000 if night in (30, 60) else 2000
+        stars = enumerate([riser, flare, 2000])
+        ids = cluster.save([(80 + i, 20, chance.gauss(flux, 50), 50) for i, flux in stars], days=4)
+    riser = next(a["objectId"] for a in cluster.streamed(cluster.last) if a["alertId"] == ids[0])
+    cluster.await_published()
+
+    command = [sys.executable, EXAMPLES / "outburst_hunt.py", tmp_path, *cluster.urls]
+    _, *found = subprocess.check_output(command, text=True).splitlines()
+    assert [line.split()[0] for line in found] == [str(riser)]
+    assert (tmp_path / f"{riser}.png").read_bytes().startswith(b"\x89PNG")

@@ -1,0 +1,71 @@
+"""The libraries that astronomers already have, without this package."""
+
+import confluent_kafka
+import fastavro
+import pytest
+import pyvo
+import requests
+import urllib3
+from confluent_kafka.schema_registry import SchemaRegistryClient
+from confluent_kafka.schema_registry.avro import AvroDeserializer
+
+from cluster import field, text
+
+
+def test_fastavro_gets_a_lone_alert_at_once_and_raises_at_a_cut(cluster):
+    cluster.await_published()
+    with requests.get(f"{cluster.urls[1]}/v1/alerts", stream=True, timeout=30) as response:
+        alerts = fastavro.reader(response.raw)
+        (alert_id,) = cluster.save(field(10, 1))
+        assert next(alerts)["alertId"] == alert_id
+        with cluster.killed(1), pytest.raises(urllib3.exceptions.ProtocolError):
+            next(alerts)
+
+
+def test_pyvo_runs_a_cone_search(cluster):
+    ids = cluster.save([(359.999, 30, 50, 5), (0.002, 30, 50, 5), (0.02, 30, 50, 5)])
+    objects = {alert["alertId"]: alert["objectId"] for alert in cluster.streamed(cluster.last)}
+    table = pyvo.dal.conesearch(f"{cluster.urls[0]}/v1/scs", pos=(0, 30), radius=0.01).to_table()
+    assert {int(found) for found in table["objectId"]} == {objects[ids[0]], objects[ids[1]]}
+
+
+def test_confluent_kafka_reads_what_the_stream_gives_though_the_publisher_is_killed(cluster):
+    for _ in range(3):
+        cluster.save(field(11, 4000))
+    publisher = cluster.status()["leader"]
+    cluster.save(field(11, 4000))
+    with cluster.killed(publisher):
+        cluster.save(field(11, 4000))
+    cluster.status(
+        lambda status: [cluster.last] == [t["completeThrough"] for t in status["kafka"]["topics"]]
+    )
+
+    consumer = confluent_kafka.DeserializingConsumer(
+        {
+            "bootstrap.servers": cluster.described["kafka"],
+            "group.id": "test",
+            "auto.offset.reset": "earliest",
+            "isolation.level": "read_committed",
+            "enable.partition.eof": True,
+            "key.deserializer": lambda key, _: int.from_bytes(key, "big"),
+            "value.deserializer": AvroDeserializer(SchemaRegistryClient({"url": cluster.urls[0]})),
+        }
+    )
+    consumer.subscribe(["alerts"])
+    got, ended = [], set()
+    while len(ended) < 8:
+        try:
+            if (message := consumer.poll(1)) is not None:
+                assert message.key() == message.value()["objectId"]
+                got.append(message.value())
+        except confluent_kafka.error.ConsumeError as error:
+            if error.code != confluent_kafka.KafkaError._PARTITION_EOF:
+                raise
+            ended.add(error.kafka_message.partition())
+    consumer.close()
+
+    def by_object(alerts):
+        return text(sorted(alerts, key=lambda alert: alert["objectId"]))  # keeps each one's order
+
+    assert len(got) >= 20_000
+    assert by_object(got) == by_object(cluster.streamed(1))
