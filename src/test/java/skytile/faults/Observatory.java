@@ -1,0 +1,113 @@
+package skytile.faults;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import skytile.client.Client;
+import skytile.client.Endpoints;
+import skytile.client.Outcome;
+import skytile.client.Subscription;
+import skytile.client.Upload;
+import skytile.verify.Audit;
+import skytile.verify.Recorder;
+
+/**
+ * Everybody who uses a cluster during a fault test: a telescope, full, parted and filtered
+ * subscribers, and people who look things up. All that they send and get is recorded or checked.
+ */
+final class Observatory implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /** When an exposure first set out, and when it was acknowledged. */
+  record Receipt(long exposureId, Instant sent, Instant saved) {}
+
+  /** {@code broken} is empty if every promise was kept. */
+  record Verdict(Audit audit, List<Receipt> receipts, long lookUps, List<String> broken) {}
+
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<Receipt> receipts = new CopyOnWriteArrayList<>();
+  private final AtomicLong acknowledged = new AtomicLong();
+  private final Path record;
+  private final Client client;
+  private final Recorder recorder;
+  private final Readers readers;
+  private final Future<?> telescope;
+  private volatile boolean ending;
+
+  Observatory(Endpoints endpoints, Path record, LongFunction<Upload> uploads, Duration cadence)
+      throws IOException {
+    this.record = record;
+    client = new Client(endpoints);
+    recorder = new Recorder(record);
+    Subscription all = Subscription.live().with("from", 1);
+    recorder.listen(client, Selections.FULL, all);
+    recorder.listen(client, "part-0", all.with("part", "0/2").startingOn(1));
+    recorder.listen(client, "part-1", all.with("part", "1/2").startingOn(2));
+    int node = 3;
+    for (Selections.Choice choice : Selections.CHOICES) {
+      recorder.listen(client, choice.name(), all.with("where", choice.where()).startingOn(node++));
+    }
+    readers = new Readers(endpoints, acknowledged::get);
+    telescope = threads.submit(() -> observe(uploads, cadence));
+  }
+
+  long acknowledged() {
+    return acknowledged.get();
+  }
+
+  /** Declares a time without a majority. */
+  void outage(Instant from, Instant until) {
+    recorder.outage(from, until);
+  }
+
+  /** Stops the telescope, lets the subscribers catch up, and judges the record. */
+  Verdict finish() throws Exception {
+    ending = true;
+    telescope.get();
+    recorder.finish(client, PATIENCE);
+    List<String> broken = new ArrayList<>(readers.finish());
+    Future<List<String>> misfiltered = threads.submit(() -> Selections.mistakes(record));
+    Audit audit = Audit.of(record, 2);
+    audit.findings().broken().forEach(promise -> broken.add(promise.toString()));
+    broken.addAll(misfiltered.get());
+    if (audit.worstWaitSeconds() > 60) {
+      broken.add("an exposure waited " + audit.worstWaitSeconds() + " s");
+    }
+    return new Verdict(audit, receipts, readers.answers(), broken);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    readers.close();
+    recorder.close();
+    client.close();
+  }
+
+  /** A telescope that falls behind sends what it has queued as fast as it is taken. */
+  private long observe(LongFunction<Upload> uploads, Duration cadence) throws Exception {
+    long startNanos = System.nanoTime();
+    for (long id = 1; !ending; id++) {
+      Upload upload = uploads.apply(id);
+      TimeUnit.NANOSECONDS.sleep(startNanos + id * cadence.toNanos() - System.nanoTime());
+      Instant sent = Instant.now();
+      Outcome outcome = recorder.save(client, upload, PATIENCE);
+      if (!(outcome instanceof Outcome.Saved)) {
+        throw new AssertionError("exposure " + id + " was not saved: " + outcome);
+      }
+      receipts.add(new Receipt(id, sent, Instant.now()));
+      acknowledged.set(id);
+    }
+    return acknowledged.get();
+  }
+}

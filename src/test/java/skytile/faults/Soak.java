@@ -1,0 +1,48 @@
+package skytile.faults;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import skytile.client.Endpoints;
+import skytile.survey.Plan;
+import skytile.survey.Survey;
+import skytile.survey.Uploads;
+
+/**
+ * Puts a new cluster under a full-size load while somebody else deals it faults, and judges the
+ * record. One exposure in twelve is crowded. The arguments are the cluster's folder, a folder for
+ * the record, a seed, and the milliseconds between exposures. It ends once the record's folder has
+ * a file named {@code stop}.
+ */
+public final class Soak {
+  private Soak() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Endpoints endpoints = Endpoints.ofDirectory(Path.of(arguments[0]));
+    Path record = Path.of(arguments[1]);
+    Survey survey = new Survey(new Plan(Long.parseLong(arguments[2]), 40_000, 24, 2, 24, 3, false));
+    Duration cadence = Duration.ofMillis(Long.parseLong(arguments[3]));
+    Observatory.Verdict verdict;
+    try (Observatory observatory =
+        new Observatory(
+            endpoints, record, id -> Uploads.avro(survey.observe(id).exposure()), cadence)) {
+      while (!Files.exists(record.resolve("stop"))) {
+        Thread.sleep(200);
+      }
+      verdict = observatory.finish();
+    }
+    System.out.println("exposure,sentMillis,savedMillis,waitSeconds");
+    for (Observatory.Receipt receipt : verdict.receipts()) {
+      System.out.printf(
+          "%d,%d,%d,%s%n",
+          receipt.exposureId(),
+          receipt.sent().toEpochMilli(),
+          receipt.saved().toEpochMilli(),
+          verdict.audit().waitSeconds().get(receipt.exposureId()));
+    }
+    System.out.printf(
+        "%s%n%,d look-ups answered; broken: %s%n",
+        verdict.audit(), verdict.lookUps(), verdict.broken());
+    System.exit(verdict.broken().isEmpty() ? 0 : 1);
+  }
+}
