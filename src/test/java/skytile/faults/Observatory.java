@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -61,7 +62,11 @@ final class Observatory implements AutoCloseable {
     telescope = threads.submit(() -> observe(uploads, cadence));
   }
 
-  long acknowledged() {
+  /** The last exposure that was saved. Throws if the telescope has been refused. */
+  long acknowledged() throws InterruptedException, ExecutionException {
+    if (telescope.isDone()) {
+      telescope.get();
+    }
     return acknowledged.get();
   }
 

@@ -1,0 +1,70 @@
+package skytile.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.node.LocalNode;
+import skytile.node.TestCluster;
+import skytile.survey.Plan;
+import skytile.survey.Survey;
+import skytile.survey.Uploads;
+
+/**
+ * Every kind of fault, dealt to real processes in a seeded order while clients are recorded. The
+ * log is trimmed all the time, so a node that lost its data must copy its shards. {@code
+ * -Dskytile.seed} gives another order, and other victims and bits.
+ */
+class FaultsEndToEndTest {
+  private static final long SEED = Long.getLong("skytile.seed", 1);
+  private static final Survey SURVEY = new Survey(new Plan(SEED, 400, 5, 1, 10, 3, true));
+  private static final Map<String, String> SETTINGS =
+      Map.of("log-slack-mib", "0", "flush-seconds", "1", "shards", "16");
+
+  private record Fault(Mishaps.Kind kind, boolean toLeader) {}
+
+  @Test
+  void noFaultBreaksAPromise(@TempDir Path dir) throws Exception {
+    SplittableRandom random = new SplittableRandom(SEED);
+    try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 3, SETTINGS);
+        Observatory observatory =
+            new Observatory(
+                cluster.endpoints(),
+                dir.resolve("record"),
+                id -> Uploads.avro(SURVEY.observe(id).exposure()),
+                Duration.ofMillis(400))) {
+      Mishaps mishaps = new Mishaps(cluster, observatory, dir.resolve("older"), random);
+      for (Fault fault : faults(random)) {
+        mishaps.deal(fault.kind(), fault.toLeader());
+      }
+      Observatory.Verdict verdict = observatory.finish();
+
+      assertThat(verdict.broken()).as("seed %d: %s", SEED, verdict.audit()).isEmpty();
+      assertThat(verdict.audit().toString()).doesNotContain("untested");
+      assertThat(verdict.lookUps()).isGreaterThan(100);
+      StringBuilder logs = new StringBuilder();
+      for (LocalNode node : cluster.local().nodes()) {
+        logs.append(Files.readString(node.logFile()));
+      }
+      assertThat(logs).contains("is damaged", "is copied from its peers", "OTHERS_WENT_ON");
+    }
+  }
+
+  private static List<Fault> faults(SplittableRandom random) {
+    List<Fault> faults = new ArrayList<>();
+    for (Mishaps.Kind kind : Mishaps.Kind.values()) {
+      faults.add(new Fault(kind, true));
+      faults.add(new Fault(kind, false));
+    }
+    Collections.shuffle(faults, random);
+    return faults;
+  }
+}

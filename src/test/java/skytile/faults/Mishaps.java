@@ -1,0 +1,156 @@
+package skytile.faults;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import skytile.client.Client;
+import skytile.node.TestCluster;
+
+/** Deals a fault to a cluster of three under load, mends it, and waits until all are well again. */
+final class Mishaps {
+  enum Kind {
+    KILL,
+    PAUSE,
+    EMPTY_DISK,
+    OLDER_DISK,
+    ROT_WHILE_RUNNING,
+    ROT_WHILE_DOWN,
+    /** The others die first, and go on without it: it must have acknowledged nothing alone. */
+    LEFT_ALONE
+  }
+
+  private static final int NODES = 3;
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  private final TestCluster cluster;
+  private final Observatory observatory;
+  private final Path older;
+  private final SplittableRandom random;
+
+  /** Takes the copies that later come back as older disks. */
+  Mishaps(TestCluster cluster, Observatory observatory, Path older, SplittableRandom random)
+      throws Exception {
+    this.cluster = cluster;
+    this.observatory = observatory;
+    this.older = Files.createDirectories(older);
+    this.random = random;
+    awaitExposures(3);
+    for (int node = 0; node < NODES; node++) {
+      cluster.pause(node);
+      copy(cluster.dataDir(node), older.resolve("node-" + node));
+      cluster.resume(node);
+    }
+  }
+
+  void deal(Kind kind, boolean toLeader) throws Exception {
+    int node = (leader() + (toLeader ? 0 : random.nextInt(1, NODES))) % NODES;
+    Thread.sleep(random.nextInt(300));
+    switch (kind) {
+      case KILL -> cluster.kill(node);
+      case PAUSE -> {
+        cluster.pause(node);
+        awaitExposures(4);
+        cluster.resume(node);
+      }
+      case EMPTY_DISK -> {
+        cluster.wipe(node);
+        cluster.reboot(node);
+      }
+      case OLDER_DISK -> {
+        cluster.wipe(node);
+        copy(older.resolve("node-" + node), cluster.dataDir(node));
+      }
+      case ROT_WHILE_RUNNING -> flipBits(node);
+      case ROT_WHILE_DOWN -> {
+        cluster.kill(node);
+        flipBits(node);
+      }
+      case LEFT_ALONE -> leaveAlone(node);
+    }
+    awaitExposures(3);
+    cluster.local().startNode(node);
+    for (int each = 0; each < NODES; each++) {
+      cluster.local().awaitReady(each);
+    }
+  }
+
+  private void leaveAlone(int node) throws Exception {
+    Instant from = Instant.now();
+    List<Integer> others = List.of((node + 1) % NODES, (node + 2) % NODES);
+    for (int other : others) {
+      cluster.kill(other);
+    }
+    Thread.sleep(1500);
+    cluster.kill(node);
+    for (int other : others) {
+      cluster.restart(other);
+    }
+    observatory.outage(from, Instant.now());
+  }
+
+  /** One bit in every fifth file of the tiles, and in each of the log's. */
+  private void flipBits(int node) throws IOException {
+    Path data = cluster.dataDir(node);
+    flipBits(data.resolve("shards"), 5);
+    flipBits(data.resolve("log"), 1);
+  }
+
+  private void flipBits(Path folder, int oneIn) throws IOException {
+    try (Stream<Path> all = Files.list(folder)) {
+      for (Path file : all.sorted().toList()) {
+        if (Files.isDirectory(file)) {
+          flipBits(file, oneIn);
+        } else if (random.nextInt(oneIn) == 0) {
+          flipBit(file);
+        }
+      }
+    }
+  }
+
+  private void flipBit(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+      ByteBuffer one = ByteBuffer.allocate(1);
+      long at = random.nextLong(Math.max(1, file.size()));
+      if (file.read(one, at) == 1) {
+        file.write(one.put(0, (byte) (one.get(0) ^ 1 << random.nextInt(8))).flip(), at);
+      }
+    } catch (NoSuchFileException _) {
+      // The node has just merged or trimmed it away.
+    }
+  }
+
+  private int leader() throws InterruptedException {
+    try (Client client = cluster.client()) {
+      return client.status().json().required("leader").asInt();
+    }
+  }
+
+  private void awaitExposures(int more) throws Exception {
+    long due = observatory.acknowledged() + more;
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (observatory.acknowledged() < due) {
+      assertThat(deadlineNanos - System.nanoTime()).as("time left to save " + due).isPositive();
+      Thread.sleep(20);
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> all = Files.walk(from)) {
+      for (Path each : all.toList()) {
+        Files.copy(each, to.resolve(from.relativize(each)));
+      }
+    }
+  }
+}
