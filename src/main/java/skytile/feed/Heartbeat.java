@@ -34,11 +34,13 @@ public final class Heartbeat {
   private final ReplicatedLog log;
   private final Set<Integer> awaited = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
+  private final Pace pace = new Pace();
   private Supplier<List<Report.Replica>> replicas = List::of;
   private boolean hasNews;
   private long sentNanos;
   private long term;
   private long syncThrough;
+  private volatile boolean behind;
   private volatile long answeredNanos;
   private volatile int leader = NOBODY;
   private volatile Optional<ClusterMap> map = Optional.empty();
@@ -92,11 +94,16 @@ public final class Heartbeat {
     return leader != NOBODY && !loop.hasPassed(duration, answeredNanos);
   }
 
+  boolean isBehind() {
+    return behind;
+  }
+
   String logWaitingFor() {
     return log.waitingFor();
   }
 
   private void tick() {
+    behind = pace.isBehind(loop.nanoTime(), marks.lastPublished(), replicas.get());
     boolean due = loop.hasPassed(PERIOD, sentNanos);
     if (answeredWithin(ASK_VOTERS_AFTER)) {
       if (due) {

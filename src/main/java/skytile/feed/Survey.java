@@ -15,6 +15,7 @@ import skytile.ledger.Admissions;
 import skytile.ledger.Marks;
 import skytile.ledger.Payloads;
 import skytile.world.Futures;
+import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
@@ -87,9 +88,14 @@ public final class Survey {
     return heartbeat.marks();
   }
 
-  /** False after some time without a leader, when subscribers would do better on another node. */
-  public boolean inTouch() {
-    return heartbeat.answeredWithin(IN_TOUCH);
+  /** Throws {@link Unavailable} when subscribers would do better on another node. */
+  public void requireFitToStream() {
+    if (!heartbeat.answeredWithin(IN_TOUCH)) {
+      throw new Unavailable("this node has lost touch with the cluster");
+    }
+    if (heartbeat.isBehind()) {
+      throw new Unavailable("this node has fallen behind the others; try another");
+    }
   }
 
   /** The last decided exposure, after a quorum read: no node has published past it. */

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,10 @@ public final class ChunkedBody implements Outlet {
   public void abort() {
     inOrder(
         () -> {
+          if (!socket.channel().isWritable()) {
+            // Or the cut would queue behind megabytes that the kernel holds for a slow link.
+            socket.channel().config().setOption(ChannelOption.SO_LINGER, 0);
+          }
           var _ = socket.close();
         },
         () -> {});

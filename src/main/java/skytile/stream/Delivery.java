@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import skytile.exposure.ExposureRecord;
 import skytile.feed.Survey;
-import skytile.world.Unavailable;
 
 /** Takes one subscription through the decided exposures, span by span, on its executor. */
 final class Delivery {
@@ -27,7 +26,13 @@ final class Delivery {
 
   void begin() {
     steps.run(this::next);
-    subscription.everyHeartbeat(() -> steps.run(subscriber::heartbeat));
+    subscription.everyHeartbeat(() -> steps.run(this::heartbeat));
+  }
+
+  /** A heartbeat keeps the subscriber here, so a node that cannot serve it must send none. */
+  private void heartbeat() {
+    survey.requireFitToStream();
+    subscriber.heartbeat();
   }
 
   private void next() {
@@ -41,8 +46,6 @@ final class Delivery {
     } else if (itinerary.isClosed()) {
       subscription.close();
       subscriber.ended();
-    } else if (!survey.inTouch()) {
-      throw new Unavailable("this node has lost touch with the cluster");
     } else if (itinerary.isAtEndTime()) {
       steps.await(survey.exposures(itinerary.nextId(), 0, 1), this::goOnIfSaved);
     } else {
@@ -60,6 +63,7 @@ final class Delivery {
   }
 
   private void poll() {
+    survey.requireFitToStream();
     steps.await(
         survey.awaitDecided(itinerary.nextId()),
         decided -> {

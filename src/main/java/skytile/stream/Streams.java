@@ -36,12 +36,15 @@ public final class Streams {
 
   /**
    * Finds where a stream starts and takes a place for it. Fails with {@link Start.NoSuchAlert}, or
-   * with {@code Unavailable} without a majority or past a limit.
+   * with {@code Unavailable} without a majority, on a node that is behind, or past a limit.
    */
   public CompletableFuture<Subscription> open(Selection selection) {
     return Start.resolve(selection.bounds(), survey, owners)
         .thenApply(
-            start -> new Subscription(this, selection, start, places.enter(selection, start)));
+            start -> {
+              survey.requireFitToStream();
+              return new Subscription(this, selection, start, places.enter(selection, start));
+            });
   }
 
   /** The object that an alert of a decided exposure went to; empty if there is no such alert. */

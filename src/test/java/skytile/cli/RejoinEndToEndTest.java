@@ -126,13 +126,13 @@ class RejoinEndToEndTest {
 
     int first = leader();
     int second = (first + 1) % 3;
-    limitFiles(first, "0");
-    limitFiles(second, "0");
+    cluster.limitFiles(first, "0");
+    cluster.limitFiles(second, "0");
     await("the disk's fault", () -> waitingFor(first).contains("disk"));
     await("the disk's fault", () -> waitingFor(second).contains("disk"));
     assertThat(status((first + 2) % 3).status()).isEqualTo(503);
-    limitFiles(first, "unlimited");
-    limitFiles(second, "unlimited");
+    cluster.limitFiles(first, "unlimited");
+    cluster.limitFiles(second, "unlimited");
     awaitProgress(first);
     assertEveryAlertFrom(first);
   }
@@ -145,12 +145,6 @@ class RejoinEndToEndTest {
     cluster.reboot(0);
     cluster.restart(0);
     assertEveryAlertFrom(0);
-  }
-
-  /** Every write to a file then fails, as on a full disk. */
-  private void limitFiles(int node, String bytes) throws Exception {
-    long pid = cluster.local().node(node).process().orElseThrow().pid();
-    run("prlimit", "--pid", Long.toString(pid), "--fsize=" + bytes + ":");
   }
 
   private static void run(String... command) throws Exception {

@@ -74,9 +74,11 @@ class CatchUpEndToEndTest {
       assertThat(client.save(upload(LAST_HELD_UP + 1), Duration.ofSeconds(6)))
           .isInstanceOf(Outcome.Backlogged.class);
       assertThat(client.save(upload(LAST_HELD_UP), PATIENCE))
-          .isInstanceOfSatisfying(Outcome.Saved.class, again -> assertThat(again.repeat()).isTrue());
+          .isInstanceOfSatisfying(
+              Outcome.Saved.class, again -> assertThat(again.repeat()).isTrue());
       assertThat(client.status())
-          .extracting(Client.Status::lastSaved, Client.Status::lastPublished, Client.Status::backlog)
+          .extracting(
+              Client.Status::lastSaved, Client.Status::lastPublished, Client.Status::backlog)
           .containsExactly((long) LAST_HELD_UP, (long) BEFORE, (long) BACKLOG);
 
       cluster.restart(2);

@@ -122,7 +122,8 @@ final class Readers implements AutoCloseable {
         JSON,
         reply -> reply.json().findValuesAsText("objectId").contains(objectId));
     long saved = Math.max(acknowledged.getAsLong(), published.exposureId());
-    expect(node, "/v1/exposures/" + saved, JSON, r -> r.json().path("exposureId").asLong() == saved);
+    expect(
+        node, "/v1/exposures/" + saved, JSON, r -> r.json().path("exposureId").asLong() == saved);
     expect(
         node,
         "/v1/status",

@@ -89,6 +89,13 @@ public final class TestCluster implements AutoCloseable {
     delete(cluster.node(id).settings().path(Setting.MARKS_DIR));
   }
 
+  /** With "0", every write to a file fails, as on a full disk; "unlimited" ends that. */
+  public void limitFiles(int id, String bytes) throws IOException, InterruptedException {
+    String pid = Long.toString(cluster.node(id).process().orElseThrow().pid());
+    Process prlimit = new ProcessBuilder("prlimit", "--pid", pid, "--fsize=" + bytes + ":").start();
+    assertThat(prlimit.waitFor()).isZero();
+  }
+
   @Override
   public void close() throws IOException {
     try {

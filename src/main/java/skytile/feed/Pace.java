@@ -1,0 +1,32 @@
+package skytile.feed;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Whether this node keeps up with what the cluster publishes. One behind a slow link still hears
+ * the leader, and so looks well, while its subscribers starve. It is judged by its furthest
+ * replica, so that copying some shards does not count against it. And what is published is applied
+ * somewhere, so the nodes cannot all be behind. The control thread owns it.
+ */
+final class Pace {
+  private static final Duration MAX_LAG = Duration.ofSeconds(10);
+
+  private record Mark(long published, long heardNanos) {}
+
+  private final Deque<Mark> recent = new ArrayDeque<>();
+  private long due;
+
+  /** Notes the published mark, and says whether the replicas lack what it was a while ago. */
+  boolean isBehind(long nowNanos, long published, List<Report.Replica> replicas) {
+    if (recent.isEmpty() || published != recent.getLast().published()) {
+      recent.add(new Mark(published, nowNanos));
+    }
+    while (!recent.isEmpty() && nowNanos - recent.getFirst().heardNanos() >= MAX_LAG.toNanos()) {
+      due = recent.removeFirst().published();
+    }
+    return !replicas.isEmpty() && replicas.stream().allMatch(replica -> replica.applied() < due);
+  }
+}
