@@ -16,6 +16,7 @@ final class AlertBuilder {
   private final byte[] curves;
   private final boolean withHistory;
   private final History history = new History();
+  private final Outburst outburst = new Outburst();
   private final byte[] heads;
   private final int[] headEnds;
   private final int[] historyStarts;
@@ -59,11 +60,15 @@ final class AlertBuilder {
     DetectionCodec.Reader detection = new DetectionCodec.Reader(curves, historyEnd, curveEnd);
     seek(detection, alertIds[firstRow]);
     Summary summary = Summary.of(history, detection.mjd(), detection.bandCode());
-    Outburst outburst = Outburst.of(history, detection.mjd(), detection.bandCode());
+    DetectionCodec.Reader primary = new DetectionCodec.Reader(curves, historyEnd, curveEnd);
+    seek(primary, primaryId);
+    float outburstScore =
+        outburst.score(
+            history, primary.mjd(), primary.bandCode(), primary.flux(), primary.fluxErr());
     int row = firstRow;
     do {
       seek(detection, alertIds[row]);
-      writeHead(objectId, detection, detection.id() == primaryId, summary, outburst);
+      writeHead(objectId, detection, detection.id() == primaryId, summary, outburstScore);
       headEnds[row] = at;
       historyStarts[row] = curveStart;
       historyEnds[row] = withHistory ? historyEnd : curveStart;
@@ -99,8 +104,10 @@ final class AlertBuilder {
       DetectionCodec.Reader detection,
       boolean isPrimary,
       Summary summary,
-      Outburst outburst) {
+      float outburstScore) {
     Vector anchor = Healpix.centreVector(objectId);
+    float separationArcsec =
+        (float) anchor.separationArcsec(Vector.of(detection.ra(), detection.dec()));
     float flux = detection.flux();
     double snr = Exposure.strength(flux, detection.fluxErr());
     writeLong(detection.id());
@@ -110,12 +117,12 @@ final class AlertBuilder {
     at += detection.end() - detection.start();
     at += BinaryData.encodeBoolean(isPrimary, heads, at);
     writeLong(history.size);
-    writeFloat(Score.of(snr, detection.flags(), history, summary));
-    writeFloat(outburst.score(flux, detection.fluxErr()));
+    writeFloat(Score.of(snr, detection.flags(), separationArcsec, history, summary));
+    writeFloat(outburstScore);
     writeLong(summary.nNights());
     writeDouble(summary.firstMjd());
     writeDouble(summary.daysSincePrevious());
-    writeFloat((float) anchor.separationArcsec(Vector.of(detection.ra(), detection.dec())));
+    writeFloat(separationArcsec);
     writeFloat(summary.baselineFlux());
     writeFloat(summary.peakFlux(flux));
     writeFloat(flux - summary.flux30DaysAgo());

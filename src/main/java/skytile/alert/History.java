@@ -42,7 +42,7 @@ final class History {
     return end;
   }
 
-  private void grow() {
+  void grow() {
     int capacity = 2 * mjd.length;
     mjd = Arrays.copyOf(mjd, capacity);
     band = Arrays.copyOf(band, capacity);

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,19 +116,23 @@ class RecipeTest {
 
   @Test
   void aSlowRiseOutscoresAFlareAndAFlaggedBlipScoresLow() throws IOException {
-    List<Seen> rise = new ArrayList<>();
-    List<Seen> flare = new ArrayList<>();
-    for (int day = 1; day <= 100; day++) {
-      long id = Ids.alertId(day, 0);
-      rise.add(new Seen(id, 6e4 + day, Band.R, DEC, 900 + 200 * Math.max(0, day - 70), 50, 0));
-      flare.add(new Seen(id, 6e4 + day, Band.R, DEC, day == 100 ? 9000 : 900, 50, 0));
-    }
-    GenericRecord risen = decode(build(rise, rise, true).bytes(99));
-    GenericRecord flared = decode(build(flare, flare, true).bytes(99));
-    assertThat((float) risen.get("outburst")).isGreaterThan(0.3f + (float) flared.get("outburst"));
+    GenericRecord risen = lastOf(calmThen(day -> 200 * Math.max(0, day - 670)));
+    GenericRecord flared = lastOf(calmThen(day -> day == 700 ? 9000 : 0));
+    assertThat((float) risen.get("outburst")).isGreaterThan(0.5f);
+    assertThat((float) flared.get("outburst")).isZero();
     assertThat((float) risen.get("score")).isGreaterThan(0.8f);
     List<Seen> blip = List.of(new Seen(Ids.alertId(1, 0), 6e4, Band.R, DEC, 250, 50, 4));
-    assertThat((float) decode(build(blip, blip, true).bytes(0)).get("score")).isLessThan(0.2f);
+    assertThat((float) lastOf(blip).get("score")).isLessThan(0.2f);
+  }
+
+  @Test
+  void aTwinHasThePrimarysOutburstAndScoresLessForBeingOffTheAnchor() throws IOException {
+    List<Seen> curve = calmThen(day -> 200 * Math.max(0, day - 670));
+    GenericRecord alone = lastOf(curve);
+    Seen primary = curve.getLast();
+    curve.add(new Seen(primary.id + 1, primary.mjd, Band.R, DEC + 1 / 3600.0, -900, 50, 0));
+    assertThat(lastOf(curve).get("outburst")).isEqualTo(alone.get("outburst"));
+    assertThat((float) lastOf(curve).get("score")).isLessThan((float) alone.get("score"));
   }
 
   @Test
@@ -138,8 +143,11 @@ class RecipeTest {
       Alerts alerts = build(curve, curve, true);
       IntStream.range(0, alerts.size()).forEach(row -> digest.update(alerts.bytes(row)));
     }
+    List<Seen> rise = calmThen(day -> 40 * Math.max(0, day - 500));
+    Alerts risen = build(rise, rise, false);
+    IntStream.range(0, risen.size()).forEach(row -> digest.update(risen.bytes(row)));
     assertThat(HexFormat.of().formatHex(digest.digest()))
-        .isEqualTo("5694ce7f28fee3c2265fef39f1aa0ee8af19193e52568de49a60170096e1a6dd");
+        .isEqualTo("8d3a55297f5e92010e91c97840bed2426864a8aa1411cbff5f3940f78eb1b125");
   }
 
   private static void assertFollowsFormulas(GenericRecord alert, Seen seen, List<Seen> curve) {
@@ -191,6 +199,20 @@ class RecipeTest {
     }
     assertThat((float) alert.get("score")).isBetween(0f, 1f);
     assertThat((float) alert.get("outburst")).isBetween(0f, 1f);
+  }
+
+  /** 700 days of flicker about the template, with an extra flux by day. */
+  private static List<Seen> calmThen(IntUnaryOperator extra) {
+    List<Seen> curve = new ArrayList<>();
+    for (int day = 4; day <= 700; day += 4) {
+      float flux = (day % 8 == 0 ? 400 : -400) + extra.applyAsInt(day);
+      curve.add(new Seen(Ids.alertId(day, 0), 6e4 + day, Band.R, DEC, flux, 50, 0));
+    }
+    return curve;
+  }
+
+  private static GenericRecord lastOf(List<Seen> curve) throws IOException {
+    return decode(build(curve, List.of(curve.getLast()), true).bytes(0));
   }
 
   private static List<Seen> randomCurve(Random random) {

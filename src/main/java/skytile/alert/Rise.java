@@ -1,0 +1,65 @@
+package skytile.alert;
+
+/**
+ * An object's recent detections, taken in order and held against its {@link Past}. A <i>step</i> is
+ * the change from one flux to the next in the same band, over the sum of their sizes, so that bands
+ * can be pooled without knowing the star's colour.
+ */
+final class Rise {
+  private static final double NEWEST_STEP_WEIGHT = 0.35;
+
+  /** Keeps the noise of a few tiny steps from looking like a fall. */
+  private static final double LEAST_MOVEMENT = 0.1;
+
+  /** How many nights in a row, up to the latest, began above the past. */
+  int nights;
+
+  double excess;
+  double excessNightBefore;
+
+  /** A running mean of the steps. */
+  double growth;
+
+  private final Past past;
+  private final float[] latest = new float[Past.BANDS];
+  private double lastMjd;
+  private double fallen;
+  private double moved;
+
+  Rise(Past past) {
+    this.past = past;
+  }
+
+  void clear() {
+    System.arraycopy(past.latest, 0, latest, 0, latest.length);
+    nights = 0;
+    excess = 0;
+    excessNightBefore = 0;
+    growth = 0;
+    lastMjd = Double.NEGATIVE_INFINITY;
+    fallen = 0;
+    moved = LEAST_MOVEMENT;
+  }
+
+  void add(double mjd, int band, float flux, float fluxErr) {
+    double before = latest[band];
+    if (before != 0) {
+      double step = (flux - before) / (Math.abs(flux) + Math.abs(before));
+      growth += NEWEST_STEP_WEIGHT * (step - growth);
+      fallen += Math.max(0, -step);
+      moved += Math.abs(step);
+    }
+    double above = past.excess(band, flux, fluxErr);
+    if (mjd - lastMjd > Past.NIGHT_GAP_DAYS) {
+      excessNightBefore = excess;
+      nights = above > 0 ? nights + 1 : 0;
+    }
+    excess = above;
+    latest[band] = flux;
+    lastMjd = mjd;
+  }
+
+  double fallingShare() {
+    return fallen / moved;
+  }
+}
