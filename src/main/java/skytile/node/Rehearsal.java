@@ -26,6 +26,7 @@ import skytile.store.SegmentStore;
 import skytile.stream.Selection;
 import skytile.stream.Share;
 import skytile.stream.StreamLimits;
+import skytile.stream.Streams;
 import skytile.stream.Subscriber;
 import skytile.stream.Window;
 import skytile.table.ExposureWriter;
@@ -70,6 +71,13 @@ final class Rehearsal {
       throws InterruptedException, ExecutionException, TimeoutException {
     Services node = new Services(world, new NoNetwork(), store, _ -> new LoneLog(), config());
     node.start();
+    try (Streams _ = node.streams()) {
+      return play(world, node);
+    }
+  }
+
+  private long play(World world, Services node)
+      throws InterruptedException, ExecutionException, TimeoutException {
     long alerts = 0;
     for (int id = 1; id <= EXPOSURES; id++) {
       Exposure made = madeUp(id);

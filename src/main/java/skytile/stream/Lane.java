@@ -99,6 +99,10 @@ final class Lane {
     return key.map(shared -> blocks.get(shared, job)).orElseGet(job);
   }
 
+  void close() {
+    windows.close();
+  }
+
   private SharedCache<Batch, Window>.Lease load(Batch batch) {
     return windows.lease(
         batch,

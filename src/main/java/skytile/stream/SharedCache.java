@@ -23,6 +23,7 @@ final class SharedCache<K, V> {
   private final Consumer<V> free;
   private final LinkedHashMap<K, Lease> entries = new LinkedHashMap<>();
   private long weight;
+  private boolean isClosed;
 
   SharedCache(LongSupplier maxWeight, ToLongFunction<V> weigh, Consumer<V> free) {
     this.maxWeight = maxWeight;
@@ -93,9 +94,15 @@ final class SharedCache<K, V> {
     return lease.value;
   }
 
+  /** From now on, frees each value as soon as no lease holds it. */
+  synchronized void close() {
+    isClosed = true;
+    evict();
+  }
+
   private void evict() {
     for (Iterator<Lease> oldest = entries.values().iterator();
-        weight > maxWeight.getAsLong() && oldest.hasNext(); ) {
+        (isClosed || weight > maxWeight.getAsLong()) && oldest.hasNext(); ) {
       Lease entry = oldest.next();
       if (entry.holders == 0 && entry.loaded != null) {
         oldest.remove();

@@ -12,7 +12,7 @@ import skytile.world.World;
  * windows, fetches them ahead of its subscribers, and serves all of them from the same bytes. Any
  * thread may use it.
  */
-public final class Streams {
+public final class Streams implements AutoCloseable {
   private final World world;
   private final Survey survey;
   private final Owners owners;
@@ -54,6 +54,14 @@ public final class Streams {
 
   public int openStreams() {
     return places.streams();
+  }
+
+  /** Frees the cached windows, for a process that outlives its stream server. */
+  @Override
+  public void close() {
+    live.close();
+    replay.close();
+    memory().close();
   }
 
   Scheduler loop() {

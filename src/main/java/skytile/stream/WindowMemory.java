@@ -31,6 +31,7 @@ final class WindowMemory {
   private final List<Area> lent = new ArrayList<>();
 
   private long lentBytes;
+  private boolean isClosed;
 
   WindowMemory(int windowBytes, long budgetBytes) {
     this.windowBytes = windowBytes;
@@ -116,6 +117,14 @@ final class WindowMemory {
     return new Area(reused != null ? reused : POOL.buffer(windowBytes, windowBytes));
   }
 
+  /** Gives back what it keeps for reuse, and keeps no more. */
+  synchronized void close() {
+    isClosed = true;
+    collect();
+    spare.forEach(ByteBuf::release);
+    spare.clear();
+  }
+
   /** Takes back the areas whose slices have all been released. */
   private void collect() {
     for (int i = lent.size() - 1; i >= 0; i--) {
@@ -133,7 +142,9 @@ final class WindowMemory {
   }
 
   private void recycle(ByteBuf bytes) {
-    if (bytes.capacity() == windowBytes && spare.size() < budgetBytes / 32 / windowBytes) {
+    if (!isClosed
+        && bytes.capacity() == windowBytes
+        && spare.size() < budgetBytes / 32 / windowBytes) {
       spare.addLast(bytes);
     } else {
       bytes.release();
