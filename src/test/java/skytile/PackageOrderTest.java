@@ -16,8 +16,8 @@ class PackageOrderTest {
       List.of(
           """
           world wire sky exposure table association alert filter cluster log rejoin raft ledger
-          store feed tile resolver control stream lookup kafka security transport http archive node
-          client telescope survey verify bench cli\
+          store feed tile resolver control stream lookup kafka security transport http api archive
+          settings node deployment client telescope survey verify bench cli\
           """
               .split("\\s"));
 

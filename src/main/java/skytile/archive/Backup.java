@@ -36,7 +36,7 @@ public final class Backup implements AutoCloseable {
   }
 
   /** Writes a backup into a folder that is new or empty. */
-  public static void write(Snapshot snapshot, Path folder) {
+  public static void write(WholeSurvey snapshot, Path folder) {
     Disk disk = new FolderDisk(folder);
     if (!disk.list().isEmpty()) {
       throw new BadInput(folder + " is not empty. Each backup needs a folder of its own.");
@@ -45,8 +45,8 @@ public final class Backup implements AutoCloseable {
     snapshot.contents().write(disk);
   }
 
-  public Snapshot snapshot() {
-    return new Snapshot(
+  public WholeSurvey snapshot() {
+    return new WholeSurvey(
         contents,
         new ShardCopy.Source() {
           @Override

@@ -95,7 +95,7 @@ public final class BackupRoutes {
    *
    * @param post gives the body of the answer to a path with its query, from any node
    */
-  public static Snapshot snapshot(Function<String, byte[]> post) {
+  public static WholeSurvey snapshot(Function<String, byte[]> post) {
     Caller caller = new Caller(post);
     Head head = caller.ask(Head.class, "head");
     List<ExposureRecord> register = new ArrayList<>();
@@ -103,7 +103,7 @@ public final class BackupRoutes {
       register.addAll(caller.ask(Register.Rows.class, "register?from=" + from).exposures());
     }
     register.removeIf(exposure -> exposure.id() > head.lastSaved());
-    return new Snapshot(new Contents(head.charter(), 0, register), caller);
+    return new WholeSurvey(new Contents(head.charter(), 0, register), caller);
   }
 
   private record Caller(Function<String, byte[]> post) implements ShardCopy.Source {

@@ -12,7 +12,7 @@ import skytile.association.Association;
 import skytile.cluster.Charter;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
-import skytile.resolver.Batch;
+import skytile.resolver.ExposureBatch;
 import skytile.store.Store;
 
 /**
@@ -100,7 +100,7 @@ public final class Loader {
   }
 
   private void decideAndAppend(Prepared next, LoadedShards shards) {
-    Batch batch = new Batch(charter, List.of(next.association()));
+    ExposureBatch batch = new ExposureBatch(charter, List.of(next.association()));
     long[][] known = new long[charter.shards()][0];
     batch.patches(batch.shards()).parallelStream()
         .forEach(asked -> known[asked.shard()] = shards.anchors(asked.shard(), asked.ranges()));

@@ -59,7 +59,7 @@ public final class ParquetExport {
   private ParquetExport() {}
 
   /** The folder appears only once it is complete. */
-  public static void write(Snapshot snapshot, Path folder) throws IOException {
+  public static void write(WholeSurvey snapshot, Path folder) throws IOException {
     Path partial = folder.resolveSibling(folder.getFileName() + ".partial");
     for (Path taken : new Path[] {folder, partial}) {
       if (Files.exists(taken)) {
@@ -68,12 +68,12 @@ public final class ParquetExport {
     }
     Files.createDirectories(partial.resolve("detections"));
     Files.createDirectories(partial.resolve("objects"));
-    Snapshot.forEach(
+    WholeSurvey.forEach(
         snapshot.allShards(), (shard, threads) -> writeShard(snapshot, shard, threads, partial));
     Files.move(partial, folder);
   }
 
-  private static void writeShard(Snapshot snapshot, int shard, Executor threads, Path folder) {
+  private static void writeShard(WholeSurvey snapshot, int shard, Executor threads, Path folder) {
     String name = String.format(Locale.ROOT, "shard-%04d.parquet", shard);
     try (ParquetWriter<DetectionRow> detections =
             ParquetWriter.writeFile(

@@ -1,8 +1,8 @@
 package skytile.archive;
 
 import java.nio.ByteBuffer;
-import skytile.store.Checksum;
 import skytile.store.CorruptData;
+import skytile.wire.Checksum;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
 

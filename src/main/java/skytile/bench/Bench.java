@@ -12,10 +12,10 @@ import java.util.concurrent.FutureTask;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import skytile.client.Client;
+import skytile.deployment.LocalCluster;
 import skytile.exposure.Exposure;
-import skytile.node.LocalCluster;
 import skytile.survey.Player;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
 import skytile.verify.Verifier;
 import skytile.world.BadInput;
 
@@ -113,8 +113,9 @@ public final class Bench {
                 options.seed,
                 Runtime.getRuntime().availableProcessors()));
     lines.add(
-        Report.load(timings, interests.stream().filter(Interest.Filter.class::isInstance).count()));
-    lines.addAll(Report.figures(which, timings, count, options.client == 0));
+        Figures.load(
+            timings, interests.stream().filter(Interest.Filter.class::isInstance).count()));
+    lines.addAll(Figures.figures(which, timings, count, options.client == 0));
     processes.flatMap(Processes::memory).ifPresent(memory -> lines.add("memory: " + memory));
     lines.addAll(lookUpLines);
     if (which == Case.FAN_OUT) {
@@ -122,7 +123,7 @@ public final class Bench {
           0.99 * PlainSockets.seconds(full, Math.toIntExact(timings.get(count / 2).bytes()));
       lines.add(
           "plain sockets: %.3f s for 99%% of the same bytes; the median wait is %.2f times that"
-              .formatted(floor, Report.waits(timings).median() / floor));
+              .formatted(floor, Figures.waits(timings).median() / floor));
     }
     boolean right = verifier.findings().broken().isEmpty();
     lines.add(right ? "check: all right" : "check: WRONG, so these figures mean nothing");
@@ -152,7 +153,7 @@ public final class Bench {
 
   private static Script script(Case which, BenchOptions options, double afterMjd) {
     long after = options.afterExposure();
-    double firstMjd = after == 0 ? Survey.FIRST_MJD : afterMjd + 1;
+    double firstMjd = after == 0 ? SimulatedSurvey.FIRST_MJD : afterMjd + 1;
     int ballast = Math.ceilDiv(options.extraObjects, Script.BALLAST_OBJECTS);
     return new Script(options.seed, after, firstMjd, ballast, which.workload(options));
   }
@@ -186,8 +187,8 @@ public final class Bench {
     for (Round round : rounds) {
       timings.addAll(checker.check(round));
     }
-    out.println(Report.HEADING);
-    timings.forEach(timing -> out.println(Report.row(timing, options.client == 0)));
+    out.println(Figures.HEADING);
+    timings.forEach(timing -> out.println(Figures.row(timing, options.client == 0)));
     return timings.stream().filter(timing -> !timing.round().warmUp()).toList();
   }
 }

@@ -2,9 +2,9 @@ package skytile.bench;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import skytile.survey.Plan;
 import skytile.survey.Sighting;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 
 /**
  * The simulated survey: a visit to each field every four days, then one night without a break. One
@@ -17,12 +17,12 @@ final class Night implements Workload {
   private static final int EXPOSURES_PER_DAY = 2880;
   private static final int CROWDED_EVERY = 100;
 
-  private final Survey survey;
+  private final SimulatedSurvey survey;
   private final int pastVisits;
   private final int crowded;
 
   Night(long seed, int detections, int fields, int pastVisits) {
-    this.survey = new Survey(new Plan(seed, detections, fields, 1, 1, 1, false));
+    this.survey = new SimulatedSurvey(new SurveyPlan(seed, detections, fields, 1, 1, 1, false));
     this.pastVisits = pastVisits;
     this.crowded = IntStream.range(0, fields).filter(survey::isCrowded).findFirst().orElseThrow();
   }

@@ -33,7 +33,7 @@ final class PlainSockets {
       for (int i = 0; i < readers; i++) {
         SocketChannel reader = SocketChannel.open(server.getLocalAddress());
         SocketChannel writer = server.accept();
-        ByteBuffer buffer = ByteBuffer.allocateDirect(ChunkedBody.BUFFER_BYTES);
+        ByteBuffer buffer = ByteBuffer.allocateDirect(RawResponse.BUFFER_BYTES);
         ends.add(() -> write(writer, payload));
         ends.add(() -> read(reader, buffer));
       }

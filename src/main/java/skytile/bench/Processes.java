@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
-import skytile.node.LocalCluster;
-import skytile.node.LocalNode;
+import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalNode;
 import skytile.node.Posix;
-import skytile.node.Setting;
+import skytile.settings.Setting;
 
 /** What can only be learnt from, or done to, nodes that run on this machine. */
 final class Processes {

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import org.apache.avro.io.BinaryData;
 import skytile.client.Client;
 import skytile.client.Container;
-import skytile.client.Query;
+import skytile.client.QueryString;
 import skytile.client.Reply;
 import skytile.client.StreamEvent;
 import skytile.world.Unavailable;
@@ -49,14 +49,14 @@ final class RawSubscriber {
 
   /** Reads to the stream's clean end. */
   Tally read(Runnable onConnected) throws InterruptedException {
-    ByteBuffer buffer = ByteBuffer.allocateDirect(ChunkedBody.BUFFER_BYTES);
+    ByteBuffer buffer = ByteBuffer.allocateDirect(RawResponse.BUFFER_BYTES);
     for (int cuts = 0; ; cuts++) {
-      try (ChunkedBody body = new ChunkedBody(buffer)) {
+      try (RawResponse body = new RawResponse(buffer)) {
         if (markId != 0) {
           returnToMark();
         }
         URI node = nodes.get((firstNode + cuts) % nodes.size());
-        body.get(client.endpoints(), node, "/v1/alerts?" + Query.encode(query));
+        body.get(client.endpoints(), node, "/v1/alerts?" + QueryString.encode(query));
         skipHeader(body);
         onConnected.run();
         while (body.hasMore()) {
@@ -72,7 +72,7 @@ final class RawSubscriber {
     }
   }
 
-  private static void skipHeader(ChunkedBody body) throws IOException {
+  private static void skipHeader(RawResponse body) throws IOException {
     body.skip("Obj1".length());
     for (long entries = body.readLong(); entries != 0; entries = body.readLong()) {
       for (long i = 0; i < 2 * entries; i++) {
@@ -82,7 +82,7 @@ final class RawSubscriber {
     body.skip(SYNC_BYTES);
   }
 
-  private void readBlock(ChunkedBody body) throws IOException {
+  private void readBlock(RawResponse body) throws IOException {
     long count = body.readLong();
     long size = body.readLong();
     markId = body.readLong();

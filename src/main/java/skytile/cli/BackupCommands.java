@@ -18,12 +18,12 @@ import skytile.archive.Backup;
 import skytile.archive.BackupRoutes;
 import skytile.archive.Contents;
 import skytile.archive.ParquetExport;
-import skytile.archive.Snapshot;
+import skytile.archive.WholeSurvey;
 import skytile.client.Client;
 import skytile.cluster.Charter;
 import skytile.node.Preload;
-import skytile.node.Setting;
-import skytile.node.Settings;
+import skytile.settings.Setting;
+import skytile.settings.Settings;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -58,7 +58,7 @@ abstract class BackupCommands implements Callable<Integer> {
     @Override
     String run() {
       try (Client admin = cluster.admin()) {
-        Snapshot snapshot = snapshot(admin);
+        WholeSurvey snapshot = snapshot(admin);
         Backup.write(snapshot, folder);
         return "Backed up " + snapshot.contents().describe();
       }
@@ -72,7 +72,7 @@ abstract class BackupCommands implements Callable<Integer> {
     @Override
     String run() throws IOException {
       try (Backup backup = new Backup(folder)) {
-        Snapshot snapshot = backup.snapshot();
+        WholeSurvey snapshot = backup.snapshot();
         Contents contents = snapshot.contents();
         Map<String, String> needed = settingsOf(contents.charter());
         List<Settings> nodes = options.get(needed);
@@ -120,13 +120,13 @@ abstract class BackupCommands implements Callable<Integer> {
       }
     }
 
-    private String export(Snapshot snapshot) throws IOException {
+    private String export(WholeSurvey snapshot) throws IOException {
       ParquetExport.write(snapshot, folder);
       return "Exported " + snapshot.contents().describe();
     }
   }
 
-  private static Snapshot snapshot(Client admin) {
+  private static WholeSurvey snapshot(Client admin) {
     return BackupRoutes.snapshot(
         target -> {
           try {

@@ -18,7 +18,7 @@ import skytile.bench.Bench;
 import skytile.bench.BenchOptions;
 import skytile.bench.Case;
 import skytile.client.Client;
-import skytile.node.LocalCluster;
+import skytile.deployment.LocalCluster;
 import skytile.world.BadInput;
 
 @Command(

@@ -13,12 +13,12 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import skytile.node.Address;
-import skytile.node.ClusterFolder;
-import skytile.node.LocalCluster;
-import skytile.node.LocalNode;
-import skytile.node.Settings;
+import skytile.deployment.ClusterFolder;
+import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalNode;
 import skytile.node.Wiring;
+import skytile.settings.Address;
+import skytile.settings.Settings;
 import skytile.world.BadInput;
 
 @Command(

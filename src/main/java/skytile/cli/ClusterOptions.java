@@ -12,7 +12,7 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import skytile.client.Client;
 import skytile.client.Endpoints;
-import skytile.node.ClusterFolder;
+import skytile.deployment.ClusterFolder;
 import skytile.security.Tokens;
 import skytile.world.BadInput;
 

@@ -28,10 +28,10 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.exposure.Ids;
-import skytile.node.Setting;
-import skytile.survey.Plan;
+import skytile.settings.Setting;
 import skytile.survey.Player;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.survey.Uploads;
 import skytile.verify.Audit;
 import skytile.verify.Recorder;
@@ -57,8 +57,8 @@ final class DemoCommand implements Callable<Integer> {
   @Mixin private SetOption settings = new SetOption();
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  private final Survey survey =
-      new Survey(new Plan(1, 400, FIELDS, 1, FIELDS, DAYS_BETWEEN_NIGHTS, false));
+  private final SimulatedSurvey survey =
+      new SimulatedSurvey(new SurveyPlan(1, 400, FIELDS, 1, FIELDS, DAYS_BETWEEN_NIGHTS, false));
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -158,7 +158,7 @@ final class DemoCommand implements Callable<Integer> {
 
   private String truth(GenericRecord alert) {
     long alertId = (Long) alert.get("alertId");
-    Survey.Observation seen = survey.observe(Ids.exposureOf(alertId));
+    SimulatedSurvey.Observation seen = survey.observe(Ids.exposureOf(alertId));
     int row = Arrays.binarySearch(seen.exposure().keys(), Ids.keyOf(alertId));
     return seen.truth().get(row).kind().name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
-import skytile.node.ClusterFolder;
-import skytile.node.LocalCluster;
+import skytile.deployment.ClusterFolder;
+import skytile.deployment.LocalCluster;
 
 /** Names the folder that a cluster was set up in. */
 final class FolderOption {

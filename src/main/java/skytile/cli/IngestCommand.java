@@ -20,8 +20,8 @@ import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.exposure.Chips;
 import skytile.telescope.Ingest;
+import skytile.telescope.Narrator;
 import skytile.telescope.Readiness;
-import skytile.telescope.Report;
 import skytile.telescope.Watcher;
 import skytile.world.BadInput;
 
@@ -85,7 +85,7 @@ final class IngestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Report report = new Report(command.commandLine().getOut(), command.commandLine().getErr());
+    Narrator report = new Narrator(command.commandLine().getOut(), command.commandLine().getErr());
     if (watch && (dryRun || paths.size() > 1 || !Files.isDirectory(paths.getFirst()))) {
       throw new BadInput("--watch takes one folder that exists, and no --dry-run");
     }
@@ -105,7 +105,7 @@ final class IngestCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void watch(Path folder, Client client, Report report)
+  private void watch(Path folder, Client client, Narrator report)
       throws IOException, InterruptedException {
     Duration settle = Duration.ofMillis(Math.round(1000 * settleSeconds));
     Path log = Objects.requireNonNullElse(sentLog, folder.resolve(".skytile-sent"));

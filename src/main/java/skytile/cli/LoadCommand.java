@@ -25,10 +25,10 @@ import skytile.bench.Case;
 import skytile.cluster.Charter;
 import skytile.exposure.Exposure;
 import skytile.node.Preload;
-import skytile.node.Settings;
-import skytile.survey.Survey;
+import skytile.settings.Settings;
+import skytile.survey.SimulatedSurvey;
 import skytile.telescope.Ingest;
-import skytile.telescope.Report;
+import skytile.telescope.Narrator;
 import skytile.world.BadInput;
 
 @Command(
@@ -59,7 +59,7 @@ final class LoadCommand {
       @Mixin NewNodesOptions nodes,
       @Mixin IntakeOptions options)
       throws IOException {
-    Report report = new Report(out(), spec.commandLine().getErr());
+    Narrator report = new Narrator(out(), spec.commandLine().getErr());
     Ingest.offline(
         paths, options.intake(), report, exposures -> load(nodes, StarGrid.NONE, exposures));
   }
@@ -80,7 +80,7 @@ final class LoadCommand {
       throw new BadInput("--exposures must be at least 0, not " + exposures);
     }
     StarGrid grid = new StarGrid(stars.objects);
-    Survey survey = options.survey();
+    SimulatedSurvey survey = options.survey();
     long last = (long) grid.exposures() + exposures;
     load(nodes, grid, after(grid, last, id -> survey.observe(id).exposure()));
   }

@@ -20,10 +20,10 @@ import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.cluster.Member;
-import skytile.node.ClusterFolder;
-import skytile.node.LocalCluster;
-import skytile.node.Settings;
+import skytile.deployment.ClusterFolder;
+import skytile.deployment.LocalCluster;
 import skytile.security.Tokens;
+import skytile.settings.Settings;
 
 /** The commands that grow and shrink a running cluster. Either may be run again if cut short. */
 abstract class MemberCommands implements Callable<Integer> {

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import skytile.node.ClusterFolder;
-import skytile.node.LocalCluster;
-import skytile.node.Settings;
+import skytile.deployment.ClusterFolder;
+import skytile.deployment.LocalCluster;
+import skytile.settings.Settings;
 import skytile.world.BadInput;
 
 /** Names nodes that have not started yet: all of a cluster's, or the one on this machine. */

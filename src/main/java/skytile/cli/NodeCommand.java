@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import skytile.node.NodeJvm;
+import skytile.deployment.NodeJvm;
 
 @Command(
     name = "node",

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import skytile.client.Client;
 import skytile.client.Endpoints;
-import skytile.node.LocalCluster;
+import skytile.deployment.LocalCluster;
 import skytile.node.Ports;
 
 /** A cluster in a new folder, which goes with all its data when it is closed, or on Ctrl-C. */

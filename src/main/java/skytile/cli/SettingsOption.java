@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
-import skytile.node.Settings;
+import skytile.settings.Settings;
 
 /** Names one node's settings file. */
 final class SettingsOption {

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.survey.Player;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
 import skytile.survey.TruthTable;
 import skytile.survey.Uploads;
 import skytile.verify.Recorder;
@@ -57,7 +57,7 @@ final class SimulateCommand implements Callable<Integer> {
     if (from < 1 || exposures < 0 || !(intervalSeconds >= 0)) {
       throw new BadInput("--from must be at least 1, and --exposures and --interval at least 0");
     }
-    Survey survey = options.survey();
+    SimulatedSurvey survey = options.survey();
     PrintWriter out = spec.commandLine().getOut();
     if (cluster.isGiven() || record.isPresent()) {
       send(survey, out);
@@ -70,7 +70,7 @@ final class SimulateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void send(Survey survey, PrintWriter out)
+  private void send(SimulatedSurvey survey, PrintWriter out)
       throws IOException, InterruptedException, ExecutionException {
     try (Client client = cluster.client();
         Recorder recorder = record.isPresent() ? new Recorder(record.get()) : null) {

@@ -2,8 +2,8 @@ package skytile.cli;
 
 import java.util.Optional;
 import picocli.CommandLine.Option;
-import skytile.survey.Plan;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 
 /** The options that pick a simulated survey. */
 final class SurveyOptions {
@@ -36,9 +36,10 @@ final class SurveyOptions {
       description = "Add five fields with stars on the poles, RA 0, and tiles' edges and corners.")
   private boolean awkward;
 
-  Survey survey() {
-    int nightly = perNight.orElse(fields + (awkward ? Plan.AWKWARD_FIELDS : 0));
-    return new Survey(
-        new Plan(seed, detections, fields, crowdedFields, nightly, daysBetweenNights, awkward));
+  SimulatedSurvey survey() {
+    int nightly = perNight.orElse(fields + (awkward ? SurveyPlan.AWKWARD_FIELDS : 0));
+    return new SimulatedSurvey(
+        new SurveyPlan(
+            seed, detections, fields, crowdedFields, nightly, daysBetweenNights, awkward));
   }
 }

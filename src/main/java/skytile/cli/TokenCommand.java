@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import skytile.node.ClusterFolder;
+import skytile.deployment.ClusterFolder;
 import skytile.security.Tokens;
 
 @Command(name = "token", description = "Replace the ingest or admin token, with no restart.")

@@ -34,7 +34,7 @@ public final class AlertStream implements AutoCloseable {
   private final List<URI> nodes;
   private final Queue<StreamEvent> ready = new ArrayDeque<>();
   private final Subscription subscription;
-  private final Position position;
+  private final Bookmark position;
   private int failures;
   private @Nullable Container container;
   private volatile @Nullable WatchedInput body;
@@ -44,7 +44,7 @@ public final class AlertStream implements AutoCloseable {
     this.http = http;
     this.nodes = nodes;
     this.subscription = subscription;
-    this.position = new Position(subscription);
+    this.position = new Bookmark(subscription);
   }
 
   /**

@@ -31,6 +31,6 @@ public record Upload(
 
   String target() {
     return "/v1/exposures/%d?%s"
-        .formatted(exposureId, Query.encode(with("mjd", mjd).with("band", band).parameters));
+        .formatted(exposureId, QueryString.encode(with("mjd", mjd).with("band", band).parameters));
   }
 }

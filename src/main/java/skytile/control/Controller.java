@@ -42,7 +42,7 @@ public final class Controller {
   private final Heartbeat heartbeat;
   private final Supplier<Founding> founding;
   private final Duration deadAfter;
-  private final Waits waits = new Waits();
+  private final PublishTimer waits = new PublishTimer();
   private Optional<Reign> reign = Optional.empty();
   private long foundingTerm;
 

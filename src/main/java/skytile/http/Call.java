@@ -93,7 +93,7 @@ public final class Call {
     return contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
   }
 
-  Map<String, List<String>> rawQuery() {
+  public Map<String, List<String>> rawQuery() {
     try {
       return uri.parameters();
     } catch (IllegalArgumentException e) {

@@ -24,11 +24,11 @@ public final class Json {
 
   private Json() {}
 
-  static byte[] bytes(Object value) {
+  public static byte[] bytes(Object value) {
     return write(json -> json.writeObject(value));
   }
 
-  static byte[] write(Content content) {
+  public static byte[] write(Content content) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (JsonGenerator json = MAPPER.createGenerator(out)) {
       content.write(json);
@@ -38,7 +38,7 @@ public final class Json {
     return out.toByteArray();
   }
 
-  interface Content {
+  public interface Content {
     void write(JsonGenerator json) throws IOException;
   }
 

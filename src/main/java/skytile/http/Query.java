@@ -14,7 +14,7 @@ public final class Query {
 
   private final Map<String, List<String>> values;
 
-  Query(Map<String, List<String>> values, List<String> known) {
+  public Query(Map<String, List<String>> values, List<String> known) {
     values.forEach(
         (name, given) -> {
           if (!known.contains(name)) {
@@ -55,7 +55,7 @@ public final class Query {
   }
 
   /** The parameter {@code limit}. One past the largest page only means more pages. */
-  int pageSize(int usual, int largest) {
+  public int pageSize(int usual, int largest) {
     return Math.clamp(whole("limit", 1, Long.MAX_VALUE).orElse((long) usual), 1, largest);
   }
 

@@ -9,6 +9,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skytile.security.PrivateFiles;
+import skytile.settings.Setting;
+import skytile.settings.Settings;
 import skytile.world.BadInput;
 
 /**

@@ -15,10 +15,10 @@ import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 
 /** The routes that supervisors and load balancers poll. Each answers 200, or 503 and the reason. */
-final class Health {
-  static final String LIVE = "/healthz";
-  static final String READY = "/readyz";
-  static final String KAFKA = "/readyz/kafka";
+public final class Health {
+  public static final String LIVE = "/healthz";
+  public static final String READY = "/readyz";
+  public static final String KAFKA = "/readyz/kafka";
 
   private static final int STUCK_SECONDS = 10;
 

@@ -18,7 +18,7 @@ import skytile.world.BadInput;
  * A file that a process keeps locked for as long as it lives. Unlike a bare pid, the lock cannot be
  * mistaken for a later process with the same number, or for one that is dead but not yet reaped.
  */
-final class HeldFile {
+public final class HeldFile {
   private static final int ATTEMPTS = 20;
   private static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -40,13 +40,13 @@ final class HeldFile {
   /**
    * Holds the file, and writes this process's id over the old one, which works on a full disk too.
    */
-  static FileChannel holdPid(Path file, String whenTaken) throws IOException {
+  public static FileChannel holdPid(Path file, String whenTaken) throws IOException {
     FileChannel channel = hold(file, whenTaken);
     return channel.truncate(channel.write(UTF_8.encode(ProcessHandle.current().pid() + "\n")));
   }
 
   /** Never ask this of a file that this process holds: closing any handle drops a POSIX lock. */
-  static synchronized boolean isHeld(Path file) throws IOException {
+  public static synchronized boolean isHeld(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, READ)) {
       return !tryLock(channel, true);
     } catch (NoSuchFileException absent) {

@@ -16,6 +16,8 @@ import skytile.feed.Status;
 import skytile.feed.Survey;
 import skytile.http.Response;
 import skytile.http.Route;
+import skytile.settings.Setting;
+import skytile.settings.Settings;
 import skytile.stream.Streams;
 import skytile.world.Futures;
 import skytile.world.Scheduler;

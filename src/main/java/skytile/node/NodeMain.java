@@ -9,15 +9,17 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.settings.Setting;
+import skytile.settings.Settings;
 import skytile.world.BadInput;
 
 /** A node's process. Its one argument is the settings file. */
 public final class NodeMain {
   /** The system property that makes a node outlive its terminal. */
-  static final String DETACH = "skytile.detach";
+  public static final String DETACH = "skytile.detach";
 
   /** The system property with the pid of a process that this node must not outlive. */
-  static final String OWNER = "skytile.owner";
+  public static final String OWNER = "skytile.owner";
 
   private static final int EXIT_BUG = 70;
   private static final int EXIT_BAD_SETTINGS = 78;
@@ -36,7 +38,7 @@ public final class NodeMain {
     }
   }
 
-  static Path pidFile(Settings settings) {
+  public static Path pidFile(Settings settings) {
     return settings.path(Setting.RUN_DIR).resolve("pid");
   }
 
@@ -53,7 +55,7 @@ public final class NodeMain {
   }
 
   /** Outlives the terminal, or ends with its owner, as the system properties say. */
-  static void obeyLifetime() {
+  public static void obeyLifetime() {
     if (Boolean.getBoolean(DETACH)) {
       Posix.detach();
     }
@@ -72,7 +74,7 @@ public final class NodeMain {
   }
 
   /** State that a bug has touched is not to be trusted, and a restart rebuilds it from the log. */
-  static void halt(Throwable failure) {
+  public static void halt(Throwable failure) {
     boolean mistake = failure instanceof BadInput;
     try {
       if (mistake) {

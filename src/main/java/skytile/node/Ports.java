@@ -8,12 +8,12 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import skytile.settings.Address;
+import skytile.settings.Settings;
 import skytile.world.BadInput;
 
 /** The ports of a cluster on one machine. */
 public final class Ports {
-  static final int A_NODE = 10;
-
   // Below the ports that the kernel gives to outgoing connections.
   private static final int LOWEST = 10_000;
   private static final int HIGHEST = 32_000;
@@ -30,24 +30,27 @@ public final class Ports {
    * this process ends, no other that calls this is given them, even while their nodes are down.
    */
   public static int freeBase(int nodes) {
-    int span = nodes * A_NODE;
+    int span = nodes * Address.PORTS_APART;
     return ThreadLocalRandom.current()
-        .ints(100, LOWEST / A_NODE, (HIGHEST - span) / A_NODE)
-        .map(slot -> slot * A_NODE)
+        .ints(100, LOWEST / Address.PORTS_APART, (HIGHEST - span) / Address.PORTS_APART)
+        .map(slot -> slot * Address.PORTS_APART)
         .filter(base -> IntStream.range(base, base + span).allMatch(Ports::isFreeOnLoopback))
-        .filter(base -> IntStream.range(0, nodes).allMatch(id -> claim(base + id * A_NODE + SPARE)))
+        .filter(
+            base ->
+                IntStream.range(0, nodes)
+                    .allMatch(id -> claim(base + id * Address.PORTS_APART + SPARE)))
         .findFirst()
         .orElseThrow(() -> new BadInput("found no " + span + " free ports in a row"));
   }
 
-  static void requireFree(Settings settings) {
+  public static void requireFree(Settings settings) {
     int first = settings.self().port();
     for (int port = first; port < first + Address.PORTS_USED; port++) {
       requireFree("node " + settings.nodeId(), settings.listenAt(port));
     }
   }
 
-  static void requireFree(String user, InetSocketAddress address) {
+  public static void requireFree(String user, InetSocketAddress address) {
     try {
       bind(address);
     } catch (IOException e) {
@@ -59,7 +62,7 @@ public final class Ports {
 
   private static boolean isFreeOnLoopback(int port) {
     try {
-      bind(new InetSocketAddress(InetAddress.ofLiteral(LocalCluster.HOST), port));
+      bind(new InetSocketAddress(InetAddress.ofLiteral(Address.LOOPBACK), port));
       return true;
     } catch (IOException inUse) {
       return false;
@@ -68,7 +71,7 @@ public final class Ports {
 
   private static boolean claim(int port) {
     try {
-      return CLAIMS.add(new ServerSocket(port, 1, InetAddress.ofLiteral(LocalCluster.HOST)));
+      return CLAIMS.add(new ServerSocket(port, 1, InetAddress.ofLiteral(Address.LOOPBACK)));
     } catch (IOException inUse) {
       return false;
     }

@@ -23,7 +23,7 @@ public final class Posix {
   }
 
   /** Becomes another program, under the same pid. It returns only by throwing. */
-  static void become(List<String> command) {
+  public static void become(List<String> command) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment words = arena.allocate(ADDRESS, command.size() + 1L); // ends with a null
       for (int i = 0; i < command.size(); i++) {

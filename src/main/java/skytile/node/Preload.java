@@ -10,6 +10,7 @@ import org.apache.commons.io.file.PathUtils;
 import skytile.archive.Contents;
 import skytile.archive.Loader;
 import skytile.cluster.ClusterMap;
+import skytile.settings.Settings;
 import skytile.store.SegmentStore;
 import skytile.store.Store;
 import skytile.world.BadInput;

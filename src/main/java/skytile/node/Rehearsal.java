@@ -30,8 +30,8 @@ import skytile.stream.Streams;
 import skytile.stream.Subscriber;
 import skytile.stream.Window;
 import skytile.table.ExposureWriter;
-import skytile.table.Format;
-import skytile.table.Upload;
+import skytile.table.UploadFormat;
+import skytile.table.UploadReader;
 import skytile.tile.TileSettings;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
@@ -81,10 +81,11 @@ final class Rehearsal {
     long alerts = 0;
     for (int id = 1; id <= EXPOSURES; id++) {
       Exposure made = madeUp(id);
-      Format format = id % 2 == 0 ? Format.CSV : Format.AVRO;
-      Upload.Part body =
-          Upload.Part.whole(format, ByteBuffer.wrap(ExposureWriter.write(format, made)));
-      Exposure read = Upload.read(new Heading(id, made.mjd(), made.band()), List.of(body)).whole();
+      UploadFormat format = id % 2 == 0 ? UploadFormat.CSV : UploadFormat.AVRO;
+      UploadReader.Part body =
+          UploadReader.Part.whole(format, ByteBuffer.wrap(ExposureWriter.write(format, made)));
+      Exposure read =
+          UploadReader.read(new Heading(id, made.mjd(), made.band()), List.of(body)).whole();
       await(node.survey().save(read, id - 1, false));
       Selection.Bounds bounds = Selection.Bounds.between(id, id);
       alerts += listen(world, node, Selection.all(bounds));

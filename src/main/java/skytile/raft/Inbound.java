@@ -30,7 +30,7 @@ final class Inbound {
   private record Early(AppendEntriesRequestProto request, CompletableFuture<byte[]> reply) {}
 
   private final Session session;
-  private final Lane lane;
+  private final CallThread lane;
 
   /** Entries that overtook earlier ones, by first index. The leader's window bounds them. */
   private final NavigableMap<Long, Early> early = new TreeMap<>();
@@ -42,7 +42,7 @@ final class Inbound {
 
   Inbound(Session session) {
     this.session = session;
-    this.lane = new Lane(session, "log-inbound");
+    this.lane = new CallThread(session, "log-inbound");
   }
 
   void leaderSeen() {

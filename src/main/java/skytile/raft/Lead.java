@@ -39,14 +39,14 @@ final class Lead {
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
-  private final Lane lane;
+  private final CallThread lane;
   private long othersHeld;
   private long flushed;
   private int slowTicks;
 
   Lead(Session session) {
     this.session = session;
-    this.lane = new Lane(session, "log-append");
+    this.lane = new CallThread(session, "log-append");
     this.division = session.division();
   }
 

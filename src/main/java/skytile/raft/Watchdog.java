@@ -34,7 +34,7 @@ final class Watchdog {
   void run() throws InterruptedException {
     // This thread keeps off the disk, so that it can give up the lead when the disk hangs.
     List<Thread> helpers =
-        List.of(start("log-scrub", new Scrub(session)), start("log-floor", this::recordFloor));
+        List.of(start("log-scrub", new LogScrub(session)), start("log-floor", this::recordFloor));
     try {
       watch();
     } catch (IOException | IllegalStateException | IllegalArgumentException e) {

@@ -108,7 +108,7 @@ public final class Resolver {
     Charter charter = recorder.ledger().map().orElseThrow().charter();
     return CompletableFuture.supplyAsync(
             () ->
-                new Batch(
+                new ExposureBatch(
                     charter,
                     exposures.get().stream()
                         .map(one -> Association.prepare(one, charter.matchRadiusArcsec()))
@@ -117,7 +117,7 @@ public final class Resolver {
         .thenCompose(batch -> decide(batch, after));
   }
 
-  private CompletableFuture<byte[]> decide(Batch batch, long after) {
+  private CompletableFuture<byte[]> decide(ExposureBatch batch, long after) {
     return replicas
         .ask(batch.shards(), shards -> new Propose(after, batch.patches(shards)))
         .thenApplyAsync(

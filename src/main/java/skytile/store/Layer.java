@@ -7,7 +7,7 @@ import skytile.world.Extents;
  * What a stretch of consecutive exposures added to a shard, in memory or on disk. A light curve is
  * its pieces in all the layers, oldest first. Layers never change.
  */
-sealed interface Layer permits Batch, Run {
+sealed interface Layer permits MemoryLayer, Run {
   /** A cursor over the objects that have a piece here. */
   Cursor objects();
 

@@ -3,6 +3,7 @@ package skytile.store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import skytile.wire.Checksum;
 
 /**
  * A shard's durable state: its runs, oldest first, and the last exposure that they hold.

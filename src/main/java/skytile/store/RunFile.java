@@ -1,6 +1,7 @@
 package skytile.store;
 
 import java.io.UncheckedIOException;
+import skytile.wire.Checksum;
 import skytile.world.Disk;
 import skytile.world.Extents;
 

@@ -22,7 +22,7 @@ final class SegmentShard implements ShardStore {
   private final Object manifestLock = new Object();
 
   // Guarded by this. The runs and the synced position also change only under manifestLock.
-  private final List<Batch> batches = new ArrayList<>();
+  private final List<MemoryLayer> batches = new ArrayList<>();
   private List<Run> runs;
   private int flushingBatches;
   private long applied;
@@ -53,7 +53,7 @@ final class SegmentShard implements ShardStore {
   @Override
   public synchronized long unflushedBytes() {
     checkOpen();
-    return batches.stream().mapToLong(Batch::memoryBytes).sum();
+    return batches.stream().mapToLong(MemoryLayer::memoryBytes).sum();
   }
 
   @Override
@@ -70,14 +70,17 @@ final class SegmentShard implements ShardStore {
       last = slice.visit().exposureId();
     }
     Invariants.check(through >= last, "a shard's position covers its slices, and never goes back");
-    slices.stream().map(Batch::of).toList().forEach(b -> Batch.push(batches, flushingBatches, b));
+    slices.stream()
+        .map(MemoryLayer::of)
+        .toList()
+        .forEach(b -> MemoryLayer.push(batches, flushingBatches, b));
     applied = through;
   }
 
   @Override
   public void flush() {
     synchronized (manifestLock) {
-      List<Batch> flushing;
+      List<MemoryLayer> flushing;
       long position;
       synchronized (this) {
         checkOpen();
@@ -93,7 +96,7 @@ final class SegmentShard implements ShardStore {
         return;
       }
       try (RunWriter writer = files.newRun()) {
-        Batch all = Batch.join(flushing);
+        MemoryLayer all = MemoryLayer.join(flushing);
         writer.addLightCurves(all.curves());
         all.visits().forEach(writer::addVisit);
         install(writer.finish(), List.of(), position, flushing.size());

@@ -15,7 +15,7 @@ final class Fields {
   private Fields() {}
 
   /** The crowded fields are spread evenly among the others. */
-  static List<Position> of(Plan plan) {
+  static List<Position> of(SurveyPlan plan) {
     List<Position> grid = grid();
     List<Position> crowded =
         grid.stream().filter(Fields::isOnThePlane).sorted(nearest(GALACTIC_CENTRE)).toList();

@@ -20,7 +20,7 @@ public final class TruthTable {
             .split(" ", -1));
   }
 
-  public void write(Survey.Observation observation) throws IOException {
+  public void write(SimulatedSurvey.Observation observation) throws IOException {
     Exposure exposure = observation.exposure();
     for (int row = 0; row < exposure.size(); row++) {
       Sighting truth = observation.truth().get(row);

@@ -3,14 +3,14 @@ package skytile.survey;
 import skytile.client.Upload;
 import skytile.exposure.Exposure;
 import skytile.table.ExposureWriter;
-import skytile.table.Format;
+import skytile.table.UploadFormat;
 
 /** Exposures as a telescope would send them. */
 public final class Uploads {
   private Uploads() {}
 
   public static Upload avro(Exposure exposure) {
-    byte[] body = ExposureWriter.write(Format.AVRO, exposure);
+    byte[] body = ExposureWriter.write(UploadFormat.AVRO, exposure);
     return new Upload(exposure.id(), exposure.mjd(), exposure.band().letter(), Upload.AVRO, body);
   }
 }

@@ -35,12 +35,12 @@ public final class ExposureWriter {
 
   private ExposureWriter() {}
 
-  public static byte[] write(Format format, Exposure exposure) {
+  public static byte[] write(UploadFormat format, Exposure exposure) {
     return write(format, exposure, 0, exposure.size());
   }
 
   /** The rows from the first index to just before the second, such as one chip's. */
-  public static byte[] write(Format format, Exposure exposure, int from, int to) {
+  public static byte[] write(UploadFormat format, Exposure exposure, int from, int to) {
     return switch (format) {
       case CSV -> csv(exposure, from, to);
       case AVRO -> avro(exposure, from, to);

@@ -17,7 +17,7 @@ public final class NumericColumns {
    */
   public static List<double[]> read(ByteBuffer bytes, List<String> names, int maxRows) {
     Table table =
-        Format.ofContent(bytes)
+        UploadFormat.ofContent(bytes)
             .open(
                 MemorySegment.ofBuffer(bytes),
                 header -> (int) names.stream().filter(name -> has(header, name)).count(),

@@ -75,7 +75,7 @@ public final class TableFile {
     } else if (magic.matches("(?s)<(\\?xml|!|VOTABLE).*")) {
       return StarFormats.voTable(bytes);
     }
-    Format format = AvroTable.isAvro(bytes) ? Format.AVRO : Format.CSV;
+    UploadFormat format = AvroTable.isAvro(bytes) ? UploadFormat.AVRO : UploadFormat.CSV;
     Table table =
         format.open(
             bytes, names -> Binding.knownNames(names, mapping), new Allowance(Long.MAX_VALUE));

@@ -17,7 +17,7 @@ import skytile.client.Client;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
-import skytile.telescope.Plan.Step;
+import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
 
 /** Takes files and folders into a cluster, once. Doing so again changes nothing. */
@@ -25,45 +25,47 @@ public final class Ingest {
   private Ingest() {}
 
   public static void run(
-      List<Path> paths, Intake intake, Client client, Duration patience, Report report)
+      List<Path> paths, Intake intake, Client client, Duration patience, Narrator narrator)
       throws IOException, InterruptedException {
-    try (Staged staged = Staged.read(tableFiles(paths, report), intake, report)) {
-      Plan plan = new Delivery(client, patience, report).deliver(staged, intake);
-      report.result(summary("saved", plan));
+    try (Staged staged = Staged.read(tableFiles(paths, narrator), intake, narrator)) {
+      Numbering plan = new Dispatch(client, patience, narrator).deliver(staged, intake);
+      narrator.result(summary("saved", plan));
     }
   }
 
   /** Shows what would be sent: to the cluster as it is now, or without one to an empty cluster. */
-  public static void dryRun(List<Path> paths, Intake intake, Optional<Client> client, Report report)
+  public static void dryRun(
+      List<Path> paths, Intake intake, Optional<Client> client, Narrator narrator)
       throws IOException, InterruptedException {
-    try (Staged staged = Staged.read(tableFiles(paths, report), intake, report)) {
+    try (Staged staged = Staged.read(tableFiles(paths, narrator), intake, narrator)) {
       List<Group> groups = staged.groups();
-      Plan plan =
-          Plan.of(
+      Numbering plan =
+          Numbering.of(
               groups,
               client.isPresent()
-                  ? new Register(client.get()).from(Plan.firstIdNeeded(groups))
+                  ? new SavedExposures(client.get()).from(Numbering.firstIdNeeded(groups))
                   : Collections.emptyNavigableMap(),
               intake);
       Map<String, String> firstWithColumns = new LinkedHashMap<>();
       staged
           .sources()
           .forEach(table -> firstWithColumns.putIfAbsent(table.columns(), table.name()));
-      firstWithColumns.forEach((columns, name) -> report.note(name + ": " + columns));
-      plan.repeats().forEach(step -> report.result(describe(staged, step) + ", already saved"));
-      plan.fresh().forEach(step -> report.result(describe(staged, step)));
-      report.result(summary("would save", plan));
+      firstWithColumns.forEach((columns, name) -> narrator.note(name + ": " + columns));
+      plan.repeats().forEach(step -> narrator.result(describe(staged, step) + ", already saved"));
+      plan.fresh().forEach(step -> narrator.result(describe(staged, step)));
+      narrator.result(summary("would save", plan));
     }
   }
 
   /** Reads and checks the files, then hands over what they would put into an empty cluster. */
-  public static void offline(List<Path> paths, Intake intake, Report report, Taker taker)
+  public static void offline(List<Path> paths, Intake intake, Narrator narrator, Taker taker)
       throws IOException {
-    try (Staged staged = Staged.read(tableFiles(paths, report), intake, report)) {
-      List<Step> steps = Plan.of(staged.groups(), Collections.emptyNavigableMap(), intake).fresh();
+    try (Staged staged = Staged.read(tableFiles(paths, narrator), intake, narrator)) {
+      List<Step> steps =
+          Numbering.of(staged.groups(), Collections.emptyNavigableMap(), intake).fresh();
       steps.stream()
           .filter(Step::isRenumbered)
-          .forEach(step -> report.result(describe(staged, step)));
+          .forEach(step -> narrator.result(describe(staged, step)));
       taker.take(steps.stream().map(step -> staged.exposure(step.group(), step.id())));
     }
   }
@@ -73,7 +75,7 @@ public final class Ingest {
     void take(Stream<Exposure> exposures) throws IOException;
   }
 
-  private static List<Path> tableFiles(List<Path> paths, Report report) throws IOException {
+  private static List<Path> tableFiles(List<Path> paths, Narrator narrator) throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path path : paths) {
       if (!Files.exists(path)) {
@@ -85,7 +87,7 @@ public final class Ingest {
         } else if (file.equals(path) || FileNames.isTable(file)) {
           files.add(file);
         } else {
-          report.note("ignoring " + file + ", which is not named as a table");
+          narrator.note("ignoring " + file + ", which is not named as a table");
         }
       }
     }
@@ -109,7 +111,7 @@ public final class Ingest {
             hash.high());
   }
 
-  static String summary(String verb, Plan plan) {
+  static String summary(String verb, Numbering plan) {
     List<Step> fresh = plan.fresh();
     String ids =
         switch (fresh.size()) {

@@ -13,7 +13,7 @@ import java.util.function.Function;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
-import skytile.telescope.Plan.Step;
+import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 

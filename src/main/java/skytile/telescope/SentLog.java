@@ -42,7 +42,7 @@ final class SentLog {
   }
 
   /** Forgets what the cluster does not hold, as after a restore, and says if there was any. */
-  boolean forgetUnsaved(Register register) throws InterruptedException {
+  boolean forgetUnsaved(SavedExposures register) throws InterruptedException {
     long firstId = sent.values().stream().mapToLong(Proof::id).min().orElse(Long.MAX_VALUE);
     Map<Long, SavedExposure> saved = register.from(firstId);
     return sent.values()
@@ -53,7 +53,7 @@ final class SentLog {
     return sent.containsKey(key(arrival, fingerprint));
   }
 
-  void add(Arrival arrival, long fingerprint, Plan.Step last) throws IOException {
+  void add(Arrival arrival, long fingerprint, Numbering.Step last) throws IOException {
     Proof proof = new Proof(last.id(), last.group().stamp.mjd());
     sent.put(key(arrival, fingerprint), proof);
     append(key(arrival, fingerprint) + " " + proof.id + " " + proof.mjd + " saved\n");

@@ -24,10 +24,10 @@ final class Skipped {
     count += checked.badRowCount() - checked.badRows().size();
   }
 
-  void report(Report report) {
-    listed.forEach(row -> report.note("skipped " + row.message()));
+  void report(Narrator narrator) {
+    listed.forEach(row -> narrator.note("skipped " + row.message()));
     if (count > listed.size()) {
-      report.note("skipped " + (count - listed.size()) + " more bad rows");
+      narrator.note("skipped " + (count - listed.size()) + " more bad rows");
     }
   }
 }

@@ -35,7 +35,7 @@ final class Staged implements Closeable {
     this.reading = reading;
   }
 
-  static Staged read(List<Path> files, Intake intake, Report report) throws IOException {
+  static Staged read(List<Path> files, Intake intake, Narrator narrator) throws IOException {
     Spool spool = new Spool();
     try {
       Skipped skipped = new Skipped();
@@ -50,7 +50,7 @@ final class Staged implements Closeable {
         group.detections = (intake.skipBadRows() ? checked.exposure() : checked.whole()).size();
         skipped.add(checked);
       }
-      skipped.report(report);
+      skipped.report(narrator);
       return staged;
     } catch (IOException | RuntimeException e) {
       spool.close();

@@ -33,8 +33,8 @@ public final class Watcher {
   private final Intake intake;
   private final Readiness readiness;
   private final SentLog sent;
-  private final Delivery delivery;
-  private final Report report;
+  private final Dispatch delivery;
+  private final Narrator narrator;
   private final Set<String> ignored = new HashSet<>();
   private Optional<Hold> hold = Optional.empty();
   private boolean logChecked;
@@ -42,19 +42,19 @@ public final class Watcher {
 
   /** The log is the file in which the watcher remembers what it has sent. */
   public Watcher(
-      Path folder, Path log, Intake intake, Readiness readiness, Client client, Report report)
+      Path folder, Path log, Intake intake, Readiness readiness, Client client, Narrator narrator)
       throws IOException {
     this.folder = folder;
     this.intake = intake;
     this.readiness = readiness;
-    this.report = report;
+    this.narrator = narrator;
     sent = new SentLog(log);
-    delivery = new Delivery(client, PATIENCE, report);
+    delivery = new Dispatch(client, PATIENCE, narrator);
   }
 
   /** Ends only when its thread is interrupted. */
   public void run() throws InterruptedException {
-    report.note("watching " + folder);
+    narrator.note("watching " + folder);
     while (true) {
       poll();
       Thread.sleep(POLL);
@@ -156,12 +156,12 @@ public final class Watcher {
       // Earlier arrivals must be sent again first.
       return false;
     }
-    try (Staged staged = Staged.read(arrival.tables(), now, report)) {
+    try (Staged staged = Staged.read(arrival.tables(), now, narrator)) {
       if (Arrival.fingerprint(arrival.files()) != seen) {
         return false;
       }
-      Plan plan = delivery.deliver(staged, now);
-      report.result(arrival.name() + ": " + Ingest.summary("saved", plan));
+      Numbering plan = delivery.deliver(staged, now);
+      narrator.result(arrival.name() + ": " + Ingest.summary("saved", plan));
       sent.add(
           arrival,
           waiting.fingerprint,
@@ -173,13 +173,13 @@ public final class Watcher {
 
   private void ignore(Arrival arrival) {
     if (ignored.add(arrival.name())) {
-      report.note("ignoring " + arrival.name() + ", which is not named as a table");
+      narrator.note("ignoring " + arrival.name() + ", which is not named as a table");
     }
   }
 
   private void trouble(String message) {
     if (!message.equals(lastTrouble)) {
-      report.note(message);
+      narrator.note(message);
     }
     lastTrouble = message;
   }

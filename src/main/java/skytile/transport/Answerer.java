@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The end of a connection that replies. */
-final class Answerer extends Connection {
+final class Answerer extends PeerConnection {
   private static final Logger LOG = LoggerFactory.getLogger(Answerer.class);
 
   private final Function<byte[], CompletableFuture<byte[]>> handler;

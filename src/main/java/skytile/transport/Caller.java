@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.world.Unavailable;
 
 /** The end of a connection that asks. Calls queue here while it is still being made. */
-final class Caller extends Connection {
+final class Caller extends PeerConnection {
   static final int MAX_OPEN_CALLS = 16_384;
 
   private final String peer;

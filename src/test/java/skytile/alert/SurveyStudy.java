@@ -10,9 +10,9 @@ import java.util.function.Predicate;
 import skytile.exposure.Exposure;
 import skytile.sky.Vector;
 import skytile.survey.Kind;
-import skytile.survey.Plan;
 import skytile.survey.Sighting;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 
 /**
  * Prints how well both scores do on one field of the survey simulator, with each source's
@@ -38,9 +38,10 @@ final class SurveyStudy {
   private final History history = new History();
 
   SurveyStudy(long seed, int detections, int visits) {
-    Survey survey = new Survey(new Plan(seed, detections, 1, 0, 1, 3, false));
+    SimulatedSurvey survey =
+        new SimulatedSurvey(new SurveyPlan(seed, detections, 1, 0, 1, 3, false));
     for (int id = 1; id <= visits; id++) {
-      Survey.Observation seen = survey.observe(id);
+      SimulatedSurvey.Observation seen = survey.observe(id);
       seen.truth().forEach(sighting -> add(seen.exposure(), sighting));
     }
   }
@@ -60,7 +61,7 @@ final class SurveyStudy {
     // An asteroid has moved on by the next visit, so each of its detections starts an object.
     long key = seen.sourceId() + (seen.kind() == Kind.ASTEROID ? exposure.id() : 0);
     Track track = tracks.computeIfAbsent(key, _ -> new Track(seen));
-    double day = exposure.mjd() - Survey.FIRST_MJD;
+    double day = exposure.mjd() - SimulatedSurvey.FIRST_MJD;
     if (!track.points.isEmpty() && track.points.getLast().day() == day) {
       return;
     }

@@ -25,18 +25,19 @@ import skytile.client.Outcome;
 import skytile.client.Reply;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
-import skytile.node.LocalCluster;
+import skytile.deployment.LocalCluster;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
-import skytile.survey.Plan;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.survey.Uploads;
 import skytile.world.FolderDisk;
 
 /** Loading, backing up, restoring and exporting, by their commands and on real node processes. */
 class ArchiveEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
-  private static final Survey SURVEY = new Survey(new Plan(1, 600, 2, 1, 7, 3, true));
+  private static final SimulatedSurvey SURVEY =
+      new SimulatedSurvey(new SurveyPlan(1, 600, 2, 1, 7, 3, true));
   private static final Object[] SAME_SURVEY = {
     "--detections", 600, "--fields", 2, "--crowded-fields", 1, "--awkward"
   };

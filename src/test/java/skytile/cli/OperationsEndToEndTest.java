@@ -17,9 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.Outcome;
-import skytile.node.ClusterFolder;
-import skytile.node.LocalCluster;
-import skytile.node.LocalNode;
+import skytile.deployment.ClusterFolder;
+import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalNode;
 import skytile.node.Ports;
 import skytile.node.SteadyLoad;
 

@@ -27,12 +27,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.Outcome;
-import skytile.node.Settings;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.security.Authority;
 import skytile.security.NodeIdentity;
 import skytile.security.Tls;
+import skytile.settings.Settings;
 import skytile.transport.TlsNetwork;
 import skytile.world.Unavailable;
 

@@ -99,14 +99,14 @@ class ClientTest {
 
   @Test
   void aPositionOnlyMovesForward() {
-    Position live = new Position(Subscription.live());
+    Bookmark live = new Bookmark(Subscription.live());
     live.startsAt(7);
     assertThat(live.target()).isEqualTo("/v1/alerts?from=7&progress=true");
     live.pass(new StreamEvent.Alert(FIRST, FakeNode.ALERT, new byte[0]));
     live.pass(new StreamEvent.Progress(7));
     assertThat(live.target()).isEqualTo("/v1/alerts?from=8&progress=true");
 
-    Position later = new Position(Subscription.live().with("fromMjd", 62_000));
+    Bookmark later = new Bookmark(Subscription.live().with("fromMjd", 62_000));
     later.startsAt(7);
     later.pass(new StreamEvent.Progress(9));
     assertThat(later.target()).isEqualTo("/v1/alerts?fromMjd=62000&progress=true");

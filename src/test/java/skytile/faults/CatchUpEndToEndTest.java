@@ -23,9 +23,9 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.node.TestCluster;
-import skytile.survey.Plan;
 import skytile.survey.Player;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.survey.Uploads;
 
 /**
@@ -35,8 +35,9 @@ import skytile.survey.Uploads;
 class CatchUpEndToEndTest {
   private static final Duration CADENCE =
       Duration.ofSeconds(Long.getLong("skytile.cadenceSeconds", 0));
-  private static final Survey SURVEY =
-      new Survey(new Plan(3, Integer.getInteger("skytile.detections", 300), 10, 1, 70, 1, false));
+  private static final SimulatedSurvey SURVEY =
+      new SimulatedSurvey(
+          new SurveyPlan(3, Integer.getInteger("skytile.detections", 300), 10, 1, 70, 1, false));
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int BEFORE = 10;
   private static final int BACKLOG = 40;

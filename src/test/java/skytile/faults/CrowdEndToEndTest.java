@@ -22,9 +22,9 @@ import skytile.client.Client;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.node.TestCluster;
-import skytile.survey.Plan;
 import skytile.survey.Player;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.survey.Uploads;
 
 /**
@@ -33,8 +33,9 @@ import skytile.survey.Uploads;
  * {@code -Dskytile.detections=40000} gives the crowded exposure its full 400,000.
  */
 class CrowdEndToEndTest {
-  private static final Survey SURVEY =
-      new Survey(new Plan(5, Integer.getInteger("skytile.detections", 1000), 2, 1, 2, 1, false));
+  private static final SimulatedSurvey SURVEY =
+      new SimulatedSurvey(
+          new SurveyPlan(5, Integer.getInteger("skytile.detections", 1000), 2, 1, 2, 1, false));
   private static final int SUBSCRIBERS = 300;
   private static final int FIRST = 3;
   private static final int CROWDED = 4;

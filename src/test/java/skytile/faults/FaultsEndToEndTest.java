@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skytile.node.LocalNode;
+import skytile.deployment.LocalNode;
 import skytile.node.TestCluster;
-import skytile.survey.Plan;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.survey.Uploads;
 
 /**
@@ -25,7 +25,8 @@ import skytile.survey.Uploads;
  */
 class FaultsEndToEndTest {
   private static final long SEED = Long.getLong("skytile.seed", 1);
-  private static final Survey SURVEY = new Survey(new Plan(SEED, 400, 5, 1, 10, 3, true));
+  private static final SimulatedSurvey SURVEY =
+      new SimulatedSurvey(new SurveyPlan(SEED, 400, 5, 1, 10, 3, true));
   private static final Map<String, String> SETTINGS =
       Map.of("log-slack-mib", "0", "flush-seconds", "1", "shards", "16");
 

@@ -4,8 +4,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import skytile.client.Endpoints;
-import skytile.survey.Plan;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.survey.Uploads;
 
 /**
@@ -20,7 +20,9 @@ public final class Soak {
   public static void main(String[] arguments) throws Exception {
     Endpoints endpoints = Endpoints.ofDirectory(Path.of(arguments[0]));
     Path record = Path.of(arguments[1]);
-    Survey survey = new Survey(new Plan(Long.parseLong(arguments[2]), 40_000, 24, 2, 24, 3, false));
+    SimulatedSurvey survey =
+        new SimulatedSurvey(
+            new SurveyPlan(Long.parseLong(arguments[2]), 40_000, 24, 2, 24, 3, false));
     Duration cadence = Duration.ofMillis(Long.parseLong(arguments[3]));
     Observatory.Verdict verdict;
     try (Observatory observatory =

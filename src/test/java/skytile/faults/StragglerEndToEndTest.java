@@ -12,13 +12,14 @@ import skytile.client.Client;
 import skytile.client.Reply;
 import skytile.client.Subscription;
 import skytile.node.TestCluster;
-import skytile.survey.Plan;
 import skytile.survey.Player;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.survey.Uploads;
 
 class StragglerEndToEndTest {
-  private static final Survey SURVEY = new Survey(new Plan(9, 20_000, 1, 0, 20, 1, false));
+  private static final SimulatedSurvey SURVEY =
+      new SimulatedSurvey(new SurveyPlan(9, 20_000, 1, 0, 20, 1, false));
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final String REPLAY = "/v1/alerts?from=1&until=1";
 

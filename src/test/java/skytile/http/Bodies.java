@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.zip.GZIPOutputStream;
 
 /** Request bodies for tests. */
-final class Bodies {
-  static final String MULTIPART = "Content-Type: multipart/form-data; boundary=\"cut here\"";
+public final class Bodies {
+  public static final String MULTIPART = "Content-Type: multipart/form-data; boundary=\"cut here\"";
 
   private Bodies() {}
 
-  static byte[] gzip(byte[] plain) throws IOException {
+  public static byte[] gzip(byte[] plain) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (GZIPOutputStream gzip = new GZIPOutputStream(out)) {
       gzip.write(plain);
@@ -21,7 +21,7 @@ final class Bodies {
     return out.toByteArray();
   }
 
-  static byte[] multipart(List<Part> parts) {
+  public static byte[] multipart(List<Part> parts) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     for (Part part : parts) {
       String type = part.mediaType().isEmpty() ? "" : "Content-Type: " + part.mediaType() + "\r\n";

@@ -1,7 +1,7 @@
 package skytile.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static skytile.http.HttpServerTest.assertRefused;
+import static skytile.http.RawClient.assertRefused;
 
 import java.io.IOException;
 import java.nio.file.Path;

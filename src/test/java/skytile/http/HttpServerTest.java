@@ -2,6 +2,7 @@ package skytile.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.http.RawClient.assertRefused;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -230,10 +231,5 @@ class HttpServerTest {
 
   private static Answer post(byte[] body) throws IOException {
     return RawClient.send(server.port, "POST /parts", body, Bodies.MULTIPART);
-  }
-
-  static void assertRefused(Answer answer, int status, String cause) throws IOException {
-    assertThat(answer.status()).as(answer.text()).isEqualTo(status);
-    assertThat(answer.error()).contains(cause);
   }
 }

@@ -14,18 +14,18 @@ import skytile.security.Tokens;
 import skytile.world.Unavailable;
 
 /** A server whose routes show what reached them. */
-final class ProbeServer implements AutoCloseable {
+public final class ProbeServer implements AutoCloseable {
   static final int MAX_BODY_BYTES = 4 << 20;
   static final int LARGE_ANSWER_BYTES = 24 << 20;
 
   final BlockingQueue<ChunkedBody> streams = new LinkedBlockingQueue<>();
-  final String ingestHeader;
+  public final String ingestHeader;
   final String adminHeader;
-  final int port;
+  public final int port;
   private final HttpServer server;
-  private final Uploads uploads = new Uploads(MAX_BODY_BYTES, MAX_BODY_BYTES);
+  private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
 
-  ProbeServer(Path folder, HttpLimits limits, Route... more) throws IOException {
+  public ProbeServer(Path folder, HttpLimits limits, Route... more) throws IOException {
     Tokens tokens = Tokens.create(folder);
     ingestHeader = "Authorization: Bearer " + tokens.current(Tokens.Role.INGEST);
     adminHeader = "Authorization: Bearer " + tokens.current(Tokens.Role.ADMIN);
@@ -61,13 +61,13 @@ final class ProbeServer implements AutoCloseable {
   }
 
   private Response bytes(Call call) {
-    try (Uploads.Upload upload = uploads.open(call, 0)) {
+    try (BodyReader.Body upload = bodies.open(call, 0)) {
       return Response.of("a/b", upload.bytes());
     }
   }
 
   private Response parts(Call call) {
-    try (Uploads.Upload upload = uploads.open(call, 0)) {
+    try (BodyReader.Body upload = bodies.open(call, 0)) {
       return Response.of("a/b", Bodies.multipart(upload.parts(8)));
     }
   }

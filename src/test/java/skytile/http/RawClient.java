@@ -2,6 +2,7 @@ package skytile.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,39 +17,40 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** One connection, with nothing between a test and the bytes. */
-final class RawClient implements AutoCloseable {
-  record Answer(int status, Map<String, String> headers, byte[] body) {
-    String text() {
+public final class RawClient implements AutoCloseable {
+  public record Answer(int status, Map<String, String> headers, byte[] body) {
+    public String text() {
       return new String(body, UTF_8);
     }
 
-    JsonNode json() throws IOException {
+    public JsonNode json() throws IOException {
       return new ObjectMapper().readTree(body);
     }
 
-    String error() throws IOException {
+    public String error() throws IOException {
       return json().required("error").textValue();
     }
   }
 
-  final Socket socket;
+  public final Socket socket;
   final InputStream in;
 
-  RawClient(int port) throws IOException {
+  public RawClient(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(60_000);
     socket.setTcpNoDelay(true);
     in = new BufferedInputStream(socket.getInputStream());
   }
 
-  static Answer get(int port, String target, String... headers) throws IOException {
+  public static Answer get(int port, String target, String... headers) throws IOException {
     try (RawClient client = new RawClient(port)) {
       return client.head("GET " + target, headers).answer();
     }
   }
 
   /** Sends the whole body before it reads, as simple clients do. */
-  static Answer send(int port, String line, byte[] body, String... headers) throws IOException {
+  public static Answer send(int port, String line, byte[] body, String... headers)
+      throws IOException {
     try (RawClient client = new RawClient(port)) {
       String[] all = Arrays.copyOf(headers, headers.length + 1);
       all[headers.length] = "Content-Length: " + body.length;
@@ -56,7 +58,12 @@ final class RawClient implements AutoCloseable {
     }
   }
 
-  RawClient head(String line, String... headers) throws IOException {
+  public static void assertRefused(Answer answer, int status, String cause) throws IOException {
+    assertThat(answer.status()).as(answer.text()).isEqualTo(status);
+    assertThat(answer.error()).contains(cause);
+  }
+
+  public RawClient head(String line, String... headers) throws IOException {
     StringBuilder head = new StringBuilder(line + " HTTP/1.1\r\nHost: test\r\n");
     for (String header : headers) {
       head.append(header).append("\r\n");
@@ -64,17 +71,17 @@ final class RawClient implements AutoCloseable {
     return write(head + "\r\n");
   }
 
-  RawClient write(String text) throws IOException {
+  public RawClient write(String text) throws IOException {
     return write(text.getBytes(ISO_8859_1));
   }
 
-  RawClient write(byte[] bytes) throws IOException {
+  public RawClient write(byte[] bytes) throws IOException {
     socket.getOutputStream().write(bytes);
     return this;
   }
 
   /** The next answer; of a chunked one, only the head. */
-  Answer answer() throws IOException {
+  public Answer answer() throws IOException {
     int status = Integer.parseInt(line().split(" ", 3)[1]);
     Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (String line = line(); !line.isEmpty(); line = line()) {
@@ -85,7 +92,7 @@ final class RawClient implements AutoCloseable {
   }
 
   /** All that comes until the server closes. */
-  String rest() throws IOException {
+  public String rest() throws IOException {
     return new String(in.readAllBytes(), ISO_8859_1);
   }
 

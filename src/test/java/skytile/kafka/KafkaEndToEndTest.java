@@ -28,7 +28,7 @@ import skytile.client.Reply;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.exposure.Ids;
-import skytile.node.Setting;
+import skytile.settings.Setting;
 import skytile.world.BadInput;
 
 class KafkaEndToEndTest {

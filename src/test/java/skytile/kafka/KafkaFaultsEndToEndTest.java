@@ -11,16 +11,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.client.Subscription;
-import skytile.node.LocalCluster;
+import skytile.deployment.LocalCluster;
 import skytile.node.TestCluster;
-import skytile.survey.Plan;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.survey.Uploads;
 
 class KafkaFaultsEndToEndTest {
   private static final String BRIGHT = "snr > 20 AND nHistory > 0";
 
-  private final Survey survey = new Survey(new Plan(7, 500, 40, 1, 40, 1, false));
+  private final SimulatedSurvey survey =
+      new SimulatedSurvey(new SurveyPlan(7, 500, 40, 1, 40, 1, false));
   private final AtomicBoolean dawn = new AtomicBoolean();
 
   @Test

@@ -9,6 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.deployment.ClusterFolder;
+import skytile.settings.Address;
+import skytile.settings.Setting;
+import skytile.settings.Settings;
 
 class DataFolderTest {
   @TempDir Path dir;

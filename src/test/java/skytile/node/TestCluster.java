@@ -11,6 +11,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.client.Endpoints;
+import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalProcess;
+import skytile.settings.Setting;
 
 /** Real node processes on free ports, and the faults that a test can deal them. */
 public final class TestCluster implements AutoCloseable {

@@ -49,9 +49,9 @@ class StoreCostTest {
   @Test
   void thousandsOfTinySlicesMakeAFewLayers() {
     ModelShard model = new ModelShard(new SplittableRandom(1), 50);
-    List<Batch> batches = new ArrayList<>();
+    List<MemoryLayer> batches = new ArrayList<>();
     for (int slice = 0; slice < 14_000; slice++) {
-      Batch.push(batches, 0, Batch.of(model.next(1)));
+      MemoryLayer.push(batches, 0, MemoryLayer.of(model.next(1)));
       assertThat(batches.size()).isLessThan(16);
     }
     assertThat(new Layers(batches).lightCurves(model.allIds()).bytes())

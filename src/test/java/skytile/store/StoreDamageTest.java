@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import skytile.wire.Checksum;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 

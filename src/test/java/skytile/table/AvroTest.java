@@ -39,7 +39,7 @@ class AvroTest {
   @ParameterizedTest
   @ValueSource(strings = {"null", "deflate", "snappy", "zstandard", "bzip2", "xz"})
   void everyCodecIsReadAndOtherColumnsOfAnyTypeAreIgnored(String codec) throws IOException {
-    Exposure read = Samples.read(Format.AVRO, written(codec, 3000)).whole();
+    Exposure read = Samples.read(UploadFormat.AVRO, written(codec, 3000)).whole();
     assertThat(read.size()).isEqualTo(3000);
     for (int row = 0; row < read.size(); row++) {
       assertThat(read.ra()[row]).isEqualTo(row / 10.0);
@@ -51,17 +51,17 @@ class AvroTest {
   @ParameterizedTest
   @ValueSource(strings = {"null", "deflate", "snappy", "zstandard", "bzip2", "xz"})
   void aDamagedFileIsReadOrRefusedButNeverCrashes(String codec) throws IOException {
-    Fuzz.run(written(codec, 12), 2000, bytes -> Samples.read(Format.AVRO, bytes).whole());
+    Fuzz.run(written(codec, 12), 2000, bytes -> Samples.read(UploadFormat.AVRO, bytes).whole());
   }
 
   @Test
   void aCutAnywhereButAfterTheHeaderIsRefused() {
-    byte[] whole = ExposureWriter.write(Format.AVRO, Samples.exposure(1, 5));
-    int headerBytes = ExposureWriter.write(Format.AVRO, Samples.exposure(1, 0)).length;
+    byte[] whole = ExposureWriter.write(UploadFormat.AVRO, Samples.exposure(1, 5));
+    int headerBytes = ExposureWriter.write(UploadFormat.AVRO, Samples.exposure(1, 0)).length;
     for (int length = 0; length < whole.length; length++) {
       byte[] cut = Arrays.copyOf(whole, length);
       if (length != headerBytes) {
-        assertThatThrownBy(() -> Samples.read(Format.AVRO, cut))
+        assertThatThrownBy(() -> Samples.read(UploadFormat.AVRO, cut))
             .isExactlyInstanceOf(BadInput.class);
       }
     }
@@ -107,13 +107,13 @@ class AvroTest {
       }
     }
     byte[] file = container("\"null\"", "deflate", 1, bomb.toByteArray());
-    assertThatThrownBy(() -> Samples.read(Format.AVRO, file))
+    assertThatThrownBy(() -> Samples.read(UploadFormat.AVRO, file))
         .isInstanceOf(BadInput.TooLarge.class)
         .hasMessageContaining("268435456");
   }
 
   private static void assertRefused(byte[] file, String cause) {
-    assertThatThrownBy(() -> Samples.read(Format.AVRO, file))
+    assertThatThrownBy(() -> Samples.read(UploadFormat.AVRO, file))
         .isInstanceOf(BadInput.class)
         .hasMessageContaining(cause);
   }

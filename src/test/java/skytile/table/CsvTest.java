@@ -46,14 +46,15 @@ class CsvTest {
   void anUntidyTableReadsLikeACleanOneInOnePieceOrMany() {
     for (int size : new int[] {30, 8000}) {
       Exposure exposure = Samples.exposure(size, size);
-      String clean = new String(ExposureWriter.write(Format.CSV, exposure), UTF_8);
+      String clean = new String(ExposureWriter.write(UploadFormat.CSV, exposure), UTF_8);
       UNTIDY.forEach(
           (how, change) ->
               assertThat(ContentHash.of(csv(change.apply(clean)).whole()))
                   .as(how)
                   .isEqualTo(ContentHash.of(exposure)));
       for (Charset charset : List.of(UTF_16LE, UTF_16BE)) {
-        Exposure read = Samples.read(Format.CSV, ("\ufeff" + clean).getBytes(charset)).whole();
+        Exposure read =
+            Samples.read(UploadFormat.CSV, ("\ufeff" + clean).getBytes(charset)).whole();
         assertThat(ContentHash.of(read)).isEqualTo(ContentHash.of(exposure));
       }
     }
@@ -89,8 +90,8 @@ class CsvTest {
 
   @Test
   void aDamagedTableIsReadOrRefusedButNeverCrashes() {
-    byte[] valid = ExposureWriter.write(Format.CSV, Samples.exposure(1, 4));
-    Fuzz.run(valid, 20_000, bytes -> Samples.read(Format.CSV, bytes).whole());
+    byte[] valid = ExposureWriter.write(UploadFormat.CSV, Samples.exposure(1, 4));
+    Fuzz.run(valid, 20_000, bytes -> Samples.read(UploadFormat.CSV, bytes).whole());
   }
 
   @Test

@@ -40,24 +40,25 @@ public final class Samples {
     return new Exposure(7, HEADING.mjd(), HEADING.band(), keys, ra, dec, flux, fluxErr, flags);
   }
 
-  static List<Upload.Part> byChip(Format format, Exposure exposure) {
-    List<Upload.Part> parts = new ArrayList<>();
+  static List<UploadReader.Part> byChip(UploadFormat format, Exposure exposure) {
+    List<UploadReader.Part> parts = new ArrayList<>();
     for (int from = 0, to = 0; from < exposure.size(); from = to) {
       int chip = Ids.chipOf(exposure.keys()[from]);
       while (to < exposure.size() && Ids.chipOf(exposure.keys()[to]) == chip) {
         to++;
       }
       byte[] table = ExposureWriter.write(format, exposure, from, to);
-      parts.add(Upload.Part.named("" + chip, format, ByteBuffer.wrap(table)));
+      parts.add(UploadReader.Part.named("" + chip, format, ByteBuffer.wrap(table)));
     }
     return parts;
   }
 
-  static Checked read(Format format, byte[] body) {
-    return Upload.read(HEADING, List.of(Upload.Part.whole(format, ByteBuffer.wrap(body))));
+  static Checked read(UploadFormat format, byte[] body) {
+    return UploadReader.read(
+        HEADING, List.of(UploadReader.Part.whole(format, ByteBuffer.wrap(body))));
   }
 
   static Checked csv(String body) {
-    return read(Format.CSV, body.getBytes(UTF_8));
+    return read(UploadFormat.CSV, body.getBytes(UTF_8));
   }
 }

@@ -26,8 +26,8 @@ import skytile.world.BadInput;
 /** What ingest makes of files, before any cluster is involved. */
 class FilesTest {
   private static final String ROWS = "ra,dec,flux,fluxErr\n";
-  private static final Report SILENT =
-      new Report(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()));
+  private static final Narrator SILENT =
+      new Narrator(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()));
 
   @TempDir Path dir;
 

@@ -16,7 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FramingTest {
-  private final Outbox outbox = new Outbox();
+  private final SendQueue outbox = new SendQueue();
   private final Set<Long> unwanted = new HashSet<>();
   private final Map<Long, byte[]> received = new LinkedHashMap<>();
   private final Inbox inbox =
@@ -82,7 +82,7 @@ class FramingTest {
 
   @Test
   void aFullLaneHasRoomAgainOnceACallIsDropped() {
-    byte[] bulky = new byte[(int) (Outbox.MAX_BULK_BYTES / 64)];
+    byte[] bulky = new byte[(int) (SendQueue.MAX_BULK_BYTES / 64)];
     for (int call = 0; call < 64; call++) {
       assertThat(outbox.hasRoomFor(bulky)).isTrue();
       outbox.add(Frame.Kind.REQUEST, call, bulky);

@@ -14,13 +14,14 @@ import skytile.client.Client;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.node.TestCluster;
-import skytile.survey.Plan;
 import skytile.survey.Player;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.survey.Uploads;
 
 class SameStreamEndToEndTest {
-  private static final Survey SURVEY = new Survey(new Plan(7, 300, 3, 1, 8, 5, true));
+  private static final SimulatedSurvey SURVEY =
+      new SimulatedSurvey(new SurveyPlan(7, 300, 3, 1, 8, 5, true));
   private static final int EXPOSURES = 6 * SURVEY.fieldCount();
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 

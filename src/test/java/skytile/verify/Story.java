@@ -27,10 +27,10 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.exposure.Exposure;
-import skytile.survey.Plan;
-import skytile.survey.Survey;
+import skytile.survey.SimulatedSurvey;
+import skytile.survey.SurveyPlan;
 import skytile.table.ExposureWriter;
-import skytile.table.Format;
+import skytile.table.UploadFormat;
 
 /** What clients would see of a flawless cluster, in a form that a test can falsify. */
 final class Story {
@@ -72,11 +72,12 @@ final class Story {
   private long nowMillis;
 
   Story(long seed) {
-    Survey survey = new Survey(new Plan(seed, 50, 1, 0, 6, 1, true));
+    SimulatedSurvey survey = new SimulatedSurvey(new SurveyPlan(seed, 50, 1, 0, 6, 1, true));
     for (long id = 1; id <= EXPOSURES; id++) {
       Exposure exposure = survey.observe(id).exposure();
       String band = exposure.band().letter();
-      byte[] body = ExposureWriter.write(id % 2 == 0 ? Format.AVRO : Format.CSV, exposure);
+      byte[] body =
+          ExposureWriter.write(id % 2 == 0 ? UploadFormat.AVRO : UploadFormat.CSV, exposure);
       attempts.add(
           new Attempt(
               new Upload(id, exposure.mjd(), band, id % 2 == 0 ? Upload.AVRO : Upload.CSV, body),

@@ -1,0 +1,133 @@
+package skytile.bench;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.SocketChannel;
+import java.util.function.Consumer;
+import skytile.client.Endpoints;
+import skytile.world.BadInput;
+
+/**
+ * The chunked body of one GET, read from the socket into a direct buffer and never copied. An HTTP
+ * library would cost more than the server that is being measured.
+ */
+final class RawResponse implements Closeable {
+  /** Large enough that system calls cost little, and small enough to stay in a core's cache. */
+  static final int BUFFER_BYTES = 256 << 10;
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+  private final SocketChannel socket;
+  private final ByteBuffer buffer;
+  private ReadableByteChannel in;
+  private long leftInChunk;
+
+  RawResponse(ByteBuffer buffer) throws IOException {
+    this.socket = SocketChannel.open();
+    this.in = socket;
+    this.buffer = buffer.limit(0);
+  }
+
+  /** Sends the request, and reads up to the body. */
+  void get(Endpoints cluster, URI node, String target) throws IOException {
+    boolean tls = node.getScheme().equals("https");
+    int port = node.getPort() >= 0 ? node.getPort() : tls ? 443 : 80;
+    Socket plain = socket.socket();
+    plain.connect(new InetSocketAddress(node.getHost(), port), CONNECT_TIMEOUT_MILLIS);
+    Socket wire =
+        tls
+            ? cluster.tls().getSocketFactory().createSocket(plain, node.getHost(), port, true)
+            : plain;
+    in = tls ? Channels.newChannel(wire.getInputStream()) : socket;
+    String request = "GET " + target + " HTTP/1.1\r\nHost: " + node.getAuthority() + "\r\n\r\n";
+    wire.getOutputStream().write(request.getBytes(US_ASCII));
+    String status = line();
+    while (!line().isEmpty()) {
+      // No header matters here.
+    }
+    if (status.startsWith("HTTP/1.1 4")) {
+      throw new BadInput("%s to %s: %s".formatted(status, target, US_ASCII.decode(buffer)));
+    }
+    if (!status.startsWith("HTTP/1.1 200")) {
+      throw new IOException(status);
+    }
+  }
+
+  /** False at the last chunk. A cut throws. */
+  boolean hasMore() throws IOException {
+    if (leftInChunk == 0) {
+      String size = line();
+      leftInChunk = Long.parseLong(size.isEmpty() ? line() : size, 16);
+    }
+    return leftInChunk > 0;
+  }
+
+  /** An Avro long. */
+  long readLong() throws IOException {
+    long zigzag = 0;
+    for (int shift = 0; ; shift += 7) {
+      requireBytes();
+      leftInChunk--;
+      byte next = buffer.get();
+      zigzag |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return zigzag >>> 1 ^ -(zigzag & 1);
+      }
+    }
+  }
+
+  /** Shows the next bytes to a reader, in as many pieces as they arrive in. */
+  void read(long count, Consumer<ByteBuffer> reader) throws IOException {
+    for (long left = count; left > 0; ) {
+      requireBytes();
+      int piece = (int) Math.min(Math.min(left, leftInChunk), buffer.remaining());
+      reader.accept(buffer.slice(buffer.position(), piece));
+      buffer.position(buffer.position() + piece);
+      leftInChunk -= piece;
+      left -= piece;
+    }
+  }
+
+  void skip(long count) throws IOException {
+    read(count, _ -> {});
+  }
+
+  private void requireBytes() throws IOException {
+    if (!hasMore()) {
+      throw new IllegalStateException("the stream ended cleanly in the middle of a block");
+    }
+    fill();
+  }
+
+  private String line() throws IOException {
+    StringBuilder line = new StringBuilder();
+    for (char next = 0; next != '\n'; line.append(next)) {
+      fill();
+      next = (char) buffer.get();
+    }
+    return line.toString().strip();
+  }
+
+  private void fill() throws IOException {
+    while (!buffer.hasRemaining()) {
+      if (in.read(buffer.clear()) < 0) {
+        throw new EOFException("the stream was cut");
+      }
+      buffer.flip();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

@@ -1,0 +1,53 @@
+package skytile.deployment;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import skytile.kafka.Broker;
+import skytile.node.Ports;
+import skytile.settings.Address;
+import skytile.settings.Settings;
+
+/** The process of a local cluster's embedded Kafka broker, seen from outside. */
+public final class LocalBroker extends LocalProcess {
+  private static final String NAME = "the Kafka broker";
+  private static final List<String> JAVA_OPTIONS =
+      List.of("-Xmx1g", "-XX:+UseParallelGC", "-XX:+UseTransparentHugePages");
+
+  /** One that was just killed takes a moment to end. */
+  private static final Duration TIME_TO_LET_GO = Duration.ofSeconds(1);
+
+  private final Path folder;
+  private final Settings settings;
+
+  /** Any node's settings will do. */
+  LocalBroker(Path folder, Settings settings) {
+    super(NAME, pidFile(folder), folder.resolve("broker.log"));
+    this.folder = folder;
+    this.settings = settings;
+  }
+
+  static Path pidFile(Path folder) {
+    return folder.resolve("pid");
+  }
+
+  /** Whether it had to be started. */
+  boolean spawnUnlessRunning(List<String> javaOptions) throws IOException, InterruptedException {
+    if (!endsWithin(TIME_TO_LET_GO)) {
+      return false;
+    }
+    Address address = settings.brokerAddress();
+    for (int port : List.of(address.port(), Broker.controllerPort(address.port()))) {
+      Ports.requireFree(NAME, new InetSocketAddress(address.host(), port));
+    }
+    Files.createDirectories(folder);
+    List<String> options = new ArrayList<>(JAVA_OPTIONS);
+    options.addAll(javaOptions);
+    spawn(NodeJvm.command(options, BrokerMain.class, folder, settings.file()));
+    return true;
+  }
+}

@@ -1,0 +1,67 @@
+package skytile.deployment;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import skytile.node.NodeMain;
+import skytile.node.Posix;
+import skytile.settings.Setting;
+import skytile.settings.Settings;
+
+/** The command line of a node's JVM, which holds the node to its memory setting. */
+public final class NodeJvm {
+  private NodeJvm() {}
+
+  /** Turns this process into the node. */
+  public static void become(Settings settings) {
+    Posix.become(command(settings, List.of()));
+  }
+
+  static List<String> command(Settings settings, List<String> options) {
+    int memoryMib = settings.get(Setting.MEMORY_MIB);
+    List<String> all =
+        new ArrayList<>(
+            List.of(
+                // The last eighth is for code, thread stacks and the collector.
+                "-Xmx" + memoryMib / 2 + "m",
+                "-Xms" + memoryMib / 2 + "m",
+                "-XX:MaxDirectMemorySize=" + memoryMib * 3 / 8 + "m",
+                "-XX:+UseG1GC",
+                // In small regions, each large array would start a marking cycle.
+                "-XX:G1HeapRegionSize="
+                    + Math.clamp(Integer.highestOneBit(memoryMib / 256), 1, 32)
+                    + "m",
+                "-XX:MaxTenuringThreshold=2", // what outlives a request is cached for long
+                "-XX:+UseTransparentHugePages"));
+    all.addAll(options);
+    all.addAll(settings.get(Setting.JAVA_OPTIONS));
+    return command(all, NodeMain.class, settings.file());
+  }
+
+  /** A JVM that runs one of this program's classes. */
+  static List<String> command(List<String> options, Class<?> main, Path... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+PerfDisableSharedMem", // or a busy disk could stall a collection
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Djdk.nio.maxCachedBufferSize=1048576", // or each thread keeps its largest read
+                "-Dlogback.configurationFile=logback-node.xml"));
+    command.addAll(options);
+    command.addAll(List.of("-cp", classPath(), main.getName()));
+    Arrays.stream(arguments).map(Path::toString).forEach(command::add);
+    return command;
+  }
+
+  private static String classPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}
