@@ -12,7 +12,7 @@ final class Score {
             + 1.2 * Math.min(summary.nNights() - 1, 3)
             - (flags == 0 ? 0 : 3)
             - 4 * flaggedShare
-            - 4 * ramp(separationArcsec, 0.25, 0.75);
+            - 4 * ramp(separationArcsec, 0.5, 1);
     return squashed(evidence);
   }
 

@@ -147,7 +147,7 @@ class RecipeTest {
     Alerts risen = build(rise, rise, false);
     IntStream.range(0, risen.size()).forEach(row -> digest.update(risen.bytes(row)));
     assertThat(HexFormat.of().formatHex(digest.digest()))
-        .isEqualTo("8d3a55297f5e92010e91c97840bed2426864a8aa1411cbff5f3940f78eb1b125");
+        .isEqualTo("c2dbb777683549cae6a43e69f6806caa90d4ed82601b62d5f791f5caeee340c4");
   }
 
   private static void assertFollowsFormulas(GenericRecord alert, Seen seen, List<Seen> curve) {
