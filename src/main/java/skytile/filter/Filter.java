@@ -11,17 +11,6 @@ public interface Filter {
   /** About how much heap this filter holds. */
   long memoryBytes();
 
-  /** The rows whose alerts pass, rising. */
-  default int[] select(AlertColumns alerts) {
-    BitSet passing = passing(alerts);
-    int[] rows = new int[passing.cardinality()];
-    for (int i = 0, row = -1; i < rows.length; i++) {
-      row = passing.nextSetBit(row + 1);
-      rows[i] = row;
-    }
-    return rows;
-  }
-
   /** Passes what both pass. */
   default Filter and(Filter other) {
     Filter first = this;

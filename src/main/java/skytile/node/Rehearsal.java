@@ -115,8 +115,8 @@ final class Rehearsal {
         ALONE,
         () -> new Controller.Founding(Placement.found(new Charter(10, 2, 8, 1), ALONE), List.of()),
         EXPOSURES,
-        Services.Config.DEFAULT_LOG_SLACK_BYTES,
-        Services.Config.DEFAULT_DEAD_AFTER,
+        Long.MAX_VALUE, // its log is never trimmed
+        LIMIT,
         new TileSettings(2 << 20, LIMIT, 1 << 20), // small, so that histories are read from disk
         StreamLimits.forHeap(64 << 20));
   }

@@ -48,10 +48,7 @@ public final class Services {
       long logSlackBytes,
       Duration deadAfter,
       TileSettings tiles,
-      StreamLimits streams) {
-    public static final long DEFAULT_LOG_SLACK_BYTES = 256L << 20;
-    public static final Duration DEFAULT_DEAD_AFTER = Duration.ofMinutes(30);
-  }
+      StreamLimits streams) {}
 
   private final World world;
   private final Peers peers;

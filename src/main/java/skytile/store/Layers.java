@@ -103,10 +103,6 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     return new LightCurves(objectIds, bytes, ends);
   }
 
-  void prefetch(long[] objectIds) {
-    runs().forEach(run -> run.prefetch(Pieces.find(run, objectIds).extents()));
-  }
-
   List<Visit> visits(long first, long last, int detections) {
     List<Visit> visits = new ArrayList<>();
     long[] taken = {0};

@@ -101,10 +101,6 @@ final class Run implements Layer {
     }
   }
 
-  void prefetch(Extents pieces) {
-    file.prefetch(pieces);
-  }
-
   @Override
   public boolean visits(long first, long last, Predicate<Visit> taker) {
     TableCursor cursor = cursor(VISITS);

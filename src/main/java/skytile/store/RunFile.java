@@ -23,14 +23,6 @@ record RunFile(String name, Disk.Input input) {
     }
   }
 
-  void prefetch(Extents extents) {
-    try {
-      input.prefetch(extents);
-    } catch (UncheckedIOException e) {
-      throw unreadable(e);
-    }
-  }
-
   byte[] readChecked(long position, int length, int checksum) {
     byte[] bytes = read(position, length);
     check(bytes, 0, length, checksum, position);

@@ -186,13 +186,6 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public void prefetch(long[] objectIds) {
-    try (Layers layers = snapshot()) {
-      layers.prefetch(objectIds);
-    }
-  }
-
-  @Override
   public int[] lightCurveBytes(long[] objectIds) {
     try (Layers layers = snapshot()) {
       return layers.lightCurveBytes(objectIds);

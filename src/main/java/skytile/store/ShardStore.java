@@ -42,9 +42,6 @@ public interface ShardStore extends AutoCloseable {
    */
   long[] anchors(long[] ranges, int limit);
 
-  /** Starts to bring these objects' light curves into the page cache. Ids rise. */
-  void prefetch(long[] objectIds);
-
   /** The length of each object's whole light curve, without reading it. Ids rise strictly. */
   int[] lightCurveBytes(long[] objectIds);
 

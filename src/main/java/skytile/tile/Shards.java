@@ -61,14 +61,6 @@ public final class Shards {
     return replicas.values().stream().map(Replica::report).toList();
   }
 
-  /** The bytes that this node's replicas have on disk. */
-  public long diskBytes() {
-    return replicas.values().stream()
-        .flatMap(replica -> replica.store.stream())
-        .mapToLong(ShardStore::diskBytes)
-        .sum();
-  }
-
   /** Uses a replica's store, and marks the replica for repair if its bytes turn out to be bad. */
   <T> T checked(Replica replica, ShardStore store, Function<ShardStore, T> use) {
     try {

@@ -9,7 +9,4 @@ import java.time.Duration;
  * @param flushBytes replicas are flushed at this much unflushed data, and wait at three times it
  * @param flushPeriod they are flushed at least this often
  */
-public record TileSettings(long flushBytes, Duration flushPeriod, long scrubBytesPerSecond) {
-  public static final TileSettings DEFAULT =
-      new TileSettings(96L << 20, Duration.ofSeconds(60), 16L << 20);
-}
+public record TileSettings(long flushBytes, Duration flushPeriod, long scrubBytesPerSecond) {}

@@ -75,9 +75,6 @@ public interface Disk {
       return bytes;
     }
 
-    /** A hint that the extents will be read soon. It does not wait for them. */
-    void prefetch(Extents extents);
-
     @Override
     void close();
   }

@@ -39,7 +39,7 @@ class RegionTest {
                 .map(p -> new Position(Double.parseDouble(p[0]), Double.parseDouble(p[1])))
                 .toList(),
             new SplittableRandom(1));
-    assertThat(Region.read(resource(file)).select(alerts))
+    assertThat(Region.read(resource(file)).passing(alerts).stream().toArray())
         .isNotEmpty()
         .isEqualTo(WhereTest.rows(alerts, row -> points.get(row)[2].equals("1")));
   }
@@ -57,7 +57,7 @@ class RegionTest {
         text.append("%d/%d-%d,%d\r\n".formatted(order, first, last, first));
         parts.add(row -> cell(order, row) >= first && cell(order, row) <= last);
       }
-      assertThat(Region.read((text + "12/").getBytes(UTF_8)).select(ALERTS))
+      assertThat(Region.read((text + "12/").getBytes(UTF_8)).passing(ALERTS).stream().toArray())
           .as("%s", text)
           .isEqualTo(WhereTest.rows(ALERTS, row -> parts.stream().anyMatch(p -> p.test(row))));
     }
@@ -125,7 +125,7 @@ class RegionTest {
             trial % 2 == 0 ? (byte) random.nextInt() : telling[random.nextInt(telling.length)];
       }
       try {
-        assertThat(Region.read(damaged).select(ALERTS)).isSorted();
+        assertThat(Region.read(damaged).passing(ALERTS).stream().toArray()).isSorted();
       } catch (BadInput e) {
         refused++;
       }

@@ -42,7 +42,7 @@ class WatchlistTest {
         positions.sort(Comparator.comparingLong(AwkwardSky::id));
       }
       AlertColumns alerts = Batches.at(positions, random);
-      assertThat(read(table.toString()).select(alerts))
+      assertThat(read(table.toString()).passing(alerts).stream().toArray())
           .as("seed %d", seed)
           .isEqualTo(
               WhereTest.rows(
@@ -58,7 +58,9 @@ class WatchlistTest {
     Filter east = Region.read("0/0 1".getBytes(UTF_8));
     double[] dec = alerts.doubles(AlertField.DEC);
     double[] ra = alerts.doubles(AlertField.RA);
-    assertThat(Where.parse("dec NOT BETWEEN 0 AND 45").and(north).and(east).select(alerts))
+    assertThat(
+            Where.parse("dec NOT BETWEEN 0 AND 45").and(north).and(east).passing(alerts).stream()
+                .toArray())
         .isNotEmpty()
         .isEqualTo(WhereTest.rows(alerts, row -> dec[row] > 45 && ra[row] < 180));
   }
@@ -68,7 +70,8 @@ class WatchlistTest {
     String million = HEADER + "10,20,3\n".repeat(Watchlist.MAX_POSITIONS - 1) + "50,60,3\n";
     List<Position> positions = List.of(new Position(10, 21), new Position(50, 60));
     Watchlist watchlist = read(million);
-    assertThat(watchlist.select(Batches.at(positions, new SplittableRandom(1)))).containsExactly(1);
+    assertThat(watchlist.passing(Batches.at(positions, new SplittableRandom(1))).stream().toArray())
+        .containsExactly(1);
     assertThat(watchlist.memoryBytes()).isBetween(79_000_000L, 80_000_000L);
     assertThatThrownBy(() -> read(million + "1,2,3\n")).isInstanceOf(BadInput.TooLarge.class);
     assertThatThrownBy(() -> read(HEADER + "0,0,1e6\n".repeat(Watchlist.MAX_SKIES + 1)))

@@ -26,10 +26,10 @@ class WhereTest {
       SplittableRandom random = new SplittableRandom(seed);
       AlertColumns alerts = Batches.of(new int[] {0, 1, 32, 64, 97}[seed % 5], random);
       PlainWhere.Sample<Boolean> sample = new PlainWhere(alerts, random).condition(seed % 4);
-      assertThat(Where.parse(sample.text()).select(alerts))
+      assertThat(Where.parse(sample.text()).passing(alerts).stream().toArray())
           .as(sample.text())
           .isEqualTo(rows(alerts, row -> Boolean.TRUE.equals(sample.at(row))));
-      assertThat(Where.parse("NOT (" + sample.text() + ")").select(alerts))
+      assertThat(Where.parse("NOT (" + sample.text() + ")").passing(alerts).stream().toArray())
           .as("NOT " + sample.text())
           .isEqualTo(rows(alerts, row -> Boolean.FALSE.equals(sample.at(row))));
     }
@@ -40,12 +40,13 @@ class WhereTest {
     long id = Batches.BIG_ID + 1;
     for (String form :
         List.of("= %d", "= '%d'", "= %d.0", "IN (7, '%d')", "IN (-1, %d)", "- %d = 0", "= 0x%x")) {
-      assertThat(Where.parse("objectId " + form.formatted(id)).select(ALERTS))
+      assertThat(Where.parse("objectId " + form.formatted(id)).passing(ALERTS).stream().toArray())
           .as(form)
           .isNotEmpty()
           .isEqualTo(rows(ALERTS, row -> IDS[row] == id));
     }
-    assertThat(Where.parse("objectId < 99999999999999999999").select(ALERTS)).hasSize(200);
+    assertThat(Where.parse("objectId < 99999999999999999999").passing(ALERTS).stream().toArray())
+        .hasSize(200);
   }
 
   @Test
@@ -54,7 +55,7 @@ class WhereTest {
         IntStream.range(0, 800)
             .mapToObj(i -> Long.toString(Batches.BIG_ID + i))
             .collect(Collectors.joining(","));
-    assertThat(Where.parse("objectId IN (" + ids + ")").select(ALERTS))
+    assertThat(Where.parse("objectId IN (" + ids + ")").passing(ALERTS).stream().toArray())
         .isEqualTo(rows(ALERTS, row -> IDS[row] >= Batches.BIG_ID));
   }
 
@@ -64,7 +65,7 @@ class WhereTest {
       String text =
           "%s IS NULL\r\n\n\n OR \"%S\" IS NOT NULL"
               .formatted(field.fieldName(), field.fieldName());
-      assertThat(Where.parse(text).select(ALERTS)).hasSize(200);
+      assertThat(Where.parse(text).passing(ALERTS).stream().toArray()).hasSize(200);
     }
   }
 
@@ -73,7 +74,8 @@ class WhereTest {
   @CsvSource({"0, 0, -60.18855194691", "266.405, -28.936, 0.00008386939", "10, 89, 26.12948662143"})
   void knowsTheGalacticLatitude(double ra, double dec, String latitude) {
     AlertColumns one = Batches.at(List.of(new Position(ra, dec)), new SplittableRandom(1));
-    assertThat(Where.parse("abs(galLat - " + latitude + ") < 1e-9").select(one)).containsExactly(0);
+    assertThat(Where.parse("abs(galLat - " + latitude + ") < 1e-9").passing(one).stream().toArray())
+        .containsExactly(0);
   }
 
   @ParameterizedTest
@@ -129,7 +131,7 @@ class WhereTest {
             "(".repeat(deep) + "TRUE" + ") IS NOT NULL".repeat(deep),
             "abs(".repeat(deep) + "dec" + ")".repeat(deep) + " >= 0",
             "dec > -91" + " OR snr > 1".repeat(many / 2 - 1))) {
-      assertThat(Where.parse(text).select(ALERTS)).hasSize(200);
+      assertThat(Where.parse(text).passing(ALERTS).stream().toArray()).hasSize(200);
     }
     for (String text :
         List.of(
@@ -159,7 +161,7 @@ class WhereTest {
         text.replace(at, end, " " + words[random.nextInt(words.length)]);
       }
       try {
-        assertThat(Where.parse(text.toString()).select(ALERTS)).isSorted();
+        assertThat(Where.parse(text.toString()).passing(ALERTS).stream().toArray()).isSorted();
         accepted++;
       } catch (BadInput e) {
         assertThat(e).hasMessageStartingWith("where");

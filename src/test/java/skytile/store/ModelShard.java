@@ -111,7 +111,7 @@ final class ModelShard {
 
   private void checkCurves(ShardStore store, long[] ids) {
     LightCurves expected = lightCurves(ids);
-    store.prefetch(ids);
+
     LightCurves actual = store.lightCurves(ids);
     assertThat(actual.ends()).isEqualTo(expected.ends());
     assertThat(Arrays.mismatch(actual.bytes(), expected.bytes())).isEqualTo(-1);

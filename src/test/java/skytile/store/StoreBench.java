@@ -87,24 +87,17 @@ public final class StoreBench {
             .map(some -> Arrays.stream(some).flatMap(id -> LongStream.of(id, id + 1)).toArray())
             .toList();
     Timing anchors = time(at -> shards.get(at).anchors(cells.get(at), Integer.MAX_VALUE).length);
-    Timing prefetch =
-        time(
-            shard -> {
-              shards.get(shard).prefetch(ids.get(shard));
-              return 0;
-            });
     Timing lengths = time(at -> Arrays.stream(shards.get(at).lightCurveBytes(ids.get(at))).sum());
     Timing curves = time(shard -> readCurves(shards.get(shard), ids.get(shard)));
     Invariants.check(anchors.sum == ids.stream().mapToInt(some -> some.length).sum(), "all found");
     Invariants.check(lengths.sum == curves.sum, "lengths match");
     System.out.printf(
-        "%s: %,d curves of %d records in %.3f s: anchors %s, prefetch %s, lengths %s, curves %s%n",
+        "%s: %,d curves of %d records in %.3f s: anchors %s, lengths %s, curves %s%n",
         name,
         anchors.sum,
         curves.sum / anchors.sum / AgedField.RECORD_BYTES,
-        anchors.seconds + prefetch.seconds + lengths.seconds + curves.seconds,
+        anchors.seconds + lengths.seconds + curves.seconds,
         anchors,
-        prefetch,
         lengths,
         curves);
   }

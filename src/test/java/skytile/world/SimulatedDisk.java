@@ -283,11 +283,6 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void prefetch(Extents extents) {
-      Invariants.check(!closed, "a closed file is not used");
-    }
-
-    @Override
     public void close() {
       synchronized (SimulatedDisk.this) {
         openFiles -= closed || openedInBoot != boot ? 0 : 1;
