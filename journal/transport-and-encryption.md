@@ -41,7 +41,7 @@ the oldest of 1,024 is closed.
 ## Encryption
 
 `TransportBenchmark` in the tests, on one loopback connection, counting both ends. For the plain row, the TLS handler was
-taken out of `Connection` in a scratch copy.
+taken out of `PeerConnection` in a scratch copy.
 
 | | GB/s | core-seconds a GB |
 | --- | --- | --- |

@@ -13,8 +13,10 @@ import skytile.http.Query;
 import skytile.http.Response;
 import skytile.http.Route;
 import skytile.ledger.Register;
+import skytile.store.CorruptData;
 import skytile.tile.ShardCopy;
 import skytile.tile.ShardPages;
+import skytile.wire.Envelope;
 
 /**
  * Both ends of reading a running cluster's whole content. Every page names the exposure that it is
@@ -65,7 +67,7 @@ public final class BackupRoutes {
     return Route.of(
             "POST",
             PATH + path,
-            call -> Response.of("application/octet-stream", Sealed.encode(answer.apply(call))))
+            call -> Response.of("application/octet-stream", Envelope.encode(answer.apply(call))))
         .needing(Route.Access.ADMIN);
   }
 
@@ -108,7 +110,9 @@ public final class BackupRoutes {
 
   private record Caller(Function<String, byte[]> post) implements ShardCopy.Source {
     <T> T ask(Class<T> type, String target) {
-      return Sealed.decode(type, post.apply(PATH + target), "the answer to " + target);
+      String name = "the answer to " + target;
+      return Envelope.decode(type, post.apply(PATH + target), name)
+          .orElseThrow(() -> new CorruptData(name + " fails its checksum"));
     }
 
     @Override

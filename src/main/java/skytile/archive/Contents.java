@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import skytile.cluster.Charter;
 import skytile.exposure.ExposureRecord;
+import skytile.store.CorruptData;
+import skytile.wire.Envelope;
 import skytile.world.Disk;
 
 /**
@@ -17,7 +19,13 @@ public record Contents(Charter charter, long fromId, List<ExposureRecord> regist
   static final String FILE = "contents";
 
   public static Optional<Contents> read(Disk folder) {
-    return folder.read(FILE).map(bytes -> Sealed.decode(Contents.class, bytes, "the file " + FILE));
+    return folder
+        .read(FILE)
+        .map(
+            bytes ->
+                Envelope.decode(Contents.class, bytes, "the file " + FILE)
+                    .orElseThrow(
+                        () -> new CorruptData("the file " + FILE + " fails its checksum")));
   }
 
   public static boolean isIn(Disk folder) {
@@ -25,7 +33,7 @@ public record Contents(Charter charter, long fromId, List<ExposureRecord> regist
   }
 
   public void write(Disk folder) {
-    folder.write(FILE, Sealed.encode(this));
+    folder.write(FILE, Envelope.encode(this));
   }
 
   public long through() {

@@ -1,9 +1,10 @@
 package skytile.bench;
 
+import static skytile.world.BadInput.require;
+
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import skytile.world.BadInput;
 
 /** How a case is run. */
 public final class BenchOptions {
@@ -188,11 +189,5 @@ public final class BenchOptions {
 
   int scaled(int count) {
     return (int) Math.round(count * scale);
-  }
-
-  private static void require(boolean holds, String otherwise) {
-    if (!holds) {
-      throw new BadInput(otherwise);
-    }
   }
 }

@@ -1,5 +1,7 @@
 package skytile.bench;
 
+import static skytile.bench.ForVerifier.sent;
+
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +26,6 @@ import skytile.exposure.Exposure;
 import skytile.survey.Player.Receipt;
 import skytile.verify.Promise;
 import skytile.verify.Seen;
-import skytile.verify.Sent;
 import skytile.verify.Verifier;
 
 /**
@@ -185,18 +186,5 @@ final class Checker {
 
   private static Tally.Sum sum(Map<Interest, Tally> due, Interest interest) {
     return Objects.requireNonNull(due.get(interest)).sum();
-  }
-
-  private static Sent sent(Exposure e) {
-    return new Sent(
-        e.id(),
-        e.mjd(),
-        e.band().letter(),
-        e.keys(),
-        e.ra(),
-        e.dec(),
-        e.flux(),
-        e.fluxErr(),
-        e.flags());
   }
 }

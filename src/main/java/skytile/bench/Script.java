@@ -6,7 +6,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.sky.Position;
 import skytile.survey.Sighting;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 
 /**
  * A workload as exposures with ids. Ballast comes first: fields near the poles, which the workload

@@ -32,7 +32,7 @@ import skytile.settings.Setting;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 import skytile.verify.Audit;
 import skytile.verify.Recorder;
 import skytile.verify.Tape;

@@ -16,7 +16,7 @@ import skytile.client.Client;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.TruthTable;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 import skytile.verify.Recorder;
 import skytile.world.BadInput;
 

@@ -3,18 +3,13 @@ package skytile.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import skytile.security.Tls;
 import skytile.world.BadInput;
 
 /**
@@ -66,21 +61,7 @@ public record Endpoints(List<URI> nodes, Optional<String> token, Optional<Path> 
 
   public SSLContext tls() {
     try {
-      if (ca.isEmpty()) {
-        return SSLContext.getDefault();
-      }
-      KeyStore trusted = KeyStore.getInstance("PKCS12");
-      trusted.load(null, null);
-      try (InputStream pem = Files.newInputStream(ca.get())) {
-        for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-          trusted.setCertificateEntry("ca" + trusted.size(), each);
-        }
-      }
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
+      return ca.isEmpty() ? SSLContext.getDefault() : Tls.trusting(ca.get());
     } catch (IOException | GeneralSecurityException e) {
       throw new BadInput("cannot load the certificates to trust: " + e);
     }

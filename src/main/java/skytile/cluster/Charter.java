@@ -1,6 +1,7 @@
 package skytile.cluster;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import skytile.sky.Healpix;
 
 /** What is fixed when a cluster is founded. */
 public record Charter(int tileOrder, double matchRadiusArcsec, int shards, int replicas) {
@@ -8,7 +9,7 @@ public record Charter(int tileOrder, double matchRadiusArcsec, int shards, int r
 
   /** The tile that holds a HEALPix cell of order 29, such as an object's id. */
   public long tileOf(long objectId) {
-    return objectId >>> (2 * (29 - tileOrder));
+    return Healpix.parent(objectId, tileOrder);
   }
 
   /** Tiles are scattered, so that every exposure and every dense patch spreads over all nodes. */

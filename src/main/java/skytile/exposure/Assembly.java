@@ -86,17 +86,7 @@ public final class Assembly {
   }
 
   private Exposure gather(Heading heading) {
-    Exposure exposure =
-        new Exposure(
-            heading.id(),
-            heading.mjd(),
-            heading.band(),
-            new int[kept],
-            new double[kept],
-            new double[kept],
-            new float[kept],
-            new float[kept],
-            new int[kept]);
+    Exposure exposure = Exposure.blank(heading.id(), heading.mjd(), heading.band(), kept);
     Stripe.of(kept).forEach(stripe -> gather(stripe, exposure));
     return exposure;
   }

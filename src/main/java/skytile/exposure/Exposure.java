@@ -16,6 +16,20 @@ public record Exposure(
     int[] flags) {
   public static final int MAX_DETECTIONS = 2_000_000;
 
+  /** Rows of zeros, which the caller fills in before it shares them. */
+  public static Exposure blank(long id, double mjd, Band band, int size) {
+    return new Exposure(
+        id,
+        mjd,
+        band,
+        new int[size],
+        new double[size],
+        new double[size],
+        new float[size],
+        new float[size],
+        new int[size]);
+  }
+
   public int size() {
     return keys.length;
   }

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
-/** One request, as its handler sees it. {@link Uploads} reads its body. */
+/** One request, as its handler sees it. {@link BodyReader} reads its body. */
 public final class Call {
   private static final int PATIENCE_SECONDS = 60;
   private static final Pattern QUALITY = Pattern.compile(";\\s*q=([01](?:\\.[0-9]{0,3})?)");

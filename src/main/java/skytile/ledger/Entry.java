@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
+import skytile.wire.Checksum;
 import skytile.wire.Wire;
 import skytile.world.Invariants;
 
@@ -21,8 +21,7 @@ public record Entry(long attempt, byte[] chunk, Optional<Seal> seal) {
   public record Seal(Command command, int chunks, int crc) {}
 
   static List<byte[]> cut(long attempt, Command command, byte[] payload) {
-    CRC32C crc = new CRC32C();
-    crc.update(payload);
+    int crc = Checksum.of(payload, 0, payload.length);
     int chunks = Math.max(1, Math.ceilDiv(payload.length, CHUNK_BYTES));
     // A map can be larger than the room beside a full chunk, so it may need an empty one.
     if (command instanceof Command.Found && payload.length > CHUNK_BYTES / 2) {
@@ -36,9 +35,7 @@ public record Entry(long attempt, byte[] chunk, Optional<Seal> seal) {
               Math.min(payload.length, (chunk - 1) * CHUNK_BYTES),
               Math.min(payload.length, chunk * CHUNK_BYTES));
       Optional<Seal> seal =
-          chunk < chunks
-              ? Optional.empty()
-              : Optional.of(new Seal(command, chunks, (int) crc.getValue()));
+          chunk < chunks ? Optional.empty() : Optional.of(new Seal(command, chunks, crc));
       entries.add(versioned(new Entry(attempt, bytes, seal)));
     }
     return entries;

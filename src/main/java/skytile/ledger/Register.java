@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import skytile.exposure.ExposureRecord;
+import skytile.world.Bisection;
 
 /** Every exposure that was ever saved, by rising id. */
 public final class Register {
@@ -39,11 +39,14 @@ public final class Register {
 
   /** The exposures from the first one that has reached both this id and this time. */
   public List<ExposureRecord> from(long id, double mjd, int limit) {
-    return page(first(row -> rows.get(row).id() >= id && latestMjd.getDouble(row) >= mjd), limit);
+    return page(
+        Bisection.first(
+            rows.size(), row -> rows.get(row).id() >= id && latestMjd.getDouble(row) >= mjd),
+        limit);
   }
 
   int countThrough(long id) {
-    return first(row -> rows.get(row).id() > id);
+    return Bisection.first(rows.size(), row -> rows.get(row).id() > id);
   }
 
   int size() {
@@ -52,19 +55,5 @@ public final class Register {
 
   private List<ExposureRecord> page(int start, int limit) {
     return List.copyOf(rows.subList(start, start + Math.min(limit, rows.size() - start)));
-  }
-
-  private int first(IntPredicate reached) {
-    int low = 0;
-    int high = rows.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (reached.test(middle)) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
   }
 }

@@ -125,19 +125,10 @@ final class Rehearsal {
   private static Exposure madeUp(int id) {
     Random known = new Random(0);
     Random chance = new Random(id);
-    int size = DETECTIONS;
+
     Exposure made =
-        new Exposure(
-            id,
-            61_000 + 9.5 * id,
-            id % 3 == 0 ? Band.G : Band.R,
-            new int[size],
-            new double[size],
-            new double[size],
-            new float[size],
-            new float[size],
-            new int[size]);
-    for (int row = 0; row < size; row++) {
+        Exposure.blank(id, 61_000 + 9.5 * id, id % 3 == 0 ? Band.G : Band.R, DETECTIONS);
+    for (int row = 0; row < DETECTIONS; row++) {
       Random place = row % 5 == 0 ? chance : known;
       made.keys()[row] = Ids.key(row / 1000, row % 1000);
       made.ra()[row] = 270 + place.nextDouble() + chance.nextGaussian() * 3e-5;

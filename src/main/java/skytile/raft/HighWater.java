@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.rejoin.Mark;
 import skytile.rejoin.Position;
+import skytile.wire.Envelope;
 
 /**
  * Keeps the {@link Mark}, in memory and in a file that is never synced: the kernel keeps it for as
@@ -36,7 +37,9 @@ final class HighWater implements AutoCloseable {
     try {
       Path found = locate();
       if (Files.exists(found)) {
-        mark = Checked.decode(Mark.class, Files.readAllBytes(found)).orElse(Mark.NONE);
+        mark =
+            Envelope.decode(Mark.class, Files.readAllBytes(found), "the log's mark")
+                .orElse(Mark.NONE);
       }
       path = found;
     } catch (IOException e) {
@@ -77,7 +80,7 @@ final class HighWater implements AutoCloseable {
   synchronized void set(Mark next) {
     try {
       if (path != null) {
-        write(path, Checked.encode(next));
+        write(path, Envelope.encode(next));
       }
       mark = next;
     } catch (IOException e) {

@@ -15,6 +15,7 @@ import skytile.rejoin.Position;
 import skytile.rejoin.Standing;
 import skytile.rejoin.Verdict;
 import skytile.rejoin.Voter;
+import skytile.wire.Envelope;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
@@ -132,23 +133,24 @@ final class LogFolder {
   void record(long starts, Position floor) {
     disk.write(
         OWNER,
-        Checked.encode(
+        Envelope.encode(
             new Owner(settings.cluster().toString(), settings.self().id(), starts, floor)));
   }
 
   private Owner owner() {
     return disk.read(OWNER)
-        .flatMap(bytes -> Checked.decode(Owner.class, bytes))
+        .flatMap(bytes -> Envelope.decode(Owner.class, bytes, "the log's folder"))
         .orElse(new Owner(settings.cluster().toString(), settings.self().id(), 0, Position.NONE));
   }
 
   /** Empty if it is missing or damaged. */
   Optional<Snapshot> snapshot() {
-    return disk.read(SNAPSHOT).flatMap(bytes -> Checked.decode(Snapshot.class, bytes));
+    return disk.read(SNAPSHOT)
+        .flatMap(bytes -> Envelope.decode(Snapshot.class, bytes, "the log's folder"));
   }
 
   void write(Snapshot snapshot) {
-    disk.write(SNAPSHOT, Checked.encode(snapshot));
+    disk.write(SNAPSHOT, Envelope.encode(snapshot));
   }
 
   /** Drops the log, and leaves a peer's snapshot, if any, in its place. */

@@ -1,5 +1,7 @@
 package skytile.settings;
 
+import static skytile.world.BadInput.require;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -213,11 +215,5 @@ public final class Settings {
         find(Setting.MARKS_DIR).isEmpty()
             || !path(Setting.MARKS_DIR).startsWith(path(Setting.DATA_DIR)),
         "marks-dir must be outside data-dir: it is how a node notices that its data was replaced");
-  }
-
-  private static void require(boolean holds, String mistake) {
-    if (!holds) {
-      throw new BadInput(mistake);
-    }
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import skytile.world.Bisection;
 import skytile.world.Extents;
 import skytile.world.Invariants;
 
@@ -119,15 +120,7 @@ record MemoryLayer(LightCurves curves, List<Visit> visits, long memoryBytes) imp
 
   @Override
   public boolean visits(long first, long last, Predicate<Visit> taker) {
-    int at = 0;
-    for (int end = visits.size(); at < end; ) {
-      int middle = (at + end) >>> 1;
-      if (visits.get(middle).exposureId() < first) {
-        at = middle + 1;
-      } else {
-        end = middle;
-      }
-    }
+    int at = Bisection.first(visits.size(), visit -> visits.get(visit).exposureId() >= first);
     for (; at < visits.size() && visits.get(at).exposureId() <= last; at++) {
       if (!taker.test(visits.get(at))) {
         return false;

@@ -13,17 +13,7 @@ public record Sighting(
   /** Numbers the sightings within each chip. They must be in order of chip. */
   public static Exposure exposure(long id, double mjd, Band band, List<Sighting> byChip) {
     int size = byChip.size();
-    Exposure out =
-        new Exposure(
-            id,
-            mjd,
-            band,
-            new int[size],
-            new double[size],
-            new double[size],
-            new float[size],
-            new float[size],
-            new int[size]);
+    Exposure out = Exposure.blank(id, mjd, band, size);
     for (int row = 0; row < size; row++) {
       Sighting each = byChip.get(row);
       boolean sameChip = row > 0 && Ids.chipOf(out.keys()[row - 1]) == each.chip;

@@ -14,7 +14,7 @@ import org.apache.avro.io.Encoder;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 
-/** Writes an exposure's rows as a table that {@link Upload} reads back bit for bit. */
+/** Writes an exposure's rows as a table that {@link UploadReader} reads back bit for bit. */
 public final class ExposureWriter {
   private static final int AVRO_ROW_BYTES = 32;
   private static final Schema SCHEMA =

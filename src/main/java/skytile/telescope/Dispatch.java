@@ -5,8 +5,6 @@ import java.util.List;
 import skytile.client.Client;
 import skytile.client.Upload;
 import skytile.exposure.Exposure;
-import skytile.table.ExposureWriter;
-import skytile.table.UploadFormat;
 import skytile.telescope.Numbering.Step;
 
 /** Brings staged exposures into one cluster, with progress. For one thread. */
@@ -58,10 +56,7 @@ final class Dispatch {
   }
 
   private static Upload upload(Exposure exposure, long previous, Intake intake) {
-    byte[] body = ExposureWriter.write(UploadFormat.AVRO, exposure);
-    Upload upload =
-        new Upload(exposure.id(), exposure.mjd(), exposure.band().letter(), Upload.AVRO, body)
-            .with("previous", previous);
+    Upload upload = Uploads.avro(exposure).with("previous", previous);
     return intake.allowJumps() ? upload.with("jump", true) : upload;
   }
 }

@@ -6,6 +6,12 @@ public class BadInput extends RuntimeException {
     super(message, null, false, false);
   }
 
+  public static void require(boolean holds, String mistake) {
+    if (!holds) {
+      throw new BadInput(mistake);
+    }
+  }
+
   /** Input that is well formed, but past a stated limit. */
   public static final class TooLarge extends BadInput {
     public TooLarge(String message) {

@@ -30,7 +30,7 @@ import skytile.node.Ports;
 import skytile.node.TestCluster;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 import skytile.world.FolderDisk;
 
 /** Loading, backing up, restoring and exporting, by their commands and on real node processes. */

@@ -26,7 +26,7 @@ import skytile.node.TestCluster;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 
 /**
  * Both forms of catch-up give the bytes of a night with no outage. At full size, with an outage of

@@ -25,7 +25,7 @@ import skytile.node.TestCluster;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 
 /**
  * 300 subscribers, of whom some stall and some keep reconnecting, while a node is killed in the

@@ -16,7 +16,7 @@ import skytile.deployment.LocalNode;
 import skytile.node.TestCluster;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 
 /**
  * Every kind of fault, dealt to real processes in a seeded order while clients are recorded. The

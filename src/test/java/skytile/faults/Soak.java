@@ -6,7 +6,7 @@ import java.time.Duration;
 import skytile.client.Endpoints;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 
 /**
  * Puts a new cluster under a full-size load while somebody else deals it faults, and judges the

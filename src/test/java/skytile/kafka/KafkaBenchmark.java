@@ -19,7 +19,7 @@ import skytile.client.Outcome;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.exposure.Exposure;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 
 /**
  * Times exposures from their acknowledgment until a read_committed consumer has 99% of the alerts,

@@ -15,7 +15,7 @@ import skytile.deployment.LocalCluster;
 import skytile.node.TestCluster;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 
 class KafkaFaultsEndToEndTest {
   private static final String BRIGHT = "snr > 20 AND nHistory > 0";

@@ -44,17 +44,7 @@ class PromiseWatchTest {
   }
 
   private static Wait waitOf(long id, int size, int seconds) {
-    Exposure exposure =
-        new Exposure(
-            id,
-            61_000,
-            Band.R,
-            new int[size],
-            new double[size],
-            new double[size],
-            new float[size],
-            new float[size],
-            new int[size]);
+    Exposure exposure = Exposure.blank(id, 61_000, Band.R, size);
     return new Wait(ExposureRecord.of(exposure, Recipe.CURRENT), SECONDS.toNanos(seconds));
   }
 }

@@ -12,12 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import skytile.bench.ForVerifier;
 import skytile.cluster.ClusterMap;
 import skytile.exposure.Exposure;
 import skytile.feed.Status;
 import skytile.ledger.Marks;
 import skytile.store.ShardStore;
-import skytile.verify.Sent;
 import skytile.verify.Verifier;
 
 /**
@@ -50,17 +50,7 @@ final class Simulation {
     lastId = telescope.exposures.getLast().id();
     verifier = new Verifier(site.first.charter().matchRadiusArcsec());
     for (Exposure e : telescope.exposures) {
-      verifier.saved(
-          new Sent(
-              e.id(),
-              e.mjd(),
-              e.band().letter(),
-              e.keys(),
-              e.ra(),
-              e.dec(),
-              e.flux(),
-              e.fluxErr(),
-              e.flags()));
+      verifier.saved(ForVerifier.sent(e));
     }
   }
 

@@ -3,8 +3,8 @@ package skytile.telescope;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static skytile.telescope.Run.HEADER;
-import static skytile.telescope.Run.write;
+import static skytile.telescope.IngestRun.HEADER;
+import static skytile.telescope.IngestRun.write;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,7 +32,7 @@ class FilesTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @MethodSource("skytile.telescope.Run#formats")
+  @MethodSource("skytile.telescope.IngestRun#formats")
   void everyFormatGivesTheSameValues(Path file) throws IOException {
     Exposure read = only(file);
     assertThat(List.of(read.id(), read.mjd(), read.band().letter()))
@@ -46,7 +46,7 @@ class FilesTest {
   }
 
   @ParameterizedTest
-  @MethodSource("skytile.telescope.Run#formats")
+  @MethodSource("skytile.telescope.IngestRun#formats")
   void aDamagedFileIsReadOrRefusedButNeverCrashes(Path file) throws IOException {
     Path copy = dir.resolve("copy");
     Fuzz.run(
@@ -56,7 +56,7 @@ class FilesTest {
   }
 
   @ParameterizedTest
-  @MethodSource("skytile.telescope.Run#formats")
+  @MethodSource("skytile.telescope.IngestRun#formats")
   void aFileThatIsCutIsRefused(Path file) throws IOException {
     byte[] whole = Files.readAllBytes(file);
     Path cut = Files.write(dir.resolve("cut"), Arrays.copyOf(whole, whole.length - 15));
@@ -80,9 +80,9 @@ class FilesTest {
           """)
   void aBadCellIsNeverTakenForAnEmptyOne(String name, String good, String bad, String message)
       throws Exception {
-    Path file = Run.formats().getFirst().resolveSibling(name);
+    Path file = IngestRun.formats().getFirst().resolveSibling(name);
     Path changed = write(dir, name, Files.readString(file, ISO_8859_1).replace(good, bad));
-    assertThat(Run.ingest("--dry-run", changed).refusal()).contains("" + changed, message);
+    assertThat(IngestRun.ingest("--dry-run", changed).refusal()).contains("" + changed, message);
   }
 
   @Test
@@ -108,7 +108,7 @@ class FilesTest {
   void aTableAndItsCopyAreNotBothSaved() throws IOException {
     write(dir, "a.csv", HEADER + "1,60000,r,1,1,1,1\n");
     write(dir, "a copy.csv", HEADER + "1,60000,r,1,1,1,1\n");
-    assertThat(Run.ingest("--dry-run", dir).refusal())
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal())
         .contains("a.csv", "a copy.csv", "the same detection");
   }
 
@@ -121,7 +121,7 @@ class FilesTest {
         2026010500123,3,61045.1,r,1,1,1,1
         2026010500124,9,61045.2,i,2,2,1,1
         """;
-    assertThat(Run.ingest("--dry-run", write(dir, "dia.csv", table)).results())
+    assertThat(IngestRun.ingest("--dry-run", write(dir, "dia.csv", table)).results())
         .satisfiesExactly(
             line ->
                 assertThat(line)
@@ -139,7 +139,7 @@ class FilesTest {
   void optionsGiveWhatAFileDoesNotSay() throws IOException {
     Path odd = write(dir, "odd.txt", "My stars\nx y f\n2 3 0.5\n");
     assertThat(
-            Run.ingest(
+            IngestRun.ingest(
                     "--dry-run",
                     odd,
                     "--column=ra=x",
@@ -152,14 +152,14 @@ class FilesTest {
                     "--band=z")
                 .results())
         .isEqualTo(
-            Run.ingest("--dry-run", write(dir, "plain.csv", HEADER + "4,60000,z,2,3,500,\n"))
+            IngestRun.ingest("--dry-run", write(dir, "plain.csv", HEADER + "4,60000,z,2,3,500,\n"))
                 .results());
-    assertThat(Run.ingest("--dry-run", dir.resolve("plain.csv"), "--band=g").refusal())
+    assertThat(IngestRun.ingest("--dry-run", dir.resolve("plain.csv"), "--band=g").refusal())
         .contains("the column 'band' holds it");
-    assertThat(Run.ingest("--dry-run", write(dir, "bare.csv", ROWS + "1,1,1,1")).refusal())
+    assertThat(IngestRun.ingest("--dry-run", write(dir, "bare.csv", ROWS + "1,1,1,1")).refusal())
         .contains("--mjd");
     assertThat(
-            Run.ingest("--dry-run", write(dir, "empty.csv", ROWS), "--mjd=60000", "--band=r")
+            IngestRun.ingest("--dry-run", write(dir, "empty.csv", ROWS), "--mjd=60000", "--band=r")
                 .results())
         .last()
         .isEqualTo("would save 1 exposure (id 1) with 0 detections");
@@ -169,9 +169,9 @@ class FilesTest {
   void badRowsStopAllUnlessTheyAreToBeSkipped() throws IOException {
     Path file =
         write(dir, "a.csv", HEADER + "1,60000,r,1,99,1,1\n1,60000,x,1,1,1,1\n1,60000,r,1,1,1,1\n");
-    assertThat(Run.ingest("--dry-run", file).refusal())
+    assertThat(IngestRun.ingest("--dry-run", file).refusal())
         .contains(file + ": row 1 (line 2), column dec: 99");
-    Run skipping = Run.ingest("--dry-run", "--skip-bad-rows", file);
+    IngestRun skipping = IngestRun.ingest("--dry-run", "--skip-bad-rows", file);
     assertThat(skipping.results().getLast()).endsWith("with 1 detection");
     assertThat(skipping.err())
         .contains("row 1 (line 2), column dec", "row 2 (line 3), column band");
@@ -180,7 +180,7 @@ class FilesTest {
   @Test
   void rowsOfOneIdMustAgreeOnTimeAndBand() throws IOException {
     Path file = write(dir, "a.csv", HEADER + "1,60000,r,1,1,1,1\n1,60001,r,1,1,1,1\n");
-    assertThat(Run.ingest("--dry-run", file).refusal())
+    assertThat(IngestRun.ingest("--dry-run", file).refusal())
         .contains("row 2 (line 3)", "60000.0", "60001.0");
   }
 

@@ -1,8 +1,8 @@
 package skytile.telescope;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static skytile.telescope.Run.HEADER;
-import static skytile.telescope.Run.write;
+import static skytile.telescope.IngestRun.HEADER;
+import static skytile.telescope.IngestRun.write;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,36 +32,37 @@ class IngestEndToEndTest {
     Path home = dir.resolve("cluster");
     try (TestCluster cluster = TestCluster.start(home, 1);
         Client client = cluster.client()) {
-      List<Path> formats = Run.formats();
-      assertThat(Run.ingest("--dir", home, formats.getFirst()).results())
+      List<Path> formats = IngestRun.formats();
+      assertThat(IngestRun.ingest("--dir", home, formats.getFirst()).results())
           .containsExactly("saved 1 exposure (id 1) with 4 detections");
       List<String> alerts = alerts(client, 1);
       assertThat(alerts).hasSize(4);
       // The cluster answers a repeat only for the same content, and alerts follow from content.
       for (Path file : formats) {
-        assertThat(Run.ingest("--dir", home, file).results().getLast())
+        assertThat(IngestRun.ingest("--dir", home, file).results().getLast())
             .endsWith("skipped 1 already saved");
       }
 
       Path changed =
           write(dir, "changed.csv", HEADER + "1,61409.25,r,1,1,1,1\n2,61410,r,1,1,1,1\n");
-      assertThat(Run.ingest("--dir", home, changed).refusal()).contains("exposure 1", "409");
+      assertThat(IngestRun.ingest("--dir", home, changed).refusal()).contains("exposure 1", "409");
       Path lateFault = write(dir, "late.csv", HEADER + "2,61410,r,1,1,1,1\n3,61411,r,1,91,1,1\n");
-      assertThat(Run.ingest("--dir", home, lateFault).refusal())
+      assertThat(IngestRun.ingest("--dir", home, lateFault).refusal())
           .contains("row 2 (line 3), column dec");
       Path good = write(dir, "good.csv", HEADER + "2,61410,r,1,1,1,1\n");
       assertThat(
-              Run.ingest("--url", cluster.endpoints().nodes().getFirst(), "--token=wrong", good)
+              IngestRun.ingest(
+                      "--url", cluster.endpoints().nodes().getFirst(), "--token=wrong", good)
                   .refusal())
           .contains("401");
-      assertThat(Run.ingest("--dir", home, "--dry-run", good).results().getLast())
+      assertThat(IngestRun.ingest("--dir", home, "--dry-run", good).results().getLast())
           .startsWith("would save 1");
       assertThat(client.status().lastSaved()).isOne();
       assertThat(alerts(client, 1)).isEqualTo(alerts);
 
       Path rubin = write(dir, "rubin.csv", HEADER + "2026010500123,61412,r,1,1,1,1\n");
       for (int run = 0; run < 2; run++) {
-        assertThat(Run.ingest("--dir", home, rubin).results())
+        assertThat(IngestRun.ingest("--dir", home, rubin).results())
             .contains("renumbered 2026010500123 -> 2");
       }
     }
@@ -78,9 +79,9 @@ class IngestEndToEndTest {
     Path table = write(dir, "night.csv", "mjd,band,ra,dec,flux,flux_err\n" + rows);
     try (TestCluster cluster = TestCluster.start(home, 3, Map.of("max-backlog-exposures", "30"));
         Client client = cluster.client()) {
-      CompletableFuture<Run> running =
+      CompletableFuture<IngestRun> running =
           CompletableFuture.supplyAsync(
-              () -> Run.ingest("--dir", home, table), Thread::startVirtualThread);
+              () -> IngestRun.ingest("--dir", home, table), Thread::startVirtualThread);
       while (client.status().lastSaved() < 20 && !running.isDone()) {
         Thread.sleep(10);
       }
@@ -93,7 +94,7 @@ class IngestEndToEndTest {
                   .mapToObj(id -> new SavedExposure(id, 59_999 + id, "g", 1))
                   .toList());
       assertThat(alerts(client, exposures)).hasSize(exposures);
-      assertThat(Run.ingest("--dir", home, table).results().getLast())
+      assertThat(IngestRun.ingest("--dir", home, table).results().getLast())
           .endsWith("skipped 600 already saved");
       assertThat(client.status().lastSaved()).isEqualTo(exposures);
     }

@@ -17,7 +17,7 @@ import skytile.node.TestCluster;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 
 class SameStreamEndToEndTest {
   private static final SimulatedSurvey SURVEY =

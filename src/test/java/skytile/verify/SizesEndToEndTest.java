@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.bench.ForVerifier;
 import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Outcome;
@@ -18,7 +19,7 @@ import skytile.exposure.Exposure;
 import skytile.node.TestCluster;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
-import skytile.survey.Uploads;
+import skytile.telescope.Uploads;
 
 /** Whatever is acknowledged can be processed, from no detection to the limits. */
 class SizesEndToEndTest {
@@ -58,9 +59,7 @@ class SizesEndToEndTest {
 
   private void saveAndCheck(Client client, Exposure e) throws InterruptedException {
     assertThat(client.save(Uploads.avro(e), PATIENCE)).isInstanceOf(Outcome.Saved.class);
-    verifier.saved(
-        new Sent(
-            e.id(), e.mjd(), "r", e.keys(), e.ra(), e.dec(), e.flux(), e.fluxErr(), e.flags()));
+    verifier.saved(ForVerifier.sent(e));
     Verifier.Subscriber subscriber = verifier.subscriber("exposure " + e.id(), false);
     try (AlertStream stream =
         client.alerts(Subscription.range(e.id(), e.id()).givingUpAfter(PATIENCE))) {

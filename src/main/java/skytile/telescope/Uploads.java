@@ -1,4 +1,4 @@
-package skytile.survey;
+package skytile.telescope;
 
 import skytile.client.Upload;
 import skytile.exposure.Exposure;

@@ -13,10 +13,10 @@ import java.util.stream.Stream;
 import skytile.cli.Main;
 
 /** One run of {@code skytile ingest}, in this process. */
-record Run(int exitCode, String out, String err) {
+record IngestRun(int exitCode, String out, String err) {
   static final String HEADER = "exposureId,mjd,band,ra,dec,flux,fluxErr\n";
 
-  static Run ingest(Object... arguments) {
+  static IngestRun ingest(Object... arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     String[] words =
@@ -27,7 +27,7 @@ record Run(int exitCode, String out, String err) {
             .setOut(new PrintWriter(out, true))
             .setErr(new PrintWriter(err, true))
             .execute(words);
-    return new Run(exitCode, out.toString(), err.toString());
+    return new IngestRun(exitCode, out.toString(), err.toString());
   }
 
   List<String> results() {
@@ -48,7 +48,8 @@ record Run(int exitCode, String out, String err) {
 
   /** One exposure, in every format. */
   static List<Path> formats() throws IOException, URISyntaxException {
-    Path folder = Path.of(Run.class.getResource("/skytile/table/plain.csv").toURI()).getParent();
+    Path folder =
+        Path.of(IngestRun.class.getResource("/skytile/table/plain.csv").toURI()).getParent();
     return FileNames.filesBelow(folder).stream().filter(FileNames::isTable).toList();
   }
 }

@@ -1,0 +1,41 @@
+package skytile.wire;
+
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import skytile.world.BadInput;
+
+/** A record that is kept by itself: a CRC-32C of the rest, a format byte, then its wire form. */
+public final class Envelope {
+  private static final byte FORMAT = 1;
+  private static final int FORMAT_AT = Integer.BYTES;
+  private static final int HEADER_BYTES = FORMAT_AT + 1;
+
+  private Envelope() {}
+
+  public static byte[] encode(Record value) {
+    byte[] bytes = Wire.encode(new byte[HEADER_BYTES], value.getClass(), value);
+    bytes[FORMAT_AT] = FORMAT;
+    return ByteBuffer.wrap(bytes).putInt(checksum(bytes)).array();
+  }
+
+  /**
+   * Empty if the bytes are damaged.
+   *
+   * @param name what they are, for the refusal of a format that this release does not know
+   */
+  public static <T> Optional<T> decode(Class<T> type, byte[] bytes, String name) {
+    if (bytes.length < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt() != checksum(bytes)) {
+      return Optional.empty();
+    }
+    if (bytes[FORMAT_AT] != FORMAT) {
+      throw new BadInput(
+          "%s is in format %d, and this release reads format %d"
+              .formatted(name, bytes[FORMAT_AT], FORMAT));
+    }
+    return Optional.of(type.cast(Wire.decode(type, bytes, HEADER_BYTES)));
+  }
+
+  private static int checksum(byte[] bytes) {
+    return Checksum.of(bytes, FORMAT_AT, bytes.length - FORMAT_AT);
+  }
+}
