@@ -82,7 +82,7 @@ and against advising the rest of a call once one read proved slow (seconds, two 
 
 It gained nothing there. That disk reads 8 MB ahead, where Linux's default is 128 KB, and was being
 shared. A disk with the default was not tried. Prefetching has since been removed; commit `74470d6`
-is the last that has it.
+still has it.
 
 The first two exposures in a fresh JVM cost 3 to 10 core-seconds more, until the index walk is
 compiled. A node has to warm these reads before it says that it is ready.

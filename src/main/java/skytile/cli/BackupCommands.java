@@ -10,10 +10,8 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import skytile.archive.Backup;
 import skytile.archive.BackupRoutes;
 import skytile.archive.Contents;
@@ -28,10 +26,8 @@ import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /** The commands that take a whole survey out of a cluster, or put one back. */
-abstract class BackupCommands implements Callable<Integer> {
+abstract class BackupCommands extends Subcommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-  @Spec CommandSpec spec = CommandSpec.create();
 
   @Parameters(
       paramLabel = "FOLDER",
@@ -44,7 +40,7 @@ abstract class BackupCommands implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    spec.commandLine().getOut().println(run());
+    out().println(run());
     return 0;
   }
 
@@ -130,7 +126,7 @@ abstract class BackupCommands implements Callable<Integer> {
     return BackupRoutes.snapshot(
         target -> {
           try {
-            return admin.post(target, "text/plain", new byte[0], PATIENCE).succeeded().body();
+            return admin.post(target, PATIENCE).succeeded().body();
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new Unavailable("interrupted");

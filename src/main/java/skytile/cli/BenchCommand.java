@@ -10,10 +10,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import skytile.bench.Bench;
 import skytile.bench.BenchOptions;
 import skytile.bench.Case;
@@ -27,7 +25,7 @@ import skytile.world.BadInput;
       "Times exposures from upload to subscribers, and checks what those got.",
       "Each case gets a new cluster of its own, unless --dir or --url names one."
     })
-final class BenchCommand implements Callable<Integer> {
+final class BenchCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "CASE",
       description = "ordinary, crowded, deep, year-ten, fan-out, backlog, sustained or night.")
@@ -48,8 +46,6 @@ final class BenchCommand implements Callable<Integer> {
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
-  @Spec private CommandSpec spec = CommandSpec.create();
-
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     options.validate();
@@ -57,7 +53,7 @@ final class BenchCommand implements Callable<Integer> {
     if (cluster.isGiven() && (chosen.size() > 1 || !settings.values.isEmpty())) {
       throw new BadInput("a cluster that is given takes one case at a time, and no --set");
     }
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = out();
     List<Bench.Result> results = new ArrayList<>();
     for (Case each : chosen) {
       results.add(cluster.isGiven() ? onGiven(each, out) : onNew(each, out));

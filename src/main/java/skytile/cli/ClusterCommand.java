@@ -1,18 +1,13 @@
 package skytile.cli;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalNode;
@@ -25,11 +20,9 @@ import skytile.world.BadInput;
     name = "cluster",
     description = "Set up, start, stop and resize clusters.",
     subcommands = {MemberCommands.Add.class, MemberCommands.Remove.class})
-final class ClusterCommand {
+final class ClusterCommand extends Subcommand {
   static final int USUAL_NODES = 3;
   static final int USUAL_PORT = 7400;
-
-  @Spec private @Nullable CommandSpec spec;
 
   @Command(
       description = {
@@ -163,9 +156,5 @@ final class ClusterCommand {
 
   private void say(LocalNode node, String state) {
     out().printf("node %d at %s %s%n", node.settings().nodeId(), node.settings().url(), state);
-  }
-
-  private PrintWriter out() {
-    return Objects.requireNonNull(spec).commandLine().getOut();
   }
 }

@@ -19,9 +19,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.avro.generic.GenericRecord;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.StreamEvent;
@@ -42,7 +40,7 @@ import skytile.verify.Tape;
     description =
         "Starts three nodes, plays five months of a small survey, checks the promises, and cleans"
             + " up.")
-final class DemoCommand implements Callable<Integer> {
+final class DemoCommand extends Subcommand implements Callable<Integer> {
   private static final int FIELDS = 3;
   private static final int NIGHTS = 26;
   private static final int DAYS_BETWEEN_NIGHTS = 6;
@@ -55,14 +53,13 @@ final class DemoCommand implements Callable<Integer> {
   private boolean stay;
 
   @Mixin private SetOption settings = new SetOption();
-  @Spec private CommandSpec spec = CommandSpec.create();
 
   private final SimulatedSurvey survey =
       new SimulatedSurvey(new SurveyPlan(1, 400, FIELDS, 1, FIELDS, DAYS_BETWEEN_NIGHTS, false));
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = out();
     out.println("Starting three nodes...");
     Map<String, String> all = new HashMap<>(Map.of(Setting.WARM_UP.key(), "false"));
     all.putAll(settings.values);

@@ -1,14 +1,10 @@
 package skytile.cli;
 
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.client.Reply;
 import skytile.world.BadInput;
@@ -19,10 +15,9 @@ import skytile.world.BadInput;
       "Go on without the voter that the log waits for.",
       "Exposures that it alone holds are lost, so bring it back instead if you can."
     })
-final class GoOnCommand implements Callable<Integer> {
+final class GoOnCommand extends Subcommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  @Spec private @Nullable CommandSpec spec;
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Option(names = "--accept-loss", description = "Confirm that saved exposures may be lost.")
@@ -36,9 +31,9 @@ final class GoOnCommand implements Callable<Integer> {
               + " --accept-loss");
     }
     try (Client admin = cluster.admin()) {
-      Reply reply = admin.post("/v1/admin/go-on", "text/plain", new byte[0], PATIENCE);
+      Reply reply = admin.post("/v1/admin/go-on", PATIENCE);
       String outcome = reply.succeeded().json().path("outcome").asText();
-      Objects.requireNonNull(spec).commandLine().getOut().println(outcome);
+      out().println(outcome);
       return 0;
     }
   }

@@ -13,10 +13,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.exposure.Chips;
 import skytile.telescope.Ingest;
@@ -33,8 +31,7 @@ import skytile.world.BadInput;
           + " files. Everything is checked before anything is sent, and running it again changes"
           + " nothing."
     })
-final class IngestCommand implements Callable<Integer> {
-  @Spec private CommandSpec command = CommandSpec.create();
+final class IngestCommand extends Subcommand implements Callable<Integer> {
 
   @Parameters(
       arity = "1..*",
@@ -85,31 +82,31 @@ final class IngestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Narrator report = new Narrator(command.commandLine().getOut(), command.commandLine().getErr());
+    Narrator narrator = new Narrator(out(), err());
     if (watch && (dryRun || paths.size() > 1 || !Files.isDirectory(paths.getFirst()))) {
       throw new BadInput("--watch takes one folder that exists, and no --dry-run");
     }
     if (dryRun && !cluster.isGiven()) {
-      Ingest.dryRun(paths, options.intake(), Optional.empty(), report);
+      Ingest.dryRun(paths, options.intake(), Optional.empty(), narrator);
       return 0;
     }
     try (Client client = cluster.client()) {
       if (watch) {
-        watch(paths.getFirst(), client, report);
+        watch(paths.getFirst(), client, narrator);
       } else if (dryRun) {
-        Ingest.dryRun(paths, options.intake(), Optional.of(client), report);
+        Ingest.dryRun(paths, options.intake(), Optional.of(client), narrator);
       } else {
-        Ingest.run(paths, options.intake(), client, Duration.ofSeconds(patienceSeconds), report);
+        Ingest.run(paths, options.intake(), client, Duration.ofSeconds(patienceSeconds), narrator);
       }
     }
     return 0;
   }
 
-  private void watch(Path folder, Client client, Narrator report)
+  private void watch(Path folder, Client client, Narrator narrator)
       throws IOException, InterruptedException {
     Duration settle = Duration.ofMillis(Math.round(1000 * settleSeconds));
     Path log = Objects.requireNonNullElse(sentLog, folder.resolve(".skytile-sent"));
     Readiness readiness = new Readiness(settle, Chips.parse(chips), markers);
-    new Watcher(folder, log, options.intake(), readiness, client, report).run();
+    new Watcher(folder, log, options.intake(), readiness, client, narrator).run();
   }
 }

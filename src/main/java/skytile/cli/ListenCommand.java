@@ -15,9 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import skytile.alert.AlertJson;
 import skytile.client.AlertFile;
 import skytile.client.AlertStream;
@@ -33,7 +31,7 @@ import skytile.world.BadInput;
     description =
         "Prints or saves alerts. After a cut or a silence it goes on from any node, with no gap and"
             + " no repeat.")
-final class ListenCommand implements Callable<Integer> {
+final class ListenCommand extends Subcommand implements Callable<Integer> {
   private static final int ALERTS_BETWEEN_FLUSHES = 1000;
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
@@ -63,8 +61,6 @@ final class ListenCommand implements Callable<Integer> {
       description = "Keep the alerts and their times here, for 'verify', in place of a table.")
   private Optional<Path> record = Optional.empty();
 
-  @Spec private CommandSpec spec = CommandSpec.create();
-
   private long alerts;
   private long lastAlertId;
   private volatile boolean stoppedByUser;
@@ -91,12 +87,10 @@ final class ListenCommand implements Callable<Integer> {
         tape.leave();
       }
       if (alerts > 0 && !ended) {
-        spec.commandLine()
-            .getErr()
-            .printf("%,d alerts; to go on from here, give --after %d%n", alerts, lastAlertId);
+        err().printf("%,d alerts; to go on from here, give --after %d%n", alerts, lastAlertId);
       }
     } finally {
-      spec.commandLine().getOut().flush();
+      out().flush();
       closed.countDown();
     }
     return 0;
@@ -109,7 +103,7 @@ final class ListenCommand implements Callable<Integer> {
   /** Returns whether it got to the end of the stream. */
   private boolean copy(AlertStream stream, @Nullable AlertFile saved, @Nullable Tape tape)
       throws IOException, InterruptedException {
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = out();
     for (boolean first = true; alerts < count.orElse(Long.MAX_VALUE); first = false) {
       StreamEvent event = stream.next().orElse(null);
       if (event == null) {
@@ -155,7 +149,7 @@ final class ListenCommand implements Callable<Integer> {
     stream.close();
     try {
       if (!closed.await(10, TimeUnit.SECONDS)) {
-        spec.commandLine().getErr().println("skytile: the output may lack its last alerts");
+        err().println("skytile: the output may lack its last alerts");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

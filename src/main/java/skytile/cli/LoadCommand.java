@@ -1,7 +1,6 @@
 package skytile.cli;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,10 +11,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import skytile.archive.Contents;
 import skytile.archive.Loader;
 import skytile.archive.StarGrid;
@@ -37,11 +34,10 @@ import skytile.world.BadInput;
       "Put past exposures into a cluster before its first start, as ingesting them would.",
       "On separate machines, give every node the same command and input."
     })
-final class LoadCommand {
+final class LoadCommand extends Subcommand {
   private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
   private static final int SIMULATED_AHEAD = 4;
 
-  @Spec private CommandSpec spec = CommandSpec.create();
   private long reportedNanos = System.nanoTime();
 
   static final class GridOption {
@@ -59,9 +55,9 @@ final class LoadCommand {
       @Mixin NewNodesOptions nodes,
       @Mixin IntakeOptions options)
       throws IOException {
-    Narrator report = new Narrator(out(), spec.commandLine().getErr());
+    Narrator narrator = new Narrator(out(), err());
     Ingest.offline(
-        paths, options.intake(), report, exposures -> load(nodes, StarGrid.NONE, exposures));
+        paths, options.intake(), narrator, exposures -> load(nodes, StarGrid.NONE, exposures));
   }
 
   @Command(description = "Load a simulated survey, which 'simulate --from' can go on with.")
@@ -123,11 +119,7 @@ final class LoadCommand {
   private void progress(long exposureId) {
     if (System.nanoTime() - reportedNanos > PROGRESS_PERIOD.toNanos()) {
       reportedNanos = System.nanoTime();
-      spec.commandLine().getErr().println("at exposure " + exposureId);
+      err().println("at exposure " + exposureId);
     }
-  }
-
-  private PrintWriter out() {
-    return spec.commandLine().getOut();
   }
 }

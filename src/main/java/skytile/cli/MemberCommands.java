@@ -4,19 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.cluster.Member;
@@ -26,11 +21,10 @@ import skytile.security.Tokens;
 import skytile.settings.Settings;
 
 /** The commands that grow and shrink a running cluster. Either may be run again if cut short. */
-abstract class MemberCommands implements Callable<Integer> {
+abstract class MemberCommands extends Subcommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration POLL = Duration.ofMillis(500);
 
-  @Spec private @Nullable CommandSpec spec;
   @Mixin FolderOption folder = new FolderOption();
 
   @Command(
@@ -119,13 +113,6 @@ abstract class MemberCommands implements Callable<Integer> {
   }
 
   static JsonNode post(Client admin, String target) throws InterruptedException {
-    return admin
-        .post("/v1/admin/nodes/" + target, "text/plain", new byte[0], PATIENCE)
-        .succeeded()
-        .json();
-  }
-
-  final PrintWriter out() {
-    return Objects.requireNonNull(spec).commandLine().getOut();
+    return admin.post("/v1/admin/nodes/" + target, PATIENCE).succeeded().json();
   }
 }

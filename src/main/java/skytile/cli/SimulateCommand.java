@@ -9,9 +9,7 @@ import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
@@ -26,7 +24,7 @@ import skytile.world.BadInput;
       "Plays a seeded survey to a cluster; or, if none is named, prints it as CSV with its truth.",
       "The same options give the same exposures, so running it twice changes nothing."
     })
-final class SimulateCommand implements Callable<Integer> {
+final class SimulateCommand extends Subcommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Option(names = "--exposures", paramLabel = "N", description = "How many.")
@@ -50,15 +48,13 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Keep each upload and its answers here, for 'verify'.")
   private Optional<Path> record = Optional.empty();
 
-  @Spec private CommandSpec spec = CommandSpec.create();
-
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     if (from < 1 || exposures < 0 || !(intervalSeconds >= 0)) {
       throw new BadInput("--from must be at least 1, and --exposures and --interval at least 0");
     }
     SimulatedSurvey survey = options.survey();
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = out();
     if (cluster.isGiven() || record.isPresent()) {
       send(survey, out);
       return 0;

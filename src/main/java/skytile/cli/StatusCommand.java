@@ -3,14 +3,10 @@ package skytile.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.client.Reply;
 import skytile.http.Response;
@@ -25,11 +21,10 @@ import skytile.world.Unavailable;
       "1:no majority, or no answer",
       "3:working, but a node is away or Kafka is not publishing"
     })
-final class StatusCommand implements Callable<Integer> {
+final class StatusCommand extends Subcommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final String ROW = "%-5s %-24s %-8s %-7s %6s  %s%n";
 
-  @Spec private @Nullable CommandSpec spec;
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Option(names = "--json", description = "Print the answer of /v1/status as it is.")
@@ -38,7 +33,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     JsonNode status = ask();
-    PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
+    PrintWriter out = out();
     if (json) {
       out.println(status.toPrettyString());
     } else {

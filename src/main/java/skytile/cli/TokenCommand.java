@@ -3,21 +3,15 @@ package skytile.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import skytile.deployment.ClusterFolder;
 import skytile.security.Tokens;
 
 @Command(name = "token", description = "Replace the ingest or admin token, with no restart.")
-final class TokenCommand {
+final class TokenCommand extends Subcommand {
   private static final String ROLES = "ingest or admin";
-
-  @Spec private @Nullable CommandSpec spec;
 
   @Command(description = "Make a new token. The old ones work until they are retired.")
   void rotate(
@@ -42,9 +36,7 @@ final class TokenCommand {
   }
 
   private void report(Tokens.Role role, String outcome) {
-    Objects.requireNonNull(spec)
-        .commandLine()
-        .getOut()
+    out()
         .printf(
             "%s%nNodes on other machines need a copy of node-N/secrets/%s.token.%n", outcome, role);
   }

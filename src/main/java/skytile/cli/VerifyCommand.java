@@ -10,10 +10,8 @@ import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import skytile.client.Client;
 import skytile.client.Subscription;
 import skytile.verify.Audit;
@@ -28,7 +26,7 @@ import skytile.world.BadInput;
       "If a cluster is named, its list of exposures and a fresh replay are first added to the"
           + " record."
     })
-final class VerifyCommand implements Callable<Integer> {
+final class VerifyCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "RECORD",
       showDefaultValue = Visibility.NEVER,
@@ -42,8 +40,6 @@ final class VerifyCommand implements Callable<Integer> {
       paramLabel = "R",
       description = "The one that the cluster was founded with.")
   private double radiusArcsec = 2;
-
-  @Spec private CommandSpec spec = CommandSpec.create();
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -68,7 +64,7 @@ final class VerifyCommand implements Callable<Integer> {
       }
     }
     Audit audit = Audit.of(record, radiusArcsec);
-    spec.commandLine().getOut().println(audit);
+    out().println(audit);
     if (audit.findings().broken().isEmpty() && audit.findings().checks(Promise.HISTORY) == 0) {
       throw new BadInput("the record holds no alert to check");
     }

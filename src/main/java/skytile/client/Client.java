@@ -79,15 +79,10 @@ public final class Client implements AutoCloseable {
         node -> request(node, target).header("Accept", accept).build(), SILENCE, patience, _ -> {});
   }
 
-  /** The same for a POST with the token, which must be safe to repeat. */
-  public Reply post(String target, String contentType, byte[] body, Duration patience)
-      throws InterruptedException {
+  /** The same for a POST with the token and no body, which must be safe to repeat. */
+  public Reply post(String target, Duration patience) throws InterruptedException {
     return failover.ask(
-        node ->
-            authorized(request(node, target))
-                .header("Content-Type", contentType)
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
-                .build(),
+        node -> authorized(request(node, target)).POST(HttpRequest.BodyPublishers.noBody()).build(),
         SILENCE,
         patience,
         _ -> {});

@@ -1,6 +1,5 @@
 package skytile.world;
 
-
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -152,7 +152,7 @@ class ArchiveEndToEndTest {
     @Override
     public synchronized byte[] apply(String target) {
       try {
-        Reply reply = admin.post(target, "text/plain", new byte[0], PATIENCE).succeeded();
+        Reply reply = admin.post(target, PATIENCE).succeeded();
         if (++requests <= 7) {
           play(telescope, 14 + requests, 14 + requests);
         } else if (requests == 12) {

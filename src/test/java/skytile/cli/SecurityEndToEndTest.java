@@ -157,7 +157,7 @@ class SecurityEndToEndTest {
 
   private static int dropUnknownNode(Endpoints endpoints) throws InterruptedException {
     try (Client client = new Client(endpoints)) {
-      return client.post("/v1/admin/nodes/9/leave", "text/plain", new byte[0], PATIENCE).status();
+      return client.post("/v1/admin/nodes/9/leave", PATIENCE).status();
     }
   }
 }

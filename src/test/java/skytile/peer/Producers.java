@@ -98,7 +98,7 @@ final class Producers implements AutoCloseable {
     }
     AlertColumns columns = AlertColumns.decode(alerts.heads(), alerts.size());
     for (int topic = 1; topic < topics.size(); topic++) {
-      int[] rows = filters.get(topic - 1).select(columns);
+      int[] rows = filters.get(topic - 1).passing(columns).stream().toArray();
       for (int row : rows) {
         send(topic, 0, keys[row], values[row]);
       }
