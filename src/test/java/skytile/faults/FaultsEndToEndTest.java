@@ -12,6 +12,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.client.Client;
+import skytile.client.Outcome;
+import skytile.client.Upload;
 import skytile.deployment.LocalNode;
 import skytile.node.TestCluster;
 import skytile.survey.SimulatedSurvey;
@@ -40,7 +43,7 @@ class FaultsEndToEndTest {
             new Observatory(
                 cluster.endpoints(),
                 dir.resolve("record"),
-                id -> Uploads.avro(SURVEY.observe(id).exposure()),
+                FaultsEndToEndTest::upload,
                 Duration.ofMillis(400))) {
       Mishaps mishaps = new Mishaps(cluster, observatory, dir.resolve("older"), random);
       for (Fault fault : faults(random)) {
@@ -56,7 +59,25 @@ class FaultsEndToEndTest {
         logs.append(Files.readString(node.logFile()));
       }
       assertThat(logs).contains("is damaged", "is copied from its peers", "OTHERS_WENT_ON");
+      assertTheFirstExposureIsStillKnown(cluster);
     }
+  }
+
+  /** Its rows left the log long ago. */
+  private static void assertTheFirstExposureIsStillKnown(TestCluster cluster) throws Exception {
+    Upload first = upload(1);
+    Upload other = new Upload(1, first.mjd(), first.band(), Upload.AVRO, upload(2).body());
+    try (Client client = cluster.client()) {
+      assertThat(client.save(first, Duration.ofMinutes(1)))
+          .isInstanceOfSatisfying(Outcome.Saved.class, it -> assertThat(it.repeat()).isTrue());
+      assertThat(client.save(other, Duration.ofMinutes(1)))
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class, it -> assertThat(it.status()).isEqualTo(409));
+    }
+  }
+
+  private static Upload upload(long id) {
+    return Uploads.avro(SURVEY.observe(id).exposure());
   }
 
   private static List<Fault> faults(SplittableRandom random) {
