@@ -91,8 +91,10 @@ final class Simulation {
                         now.marks().backlog() == 0
                             && now.nodes().stream().allMatch(Status.Node::reachable))
                 .isPresent());
+    long mapVersion = compareReplicas();
+    site.close();
     return new Outcome(
-        timeline.trace(), firstBytes.size(), site.log.terms(), site.log.trims(), compareReplicas());
+        timeline.trace(), firstBytes.size(), site.log.terms(), site.log.trims(), mapVersion);
   }
 
   private void listen() {

@@ -44,6 +44,7 @@ final class Site {
   final ModelLog log;
   final ClusterMap first;
   final List<Machine> machines = new ArrayList<>();
+  private final List<Services> started = new ArrayList<>();
   private final Function<Member, Services.Config> config;
 
   Site(Timeline timeline) {
@@ -109,6 +110,12 @@ final class Site {
             _ -> log.of(id, life),
             config.apply(machine.member));
     machine.services.start();
+    started.add(machine.services);
+  }
+
+  /** Frees the memory outside the heap that every process of this run had cached. */
+  void close() {
+    started.forEach(services -> services.streams().close());
   }
 
   /** Makes a request of a node as a client would, and calls back once, outside the node. */

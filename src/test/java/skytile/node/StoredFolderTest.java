@@ -1,0 +1,86 @@
+package skytile.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.client.Client;
+import skytile.client.Container;
+import skytile.client.Endpoints;
+import skytile.client.Outcome;
+import skytile.client.StreamEvent;
+import skytile.client.Upload;
+import skytile.deployment.LocalCluster;
+
+/**
+ * What a release stored must open in every later one, and give the same alerts. Never write the
+ * fixture again: add another beside it for each new format.
+ *
+ * <p>It is the data folder of one node that was killed after 305 simulated exposures. Its log has
+ * been trimmed, its shards have merged runs, and its last five exposures are in the log alone.
+ */
+class StoredFolderTest {
+  private static final String CLUSTER_ID = "b50bea03-76c9-47c7-8eed-26d96155aa88";
+  private static final String SHA_256_OF_ALERTS =
+      "eda8551b118c756f16333a3a5c108d1ae19dba386cd0edf175b06137d1823130";
+
+  @Test
+  @Timeout(300)
+  void aFolderOfFormatOneGivesTheSameAlertsAndTakesMore(@TempDir Path dir) throws Exception {
+    LocalCluster.create(
+        dir, 1, Ports.freeBase(1), Map.of("shards", "4", "warm-up", "false", "marks-dir", "marks"));
+    Path settings = dir.resolve("node-0/node.properties");
+    Files.writeString(
+        settings,
+        Files.readString(settings).replaceAll("cluster-id=.*", "cluster-id=" + CLUSTER_ID)
+            + "data-dir=stored\n");
+    unzip("format-1.zip", dir.resolve("node-0/stored"));
+
+    try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS);
+        Client client = new Client(Endpoints.ofDirectory(dir))) {
+      cluster.start();
+      assertThat(digest(cluster.urls().getFirst().resolve("/v1/alerts?from=1&until=305")))
+          .isEqualTo(SHA_256_OF_ALERTS);
+
+      Upload next =
+          new Upload(
+              306, 99_000, "r", Upload.CSV, "ra,dec,flux,fluxErr\n1,2,3,4\n".getBytes(UTF_8));
+      assertThat(client.save(next, Duration.ofMinutes(1))).isInstanceOf(Outcome.Saved.class);
+    }
+  }
+
+  private static String digest(URI stream) throws Exception {
+    MessageDigest digest = MessageDigest.getInstance("SHA-256");
+    try (Container alerts = new Container(stream.toURL().openStream())) {
+      for (List<StreamEvent> block; !(block = alerts.nextBlock()).isEmpty(); ) {
+        block.forEach(alert -> digest.update(((StreamEvent.Alert) alert).bytes()));
+      }
+    }
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  private static void unzip(String resource, Path folder) throws IOException {
+    try (InputStream bytes = StoredFolderTest.class.getResourceAsStream(resource);
+        ZipInputStream zip = new ZipInputStream(bytes)) {
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        Path file = folder.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(zip, file);
+      }
+    }
+  }
+}
