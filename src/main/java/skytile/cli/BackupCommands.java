@@ -96,6 +96,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
     @Mixin private ClusterOptions cluster = new ClusterOptions();
 
     @Option(
+        showDefaultValue = Visibility.NEVER,
         names = "--backup",
         paramLabel = "FOLDER",
         description = "Read a backup, and not a running cluster.")

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,9 +32,14 @@ final class ClusterCommand extends Subcommand {
       })
   void up(
       @Mixin FolderOption folder,
-      @Option(names = "--nodes", paramLabel = "N", description = "A new cluster has 3 by default.")
+      @Option(
+              showDefaultValue = Visibility.NEVER,
+              names = "--nodes",
+              paramLabel = "N",
+              description = "A new cluster has 3 by default.")
           Optional<Integer> nodes,
       @Option(
+              showDefaultValue = Visibility.NEVER,
               names = "--base-port",
               paramLabel = "PORT",
               description = "Each node takes 10 ports from here up; 7400 by default.")

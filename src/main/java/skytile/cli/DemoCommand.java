@@ -166,7 +166,7 @@ final class DemoCommand extends Subcommand implements Callable<Integer> {
     out.printf(
         "%nA new exposure now comes every %d s. Ctrl-C ends it and deletes the data.%n"
             + "  web page:  %s/%n"
-            + "  listen:    skytile listen --dir %s --where 'outburst > 0.5'%n",
+            + "  listen:    skytile listen --dir %s --where 'outburst > 0.15'%n",
         LIVE_INTERVAL.toSeconds(), node, dir);
     long lastThatFitsTheCalendar = FIELDS * (30_000L / DAYS_BETWEEN_NIGHTS);
     new Player(

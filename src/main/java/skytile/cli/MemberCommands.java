@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,12 +33,17 @@ abstract class MemberCommands extends Subcommand implements Callable<Integer> {
       description = "Add a node. Shards and votes move to it by themselves.")
   static final class Add extends MemberCommands {
     @Parameters(
+        showDefaultValue = Visibility.NEVER,
         arity = "0..1",
         paramLabel = "HOST[:PORT]",
         description = "Its address. Leave it out for a cluster on this machine.")
     private Optional<String> address = Optional.empty();
 
-    @Option(names = "--zone", paramLabel = "NAME", description = "Its failure domain.")
+    @Option(
+        showDefaultValue = Visibility.NEVER,
+        names = "--zone",
+        paramLabel = "NAME",
+        description = "Its failure domain.")
     private Optional<String> zone = Optional.empty();
 
     @Option(names = "--stream-only", description = "It serves clients, and holds no tiles.")

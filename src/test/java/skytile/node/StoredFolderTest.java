@@ -66,7 +66,9 @@ class StoredFolderTest {
   private static String digest(URI stream) throws Exception {
     MessageDigest digest = MessageDigest.getInstance("SHA-256");
     try (Container alerts = new Container(stream.toURL().openStream())) {
-      for (List<StreamEvent> block; !(block = alerts.nextBlock()).isEmpty(); ) {
+      for (List<StreamEvent> block = alerts.nextBlock();
+          !block.isEmpty();
+          block = alerts.nextBlock()) {
         block.forEach(alert -> digest.update(((StreamEvent.Alert) alert).bytes()));
       }
     }
@@ -76,7 +78,7 @@ class StoredFolderTest {
   private static void unzip(String resource, Path folder) throws IOException {
     try (InputStream bytes = StoredFolderTest.class.getResourceAsStream(resource);
         ZipInputStream zip = new ZipInputStream(bytes)) {
-      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         Path file = folder.resolve(entry.getName());
         Files.createDirectories(file.getParent());
         Files.copy(zip, file);
