@@ -5,6 +5,7 @@ import org.apache.avro.io.BinaryData;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
+import skytile.exposure.LightCurves;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
 import skytile.world.Invariants;
@@ -34,13 +35,11 @@ final class AlertBuilder {
     historyEnds = new int[alertIds.length];
   }
 
-  static Alerts build(
-      long[] objectIds, long[] alertIds, Recipe.Curves curves, boolean withHistory) {
+  static Alerts build(long[] objectIds, long[] alertIds, LightCurves curves, boolean withHistory) {
     AlertBuilder builder = new AlertBuilder(objectIds, alertIds, curves.bytes(), withHistory);
     for (int row = 0; row < alertIds.length; ) {
       int object = Arrays.binarySearch(curves.objectIds(), objectIds[row]);
-      int start = object == 0 ? 0 : curves.ends()[object - 1];
-      row = builder.addTwins(row, start, curves.ends()[object]);
+      row = builder.addTwins(row, curves.start(object), curves.ends()[object]);
     }
     return new Alerts(
             Arrays.copyOf(builder.heads, builder.at),

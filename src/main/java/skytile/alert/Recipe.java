@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import org.apache.avro.Schema;
+import skytile.exposure.LightCurves;
 import skytile.world.Unavailable;
 
 /**
@@ -49,17 +50,11 @@ public final class Recipe {
    * Builds alerts in the order given, which keeps twins together and by rising id.
    *
    * @param objectIds the object of each alert
-   * @param curves has each of those objects' light curves, at least up to its alert's exposure
+   * @param curves has each of those objects' light curves, by rising id, at least up to its alert's
+   *     exposure
    * @param withHistory false for light alerts
    */
-  public Alerts build(long[] objectIds, long[] alertIds, Curves curves, boolean withHistory) {
+  public Alerts build(long[] objectIds, long[] alertIds, LightCurves curves, boolean withHistory) {
     return AlertBuilder.build(objectIds, alertIds, curves, withHistory);
   }
-
-  /**
-   * Light curves, end to end.
-   *
-   * @param objectIds rising
-   */
-  public record Curves(long[] objectIds, byte[] bytes, int[] ends) {}
 }

@@ -13,9 +13,9 @@ import org.apache.parquet.schema.MessageTypeParser;
 import skytile.exposure.Band;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
+import skytile.exposure.LightCurves;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
-import skytile.store.LightCurves;
 import skytile.tile.ShardCopy;
 import skytile.world.BadInput;
 

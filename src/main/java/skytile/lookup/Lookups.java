@@ -10,6 +10,7 @@ import skytile.cluster.Charter;
 import skytile.cluster.Replicas;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
+import skytile.exposure.LightCurves;
 import skytile.feed.Survey;
 import skytile.lookup.TileLookups.ListObjects;
 import skytile.lookup.TileLookups.ReadLightCurve;
@@ -78,8 +79,8 @@ public final class Lookups {
 
   private static Alert build(int recipe, long alertId, LightCurve curve) {
     long[] object = {curve.objectId()};
-    Recipe.Curves curves =
-        new Recipe.Curves(object, curve.records(), new int[] {curve.records().length});
+    LightCurves curves =
+        new LightCurves(object, curve.records(), new int[] {curve.records().length});
     return new Alert(
         recipe, Recipe.of(recipe).build(object, new long[] {alertId}, curves, true).bytes(0));
   }

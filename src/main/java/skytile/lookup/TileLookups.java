@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.exposure.DetectionCodec;
-import skytile.store.LightCurves;
+import skytile.exposure.LightCurves;
 import skytile.store.ShardStore;
 import skytile.tile.Shards;
 import skytile.world.Futures;

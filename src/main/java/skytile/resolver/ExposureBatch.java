@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import skytile.association.Association;
 import skytile.cluster.Charter;
+import skytile.sky.SortedIds;
 import skytile.tile.AnchorService.Patches;
 
 /**
@@ -60,17 +61,14 @@ public final class ExposureBatch {
   }
 
   private static long[] sortedDistinct(List<long[]> parts) {
-    LongArrayList all = new LongArrayList(parts.stream().mapToInt(part -> part.length).sum());
-    parts.forEach(part -> all.addElements(all.size(), part));
-    long[] ids = all.elements();
-    Arrays.parallelSort(ids, 0, all.size());
-    int count = 0;
-    for (int i = 0; i < all.size(); i++) {
-      if (count == 0 || ids[i] != ids[count - 1]) {
-        ids[count++] = ids[i];
-      }
+    long[] ids = new long[parts.stream().mapToInt(part -> part.length).sum()];
+    int filled = 0;
+    for (long[] part : parts) {
+      System.arraycopy(part, 0, ids, filled, part.length);
+      filled += part.length;
     }
-    return count == ids.length ? ids : Arrays.copyOf(ids, count);
+    Arrays.parallelSort(ids);
+    return SortedIds.withoutRepeats(ids);
   }
 
   /** Joins ranges that overlap, but not those that only touch, which may be of two tiles. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import skytile.exposure.LightCurves;
 import skytile.world.Extents;
 import skytile.world.Invariants;
 

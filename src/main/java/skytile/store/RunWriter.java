@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
+import skytile.exposure.LightCurves;
 import skytile.wire.Checksum;
 import skytile.world.Disk;
 import skytile.world.Invariants;

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import skytile.exposure.LightCurves;
 import skytile.world.Invariants;
 import skytile.world.Unavailable;
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import skytile.exposure.LightCurves;
 import skytile.world.Disk;
 import skytile.world.Invariants;
 

@@ -1,6 +1,7 @@
 package skytile.store;
 
 import java.util.List;
+import skytile.exposure.LightCurves;
 
 /**
  * One replica of one shard, on disk. Calls block. Reads may come from many threads, beside one

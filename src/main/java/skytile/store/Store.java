@@ -1,6 +1,7 @@
 package skytile.store;
 
 import java.util.List;
+import skytile.exposure.LightCurves;
 
 /** The shard replicas on one node's disk. Calls block. */
 public interface Store {

@@ -11,7 +11,8 @@ import skytile.alert.Recipe;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.exposure.Ids;
-import skytile.store.LightCurves;
+import skytile.exposure.LightCurves;
+import skytile.sky.SortedIds;
 import skytile.store.ShardStore;
 import skytile.store.Visit;
 import skytile.tile.Shards;
@@ -108,8 +109,8 @@ public final class AlertSource {
         rows.exposureId(rows.size() - 1),
         executor(request.live()),
         store -> {
-          LightCurves read = store.lightCurves(risingStrictly(rows.objectIds()));
-          Recipe.Curves curves = new Recipe.Curves(read.objectIds(), read.bytes(), read.ends());
+          LightCurves curves = store.lightCurves(risingStrictly(rows.objectIds()));
+
           return new Built(
               order.shard(),
               recipe.build(rows.objectIds(), rows.alertIds(), curves, request.history()));
@@ -149,12 +150,6 @@ public final class AlertSource {
   private static long[] risingStrictly(long[] ids) {
     long[] sorted = ids.clone();
     Arrays.sort(sorted);
-    int count = 0;
-    for (long id : sorted) {
-      if (count == 0 || sorted[count - 1] != id) {
-        sorted[count++] = id;
-      }
-    }
-    return Arrays.copyOf(sorted, count);
+    return SortedIds.withoutRepeats(sorted);
   }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import skytile.cluster.Replicas;
 import skytile.cluster.Request;
-import skytile.store.LightCurves;
+import skytile.exposure.LightCurves;
 import skytile.store.Store;
 import skytile.store.Visit;
 import skytile.world.Futures;

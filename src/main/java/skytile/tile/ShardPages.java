@@ -7,7 +7,7 @@ import java.util.List;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.exposure.DetectionCodec;
-import skytile.store.LightCurves;
+import skytile.exposure.LightCurves;
 import skytile.store.ShardStore;
 import skytile.store.Visit;
 import skytile.world.World;

@@ -28,6 +28,7 @@ import skytile.exposure.Band;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
+import skytile.exposure.LightCurves;
 import skytile.sky.Healpix;
 
 class RecipeTest {
@@ -259,7 +260,7 @@ class RecipeTest {
     return RECIPE.build(
         wanted.stream().mapToLong(_ -> OBJECT).toArray(),
         wanted.stream().mapToLong(Seen::id).toArray(),
-        new Recipe.Curves(new long[] {OBJECT}, Arrays.copyOf(bytes, end), new int[] {end}),
+        new LightCurves(new long[] {OBJECT}, Arrays.copyOf(bytes, end), new int[] {end}),
         withHistory);
   }
 

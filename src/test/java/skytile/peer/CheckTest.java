@@ -10,6 +10,7 @@ import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.exposure.LightCurves;
 import skytile.sky.Healpix;
 
 class CheckTest {
@@ -58,7 +59,7 @@ class CheckTest {
   private static byte[] alert(long objectId, int... visits) {
     byte[] curve = catalog(objectId, visits).curve(objectId);
     long[] objects = {objectId};
-    Recipe.Curves curves = new Recipe.Curves(objects, curve, new int[] {curve.length});
+    LightCurves curves = new LightCurves(objects, curve, new int[] {curve.length});
     Alerts alerts =
         Recipe.of(Recipe.CURRENT).build(objects, new long[] {THIRD.alertId(0)}, curves, true);
     ByteBuffer value = ByteBuffer.allocate(Producers.FRAMING_BYTES + alerts.length(0));

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import skytile.alert.Recipe;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
+import skytile.exposure.LightCurves;
 import skytile.peer.Session.Piece;
 import skytile.sky.Healpix;
 
@@ -83,7 +84,7 @@ final class Pipeline {
       ends[object] = curves.position();
     }
     long[] alertIds = Arrays.stream(rows).mapToLong(exposure::alertId).toArray();
-    Recipe.Curves all = new Recipe.Curves(objects, curves.array(), ends);
+    LightCurves all = new LightCurves(objects, curves.array(), ends);
     producers.send(
         alertObjects, Recipe.of(Recipe.CURRENT).build(alertObjects, alertIds, all, true));
   }

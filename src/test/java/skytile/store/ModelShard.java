@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import skytile.exposure.LightCurves;
 
 /** What a shard should hold, kept the plain way, with slices made up for it. */
 final class ModelShard {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import skytile.exposure.LightCurves;
 import skytile.world.SimulatedDisk;
 
 /** Costs that can be counted rather than timed. */

@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.exposure.LightCurves;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 

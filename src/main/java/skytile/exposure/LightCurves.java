@@ -1,4 +1,4 @@
-package skytile.store;
+package skytile.exposure;
 
 /**
  * Some objects' light curves, end to end. Each is the object's Avro detection records by rising id.
