@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalNode;
+import skytile.deployment.LocalSetup;
 import skytile.node.Wiring;
 import skytile.settings.Address;
 import skytile.settings.Settings;
@@ -53,9 +54,9 @@ final class ClusterCommand extends Subcommand {
         refuseChange("--nodes", nodes, folder.get().nodes().size());
       }
       refuseChange("--base-port", basePort, known.founders().getFirst().port());
-      LocalCluster.change(folder.dir, settings.values);
+      LocalSetup.change(folder.dir, settings.values);
     } else {
-      LocalCluster.create(
+      LocalSetup.create(
           folder.dir, nodes.orElse(USUAL_NODES), basePort.orElse(USUAL_PORT), settings.values);
     }
     LocalCluster cluster = folder.local();

@@ -10,7 +10,7 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skytile.deployment.ClusterFolder;
-import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalSetup;
 import skytile.settings.Settings;
 import skytile.world.BadInput;
 
@@ -55,7 +55,7 @@ final class NewNodesOptions {
     if (dir.isPresent() && !new ClusterFolder(dir.get()).exists()) {
       Map<String, String> values = new HashMap<>(defaults);
       values.putAll(chosen.values);
-      LocalCluster.create(
+      LocalSetup.create(
           dir.get(),
           nodes.orElse(ClusterCommand.USUAL_NODES),
           basePort.orElse(ClusterCommand.USUAL_PORT),

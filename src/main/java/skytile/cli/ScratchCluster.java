@@ -9,6 +9,7 @@ import org.apache.commons.io.file.PathUtils;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalSetup;
 import skytile.node.Ports;
 
 /** A cluster in a new folder, which goes with all its data when it is closed, or on Ctrl-C. */
@@ -19,7 +20,7 @@ final class ScratchCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     Path dir = Files.createTempDirectory(parent, "skytile-");
     try {
-      LocalCluster.create(dir, nodes, Ports.freeBase(nodes), settings);
+      LocalSetup.create(dir, nodes, Ports.freeBase(nodes), settings);
     } catch (IOException | RuntimeException e) {
       PathUtils.deleteDirectory(dir);
       throw e;

@@ -2,9 +2,6 @@ package skytile.deployment;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +14,6 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import skytile.cluster.Charter;
-import skytile.node.NodeMain;
 import skytile.node.Ports;
 import skytile.security.Authority;
 import skytile.security.PrivateFiles;
@@ -189,26 +185,7 @@ public record ClusterFolder(Path dir) {
 
   /** Writes cluster.json afresh. */
   public void describe() throws IOException {
-    List<Settings> nodes = nodes();
-    ObjectNode json = JsonNodeFactory.instance.objectNode();
-    json.put("ingestToken", tokens().current(Tokens.Role.INGEST));
-    json.put("adminToken", tokens().current(Tokens.Role.ADMIN));
-    if (nodes.getFirst().usesHttps()) {
-      json.put("ca", nodes.getFirst().httpsIdentity().ca().toString());
-    }
-    nodes.getFirst().kafkaBrokers().ifPresent(brokers -> json.put("kafka", brokers));
-    if (nodes.getFirst().embedsKafka()) {
-      json.put("kafkaPidFile", LocalBroker.pidFile(kafka()).toString());
-    }
-    ArrayNode list = json.putArray("nodes");
-    for (Settings node : nodes) {
-      list.addObject()
-          .put("id", node.nodeId())
-          .put("url", node.url().toString())
-          .put("dataDir", node.path(Setting.DATA_DIR).toString())
-          .put("pidFile", NodeMain.pidFile(node).toString());
-    }
-    PrivateFiles.write(dir.resolve("cluster.json"), json.toPrettyString() + "\n");
+    PrivateFiles.write(dir.resolve("cluster.json"), ClusterJson.of(nodes(), tokens(), kafka()));
   }
 
   private static void certify(Settings node, Authority authority) throws IOException {

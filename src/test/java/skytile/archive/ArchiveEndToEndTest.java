@@ -26,6 +26,7 @@ import skytile.client.Reply;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalSetup;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
 import skytile.survey.SimulatedSurvey;
@@ -212,7 +213,7 @@ class ArchiveEndToEndTest {
 
   private Path create(String name, int nodes) throws IOException {
     Path dir = folder.resolve(name);
-    LocalCluster.create(dir, nodes, Ports.freeBase(nodes), settings(nodes));
+    LocalSetup.create(dir, nodes, Ports.freeBase(nodes), settings(nodes));
     return dir;
   }
 

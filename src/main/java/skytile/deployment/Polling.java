@@ -1,0 +1,46 @@
+package skytile.deployment;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import skytile.node.Health;
+import skytile.world.Unavailable;
+
+/** Waits for nodes to pass a route of {@link Health}, and fails at once if a process ends. */
+record Polling(LocalBroker broker) {
+  static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  void await(List<LocalNode> some, String route) throws IOException, InterruptedException {
+    Map<Integer, String> late = poll(some, route, PATIENCE, left -> left == 0);
+    if (!late.isEmpty()) {
+      throw new Unavailable(
+          "gave up on these nodes after %d s: %s".formatted(PATIENCE.toSeconds(), late));
+    }
+  }
+
+  /** Asks until few enough nodes fail or time is up, and returns why those fail, by id. */
+  Map<Integer, String> poll(
+      List<LocalNode> some, String route, Duration patience, IntPredicate fewEnough)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    Map<Integer, String> late = new TreeMap<>();
+    some.forEach(node -> late.put(node.settings().nodeId(), "not asked"));
+    while (true) {
+      if (route.equals(Health.KAFKA)) {
+        broker.requireAlive();
+      }
+      for (LocalNode node : some) {
+        node.requireAlive();
+        late.computeIfPresent(node.settings().nodeId(), (_, _) -> node.probe(route).orElse(null));
+      }
+      if (fewEnough.test(late.size()) || System.nanoTime() - deadline > 0) {
+        return late;
+      }
+      Thread.sleep(POLL);
+    }
+  }
+}
