@@ -39,5 +39,5 @@ and one subscriber, gave these medians (and worst exposures), in seconds:
 The very first run, on a machine that eight builds were sharing, gave 1.79 s for crowded. We stopped quoting
 anything measured there without saying so.
 
-Our guess was that matching would be the slow part, since the brief calls it the hard one. It took 20 ms. Nine
+Our guess was that matching would be the slow part, since it is the hardest to get right. It took 20 ms. Nine
 tenths of the wait was moving 860 MB of histories to a socket.

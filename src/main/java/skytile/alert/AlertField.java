@@ -1,7 +1,6 @@
 package skytile.alert;
 
 import java.util.List;
-import java.util.Optional;
 
 /** The scalar fields of an alert and of its detection, in the order in which they are encoded. */
 public enum AlertField {
@@ -63,9 +62,5 @@ public enum AlertField {
 
   public Type type() {
     return type;
-  }
-
-  public static Optional<AlertField> named(String name) {
-    return ALL.stream().filter(field -> field.fieldName.equals(name)).findAny();
   }
 }

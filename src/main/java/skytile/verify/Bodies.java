@@ -13,7 +13,7 @@ import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 import skytile.client.Upload;
 
-/** Reads a recorded upload as the contract defines its content. Every row must be valid. */
+/** Reads a recorded upload as the HTTP interface defines its content. Every row must be valid. */
 final class Bodies {
   private record Row(int key, double ra, double dec, float flux, float fluxErr, int flags) {}
 
