@@ -25,6 +25,7 @@ import skytile.client.Outcome;
 import skytile.client.StreamEvent;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalSetup;
 
 /**
  * What a release stored must open in every later one, and give the same alerts. Never write the
@@ -41,7 +42,7 @@ class StoredFolderTest {
   @Test
   @Timeout(300)
   void aFolderOfFormatOneGivesTheSameAlertsAndTakesMore(@TempDir Path dir) throws Exception {
-    LocalCluster.create(
+    LocalSetup.create(
         dir, 1, Ports.freeBase(1), Map.of("shards", "4", "warm-up", "false", "marks-dir", "marks"));
     Path settings = dir.resolve("node-0/node.properties");
     Files.writeString(
