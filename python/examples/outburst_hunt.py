@@ -12,7 +12,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plots", type=Path, help="a folder for the plots")
     parser.add_argument("urls", nargs="+", help="the nodes")
-    parser.add_argument("--least", type=float, default=0.5, help="the least outburst score")
+    parser.add_argument("--least", type=float, default=0.15, help="the least outburst score")
     parser.add_argument("--top", type=int, default=10, help="how many to show")
     args = parser.parse_args()
 

@@ -38,7 +38,7 @@ public record KafkaSettings(
   static final int TRANSACTION_MILLIS = 120_000;
 
   /** Under the mebibyte that a topic takes by default. */
-  private static final int BATCH_BYTES = 512 << 10;
+  private static final int MAX_BATCH_BYTES = 1_000_000;
 
   private static final int SIZED_BY_THE_KERNEL = -1;
 
@@ -46,7 +46,7 @@ public record KafkaSettings(
     return new KafkaProducer<>(
         properties(
             Map.of(
-                ProducerConfig.BATCH_SIZE_CONFIG, BATCH_BYTES,
+                ProducerConfig.BATCH_SIZE_CONFIG, batchBytes(),
                 ProducerConfig.LINGER_MS_CONFIG, 100, // a commit sends at once
                 ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_RECORD_BYTES,
                 ProducerConfig.BUFFER_MEMORY_CONFIG, MAX_RECORD_BYTES,
@@ -89,6 +89,11 @@ public record KafkaSettings(
   @Override
   public String toString() {
     return brokers;
+  }
+
+  /** Each partition takes a whole batch of the buffer, however little it is sent. */
+  private int batchBytes() {
+    return Math.min(MAX_BATCH_BYTES, MAX_RECORD_BYTES / 2 / (partitions * topics.size()));
   }
 
   private Map<String, Object> properties(Map<String, ?> usual, Map<String, ?> fixed) {

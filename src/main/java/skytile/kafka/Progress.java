@@ -14,6 +14,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,6 +128,7 @@ final class Progress {
   private static String describe(Throwable why) {
     return switch (why) {
       case BadInput _, Unavailable _ -> String.valueOf(why.getMessage());
+      case TimeoutException _ -> "the brokers do not answer in time";
       case ApiException _ -> ExceptionUtils.getMessage(why);
       default -> why.getClass().getSimpleName() + "; the leader's log says more";
     };

@@ -3,8 +3,10 @@ package skytile.kafka;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,6 +32,7 @@ final class Transactions implements AutoCloseable {
   private final Producer<byte[], byte[]> producer;
   private final Map<String, Position> positions = new HashMap<>();
   private final Map<String, Long> lastAlerts = new HashMap<>();
+  private final Set<String> moved = new HashSet<>();
   private boolean isOpen;
   private boolean endsAnExposure;
   private long openedNanos;
@@ -49,6 +52,7 @@ final class Transactions implements AutoCloseable {
       positions.putAll(Positions.recover(settings, topics));
     }
     // A new topic's position is committed before any alert, even an aborted one, is written there.
+    moved.addAll(positions.keySet());
     open();
     commit();
   }
@@ -89,6 +93,7 @@ final class Transactions implements AutoCloseable {
     open();
     lastAlerts.remove(completed.topic());
     positions.put(completed.topic(), position(completed.topic()).completed(completed.exposureId()));
+    moved.add(completed.topic());
     endsAnExposure = true;
   }
 
@@ -117,13 +122,14 @@ final class Transactions implements AutoCloseable {
 
   private void commit() {
     lastAlerts.forEach((topic, alertId) -> positions.put(topic, position(topic).after(alertId)));
-    positions.forEach(
-        (topic, position) -> {
-          var _ = producer.send(Positions.record(topic, position));
-        });
+    moved.addAll(lastAlerts.keySet());
+    for (String topic : moved) {
+      var _ = producer.send(Positions.record(topic, position(topic)));
+    }
     awaitCommit();
     progress.committed(positions, alerts);
     lastAlerts.clear();
+    moved.clear();
     isOpen = false;
     endsAnExposure = false;
     bytes = 0;
