@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.client.Client;
 import skytile.client.Outcome;
@@ -36,7 +37,7 @@ class FaultsEndToEndTest {
   private record Fault(Mishaps.Kind kind, boolean toLeader) {}
 
   @Test
-  void noFaultBreaksAPromise(@TempDir Path dir) throws Exception {
+  void noFaultBreaksAPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
     SplittableRandom random = new SplittableRandom(SEED);
     try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 3, SETTINGS);
         Observatory observatory =

@@ -12,7 +12,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.io.InputStream;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import skytile.client.Client;
@@ -32,8 +36,10 @@ final class Mishaps {
   }
 
   private static final int NODES = 3;
+  private static final int IN_FIRST_ENTRY = 16;
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
+  private final List<String> dealt = new ArrayList<>();
   private final TestCluster cluster;
   private final Observatory observatory;
   private final Path older;
@@ -56,6 +62,7 @@ final class Mishaps {
 
   void deal(Kind kind, boolean toLeader) throws Exception {
     int node = (leader() + (toLeader ? 0 : random.nextInt(1, NODES))) % NODES;
+    dealt.add(kind + " of node " + node);
     Thread.sleep(random.nextInt(300));
     switch (kind) {
       case KILL -> cluster.kill(node);
@@ -72,7 +79,7 @@ final class Mishaps {
         cluster.wipe(node);
         copy(older.resolve("node-" + node), cluster.dataDir(node));
       }
-      case ROT_WHILE_RUNNING -> flipBits(node);
+      case ROT_WHILE_RUNNING -> rotWhileRunning(node);
       case ROT_WHILE_DOWN -> {
         cluster.kill(node);
         flipBits(node);
@@ -100,6 +107,37 @@ final class Mishaps {
     observatory.outage(from, Instant.now());
   }
 
+  /**
+   * The node must find the rot in its log by itself. Until then it is a fault that still stands, so
+   * one more bit is flipped where it is sure to matter, and watched until it is gone.
+   */
+  private void rotWhileRunning(int node) throws Exception {
+    flipBits(node);
+    Path log = cluster.dataDir(node).resolve("log");
+    Path open;
+    try (Stream<Path> files = Files.walk(log)) {
+      open = files.filter(f -> f.getFileName().toString().startsWith("log_inprogress")).findAny().orElseThrow();
+    }
+    flipBit(open, IN_FIRST_ENTRY, 0);
+    Optional<ByteBuffer> rotten = head(open);
+    await(
+        "node " + node + " to mend its log",
+        () -> {
+          try (Stream<Path> files = Files.list(open.getParent())) {
+            return files.map(Mishaps::head).noneMatch(rotten::equals);
+          }
+        });
+  }
+
+  /** A segment keeps its first bytes when it is renamed. Empty if the file has gone. */
+  private static Optional<ByteBuffer> head(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      return Optional.of(ByteBuffer.wrap(in.readNBytes(2 * IN_FIRST_ENTRY)));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
   /** One bit in every fifth file of the tiles, and in each of the log's. */
   private void flipBits(int node) throws IOException {
     Path data = cluster.dataDir(node);
@@ -113,18 +151,19 @@ final class Mishaps {
         if (Files.isDirectory(file)) {
           flipBits(file, oneIn);
         } else if (random.nextInt(oneIn) == 0) {
-          flipBit(file);
+          flipBit(file, random.nextLong(Long.MAX_VALUE), random.nextInt(8));
         }
       }
     }
   }
 
-  private void flipBit(Path path) throws IOException {
+  /** The offset wraps round at the file's end. */
+  private static void flipBit(Path path, long offset, int bit) throws IOException {
     try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
       ByteBuffer one = ByteBuffer.allocate(1);
-      long at = random.nextLong(Math.max(1, file.size()));
+      long at = offset % Math.max(1, file.size());
       if (file.read(one, at) == 1) {
-        file.write(one.put(0, (byte) (one.get(0) ^ 1 << random.nextInt(8))).flip(), at);
+        file.write(one.put(0, (byte) (one.get(0) ^ 1 << bit)).flip(), at);
       }
     } catch (NoSuchFileException _) {
       // The node has just merged or trimmed it away.
@@ -139,9 +178,15 @@ final class Mishaps {
 
   private void awaitExposures(int more) throws Exception {
     long due = observatory.acknowledged() + more;
+    await("exposure " + due, () -> observatory.acknowledged() >= due);
+  }
+
+  private void await(String what, Callable<Boolean> done) throws Exception {
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (observatory.acknowledged() < due) {
-      assertThat(deadlineNanos - System.nanoTime()).as("time left to save " + due).isPositive();
+    while (!done.call()) {
+      assertThat(deadlineNanos - System.nanoTime())
+          .as("time left for %s, in %s, after %s", what, cluster.local().dir(), dealt)
+          .isPositive();
       Thread.sleep(20);
     }
   }
