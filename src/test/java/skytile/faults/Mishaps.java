@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,9 +16,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.io.InputStream;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.node.TestCluster;
@@ -116,7 +116,11 @@ final class Mishaps {
     Path log = cluster.dataDir(node).resolve("log");
     Path open;
     try (Stream<Path> files = Files.walk(log)) {
-      open = files.filter(f -> f.getFileName().toString().startsWith("log_inprogress")).findAny().orElseThrow();
+      open =
+          files
+              .filter(f -> f.getFileName().toString().startsWith("log_inprogress"))
+              .findAny()
+              .orElseThrow();
     }
     flipBit(open, IN_FIRST_ENTRY, 0);
     Optional<ByteBuffer> rotten = head(open);

@@ -29,6 +29,7 @@ public final class Soak {
         new Observatory(
             endpoints, record, id -> Uploads.avro(survey.observe(id).exposure()), cadence)) {
       while (!Files.exists(record.resolve("stop"))) {
+        var _ = observatory.acknowledged(); // ends the run at once if the telescope has failed
         Thread.sleep(200);
       }
       verdict = observatory.finish();

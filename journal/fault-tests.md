@@ -1,0 +1,89 @@
+# Fault tests on real machines
+
+## The problem
+
+The simulation has no Raft library, no TCP and no kernel. We needed to see the promises hold, from the clients' side
+alone, on real processes and on separate machines.
+
+## The rig
+
+Three clusters side by side, each of five virtual machines with 4 cores, and a client of its own that ran `Soak`. Links
+were tunnels with a 2 ms round trip. An exposure came every 2.5 s: 40,000 detections, and about 400,000 in one of
+twelve. Each cluster had one full subscriber, one in two parts and three filtered ones, and every node was asked all the
+time for the newest alert, its object, its cone, the newest exposure and the status. `log-slack-mib` was 32, so a node
+that lost its disk had to copy its shards. Histories were short, at most about ten visits, and Kafka was off.
+
+Faults were drawn at random and lasted 3 to 8 s, with about a second between them. A few long ones were placed by hand.
+A slow link was 20 Mbit/s with 200 to 300 ms of delay and 5% loss; a slow disk, 20 operations and 2 MiB a second.
+
+## The runs
+
+| run | code | faults | exposures | result |
+| --- | --- | --- | --- | --- |
+| 1 | `87fee41` | 87 | 734 | Every answer right, but **waits of 100 s and 72 s** behind slow links |
+| 2 | with the fix below | 116 | 648 | Every promise kept. Worst wait 25.6 s; the clusters' medians 0.26 to 0.64 s; 223,000 look-ups right |
+| 3 | `74470d6` | about 105 | | **No verdict.** The records of the first two runs had filled the clients' disks |
+
+So 116 faults were judged on the mended code, and not the 200 that we wanted. Run 3 had the long one-way and partial
+partitions, a long pause, a second destroyed machine and a power cut of all five. Ingest was seen to go on through
+these, with one gap of 9.7 s at the power cut, but nobody checked its alerts. `Soak` now stops when its telescope does.
+
+The wait is from acknowledgment until the slowest subscriber had 99% of an exposure. Faults came close together, so an
+exposure counts against every fault that it overlapped, and one figure can stand in several rows.
+
+| fault | run 1: count | worst wait, s | run 2: count | worst wait, s |
+| --- | --- | --- | --- | --- |
+| power cut | 10 | 20.9 | 4 | 17.6 |
+| kill, of the leader or any node | 7 | 3.1 | 11 | 4.1 |
+| pause, of the leader or any node | 12 | 20.9 | 10 | 17.9 |
+| one node cut off | 6 | 17.1 | 10 | 25.6 |
+| the same, from its peers alone, for 75 s | 2 | 16.5 | | |
+| one node cut off one way | 14 | 20.9 | 10 | 25.6 |
+| two cut off from three | 4 | 17.1 | 18 | 25.6 |
+| slow link | 5 | 14.2 | 8 | 16.4 |
+| slow link for 80 to 100 s | 2 | **99.9** | 2 | 23.4 |
+| slow disk, once the leader's for 80 s | 10 | 18.3 | 10 | 9.2 |
+| full disk | 6 | 2.6 | 7 | 6.1 |
+| clock moved by 90 s to a day | 2 | 0.4 | 5 | 2.8 |
+| empty disk | 1 | 0.4 | 9 | 3.6 |
+| older disk | 3 | 0.6 | 5 | 2.1 |
+| flipped bits | 2 | 0.5 | 7 | 1.4 |
+| the leader's machine destroyed and replaced | 1 | 3.6 | | |
+
+One of run 2's two long slow links had only the cap on its rate. The longest upload took 11.6 s, with the leader on a slow
+link. Waits of 15 to 25 s seem to be mostly a subscriber's own patience: it leaves a silent node after 15 s.
+
+## What they found
+
+**A slow node kept its subscribers.** Our first plan had only short faults, and a fault of 8 s can hardly break a promise
+of 60. With a link that stayed slow, the cluster went on at full speed. But the slow node still heard the leader now and
+then, so it sent heartbeats, and its subscribers stayed while alerts trickled in at about 70 kB/s.
+
+| cure | verdict |
+| --- | --- |
+| The client leaves a stream that is slow | It would help only our own clients, which cannot tell a slow node from a long replay |
+| The node cuts a stream that has waited long for tiles | It would cut replays too, and miss a stream that waits for the socket |
+| The leader names nodes that lag the median | It needs a new message, for what a node can see itself |
+| **A node whose furthest replica is 10 s behind the published mark cuts its streams and refuses new ones** | Chosen, and the only one built. What is published is applied somewhere, so the nodes cannot all be behind |
+
+The same fault then gave 23.4 s. `StragglerEndToEndTest` guards the rule, with a stuck disk as the cause. It does not see
+a link that is wide enough for a node's slices and too narrow for its subscribers, nor a slow node that holds no tiles.
+
+**The warm-up leaked its cached windows**, once for each start, which Netty logged as an error minutes later. It now frees
+them.
+
+## On one machine
+
+| check | result |
+| --- | --- |
+| An outage of 20 minutes, with 40 exposures of full size saved while a tile was away; then 429; then 20 more | The same bytes as with no outage, live and replayed |
+| The same, with all nodes down and the files waiting for `ingest --watch` | The same bytes |
+| 300 subscribers (20 full, 280 filtered), and 300 full ones, with a kill during 400,000 detections | Each got exactly its own alerts |
+| Planted: the guard lets any voter in | `RejoinEndToEndTest` fails, because the voter that forgot does not wait |
+| Planted: acknowledging before the commit | `FaultsEndToEndTest` fails: exposure 350 was acknowledged, and the log ends at 349 |
+
+**The first `FaultsEndToEndTest` was wrong.** On two cores it once stopped saving for good, and we suspected the
+election. The nodes' logs, from a repeat, said otherwise: the test had flipped bits in two running voters' logs, gone on
+before their scrubs came round, and then killed all three and restarted those two. Only the dead node still had the last
+entries, so waiting for it was right. The test now demands that a running node finds and mends its rot before the next
+fault. Its seed, load, order of faults and limits are as they were.
