@@ -69,7 +69,7 @@ cut inside its last extension's header for a whole one. So:
 
 Hardwood reads Parquet in 0.6 MB, but the export needs a writer too, and one library was preferred to two. Astropy writes a masked
 column to Parquet as its values and a second `NAME.mask` column, so the mask is honoured; otherwise whatever lay under it would be
-saved as a flux. One gap remains: STIL drops a last partial row of a binary VOTable whose XML is intact.
+saved as a flux. STIL also drops a last partial row of a binary VOTable whose XML is intact, so the first pass now walks those rows too.
 
 Of some 200 rewritings of small samples (line ends, encodings, separators, titles, spellings), those refused but worth reading
 were names with spaces and the Unicode minus sign. Both now read. Decimal commas stay refused, since `123,456` can mean two

@@ -48,7 +48,7 @@ survey whose ids have gaps. So a gap is refused only where neither the files nor
 
 Only the last is proof, but demanding it would make a plain `cp` into the folder do nothing. The default asks for the first three
 together, and `--markers` for the last. What passes wrongly is a writer that is closed or unseen, and pauses for over 2 s between whole
-rows. Open writers are found by asking for a read lease, one system call about the file itself, and not by searching every process's
+rows; the wait has since become 20 s for a file that was not renamed into place (contract-check.md). Open writers are found by asking for a read lease, one system call about the file itself, and not by searching every process's
 descriptors.
 
 The watcher's log was first checked against the cluster only at the start and after an outage. A cluster restored from a backup

@@ -20,6 +20,7 @@ import skytile.exposure.Chips;
 import skytile.telescope.Ingest;
 import skytile.telescope.Narrator;
 import skytile.telescope.Readiness;
+import skytile.telescope.Renames;
 import skytile.telescope.Watcher;
 import skytile.world.BadInput;
 
@@ -67,8 +68,10 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--settle",
       paramLabel = "SECONDS",
-      description = "With --watch: how long a file must stay unchanged, unless NAME.done exists.")
-  private double settleSeconds = 2;
+      description =
+          "With --watch: how long a file must stay unchanged, unless it was renamed into place or"
+              + " NAME.done exists.")
+  private double settleSeconds = 20;
 
   @Option(names = "--markers", description = "With --watch: take NAME only once NAME.done exists.")
   private boolean markers;
@@ -106,7 +109,9 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Duration settle = Duration.ofMillis(Math.round(1000 * settleSeconds));
     Path log = Objects.requireNonNullElse(sentLog, folder.resolve(".skytile-sent"));
-    Readiness readiness = new Readiness(settle, Chips.parse(chips), markers);
-    new Watcher(folder, log, options.intake(), readiness, client, narrator).run();
+    try (Renames renames = new Renames(folder)) {
+      Readiness readiness = new Readiness(settle, Chips.parse(chips), markers, renames);
+      new Watcher(folder, log, options.intake(), readiness, client, narrator).run();
+    }
   }
 }

@@ -15,7 +15,8 @@ import skytile.world.BadInput;
 
 /**
  * Refuses what STIL would let pass in a VOTable: it takes a missing or malformed cell for an empty
- * one, and opens the files and addresses that a document names.
+ * one and a table that is cut for a whole one, and opens the files and addresses that a document
+ * names.
  */
 final class VoTableCheck {
   private static final Pattern REAL =
@@ -31,13 +32,19 @@ final class VoTableCheck {
           "long",
           Long.MAX_VALUE);
 
-  /** The type is empty for an array. */
-  private record Declared(String name, String type) {}
+  private record Declared(String name, String datatype, String arraysize) {
+    /** Empty for an array. */
+    String scalarType() {
+      return arraysize.matches("1?") ? datatype : "";
+    }
+  }
 
   private final XMLStreamReader xml;
   private final List<Declared> fields = new ArrayList<>();
   private long row;
   private int cells;
+  private String encoding = "";
+  private String declaredRows = "";
 
   private VoTableCheck(XMLStreamReader xml) {
     this.xml = xml;
@@ -62,6 +69,8 @@ final class VoTableCheck {
         start(xml.getLocalName());
       } else if (xml.isEndElement() && xml.getLocalName().equals("TR") && cells != fields.size()) {
         throw fault("", "it has " + cells + " cells, and the table " + fields.size() + " fields");
+      } else if (xml.isEndElement() && xml.getLocalName().equals("TABLEDATA")) {
+        checkRowCount();
       }
     }
   }
@@ -70,6 +79,8 @@ final class VoTableCheck {
     switch (element) {
       case "TABLE" -> {
         row = 0;
+        encoding = "";
+        declaredRows = attribute("nrows");
         // A table that refers to an earlier one has no fields of its own.
         if (attribute("ref").isEmpty()) {
           fields.clear();
@@ -77,19 +88,20 @@ final class VoTableCheck {
       }
       case "FIELD" ->
           fields.add(
-              new Declared(
-                  attribute("name"),
-                  attribute("arraysize").matches("1?") ? attribute("datatype") : ""));
+              new Declared(attribute("name"), attribute("datatype"), attribute("arraysize")));
+      case "BINARY", "BINARY2", "FITS" -> encoding = element;
       case "TR" -> {
         row++;
         cells = 0;
       }
       case "TD" -> {
         String text = xml.getElementText().strip();
-        if (cells < fields.size() && !text.isEmpty() && !fits(fields.get(cells).type, text)) {
+        if (cells < fields.size()
+            && !text.isEmpty()
+            && !fits(fields.get(cells).scalarType(), text)) {
           throw fault(
               fields.get(cells).name,
-              Row.quote(text) + " is not of type " + fields.get(cells).type);
+              Row.quote(text) + " is not of type " + fields.get(cells).datatype);
         }
         cells++;
       }
@@ -97,8 +109,21 @@ final class VoTableCheck {
         if (!attribute("href").isEmpty()) {
           throw new BadInput("the VOTable's rows are in another document; save them inline");
         }
+        if (encoding.startsWith("BINARY")) {
+          List<BinaryRows.Cell> sizes =
+              fields.stream().map(f -> BinaryRows.Cell.of(f.datatype, f.arraysize)).toList();
+          row = BinaryRows.count(xml, sizes, encoding.equals("BINARY2"));
+          checkRowCount();
+        }
       }
       default -> {}
+    }
+  }
+
+  private void checkRowCount() {
+    if (declaredRows.matches("[0-9]{1,18}") && row < Long.parseLong(declaredRows)) {
+      throw new BadInput(
+          "the VOTable is cut short: it declares %s rows, and has %d".formatted(declaredRows, row));
     }
   }
 

@@ -15,21 +15,27 @@ import java.util.Set;
 
 /** Judges whether an arrival is whole, from the looks that it has had at it. For one thread. */
 public final class Readiness {
+  /** For a file that was renamed into place. The events of a write have long come by then. */
+  private static final Duration BRIEFLY = Duration.ofSeconds(1);
+
   /** How an arrival looked, and since when. */
   private record Look(long fingerprint, long sinceNanos) {}
 
   private final Duration settle;
   private final BitSet chips;
   private final boolean needsMarker;
+  private final Renames renames;
   private final Map<String, Look> looks = new HashMap<>();
 
   /**
    * Makes a judge.
    *
-   * @param settle how long files must stay unchanged, unless a marker says that they are whole
+   * @param settle how long files must stay unchanged, unless a marker or a rename says that they
+   *     are whole
    * @param chips those that an exposure in chip files must have
    */
-  public Readiness(Duration settle, BitSet chips, boolean needsMarker) {
+  public Readiness(Duration settle, BitSet chips, boolean needsMarker, Renames renames) {
+    this.renames = renames;
     this.settle = settle;
     this.chips = chips;
     this.needsMarker = needsMarker;
@@ -43,7 +49,11 @@ public final class Readiness {
       look = new Look(fingerprint, System.nanoTime());
       looks.put(arrival.name(), look);
     }
-    return arrival.done() || System.nanoTime() - look.sinceNanos >= settle.toNanos();
+    long stillNanos = System.nanoTime() - look.sinceNanos;
+    boolean isRenamed = arrival.paths().stream().allMatch(renames::brought);
+    return arrival.done()
+        || stillNanos >= settle.toNanos()
+        || (isRenamed && stillNanos >= BRIEFLY.toNanos());
   }
 
   /** The fingerprint of the arrival's files when they were last looked at. */

@@ -24,7 +24,7 @@ public final class Watcher {
   private static final Duration RETRY_UNCHANGED = Duration.ofSeconds(5);
 
   /** So many arrivals settle side by side, so that a backlog does not wait for each in turn. */
-  private static final int LOOK_AHEAD = 128;
+  private static final int LOOK_AHEAD = 1024;
 
   /** An arrival that failed as it was then, and when it is worth trying again all the same. */
   private record Hold(long fingerprint, Intake intake, long untilNanos) {}

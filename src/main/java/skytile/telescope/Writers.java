@@ -17,6 +17,8 @@ import java.nio.file.Path;
  * The kernel answers only the file's owner or root, and only of this machine's processes.
  */
 final class Writers {
+  static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
   private static final int O_RDONLY_NONBLOCK = 0x800;
   private static final int F_SETSIG = 10;
   private static final int F_SETLEASE = 1024;
@@ -29,7 +31,7 @@ final class Writers {
 
   /** False if there is none, and also if that cannot be told. */
   static boolean hasWriter(Path file) {
-    if (!System.getProperty("os.name").equals("Linux")) {
+    if (!IS_LINUX) {
       return false;
     }
     try (Arena arena = Arena.ofConfined()) {

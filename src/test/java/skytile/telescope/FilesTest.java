@@ -9,9 +9,11 @@ import static skytile.telescope.IngestRun.write;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +78,8 @@ class FilesTest {
           tabledata.vot | <TD>2.25</TD>  | ''    | row 1
           tabledata.vot | <VOTABLE       | <!DOCTYPE x><VOTABLE | DOCTYPE
           binary2.vot   | <STREAM        | <STREAM href="rows.bin" | another document
+          binary2.vot   | <TABLE>        | <TABLE nrows="5"> | declares 5 rows, and has 4
+          tabledata.vot | <TABLE>        | <TABLE nrows="5"> | declares 5 rows, and has 4
           plain.ecsv    | unit: nJy      | unit: mag | is in 'mag'
           """)
   void aBadCellIsNeverTakenForAnEmptyOne(String name, String good, String bad, String message)
@@ -83,6 +87,41 @@ class FilesTest {
     Path file = IngestRun.formats().getFirst().resolveSibling(name);
     Path changed = write(dir, name, Files.readString(file, ISO_8859_1).replace(good, bad));
     assertThat(IngestRun.ingest("--dry-run", changed).refusal()).contains("" + changed, message);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BINARY, 0", "BINARY2, 1"})
+  void aBinaryVoTableThatEndsWithinARowIsRefused(String encoding, int flagBytes)
+      throws IOException {
+    int rowBytes = flagBytes + 31;
+    ByteBuffer rows = ByteBuffer.allocate(2 * rowBytes);
+    for (int row = 1; row <= 2; row++) {
+      rows.put(new byte[flagBytes])
+          .putDouble(row)
+          .putDouble(row)
+          .putInt(3)
+          .put("abc".getBytes(ISO_8859_1));
+      rows.putFloat(row).putFloat(row);
+    }
+    String table =
+        """
+        <VOTABLE version="1.4"><RESOURCE><TABLE>
+        <FIELD name="ra" datatype="double"/><FIELD name="dec" datatype="double"/>
+        <FIELD name="name" datatype="char" arraysize="*"/>
+        <FIELD name="flux" datatype="float"/><FIELD name="fluxErr" datatype="float"/>
+        <DATA><%1$s><STREAM encoding="base64">ROWS</STREAM></%1$s></DATA>
+        </TABLE></RESOURCE></VOTABLE>
+        """
+            .formatted(encoding);
+    for (int size = rowBytes; size <= 2 * rowBytes; size++) {
+      String text = Base64.getMimeEncoder().encodeToString(Arrays.copyOf(rows.array(), size));
+      Path file = write(dir, "band=g/mjd=60000/rows.vot", table.replace("ROWS", text));
+      if (size % rowBytes == 0) {
+        assertThat(only(file).size()).isEqualTo(size / rowBytes);
+      } else {
+        assertThatThrownBy(() -> only(file)).hasMessageContaining("cut short within row 2");
+      }
+    }
   }
 
   @Test

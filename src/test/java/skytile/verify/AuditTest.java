@@ -12,10 +12,12 @@ import static skytile.verify.Story.history;
 import static skytile.verify.Story.with;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -89,6 +91,30 @@ class AuditTest {
               s.waitMillis = 70_000;
               s.outageMillis = 10_000;
             }));
+  }
+
+  /** A wrong twin may break its neighbour's promises too, so here more may be reported. */
+  @Test
+  void wrongTwinsAreCaughtToo() throws IOException {
+    Map<Promise, List<UnaryOperator<GenericRecord>>> changes =
+        Map.of(
+            ONE_ALERT, List.of(a -> with(a, "detection", nudged(a.get("detection")))),
+            ONE_OBJECT,
+                List.of(
+                    a -> with(a, "objectId", (Long) a.get("objectId") + 1),
+                    a -> with(a, "isPrimary", !(Boolean) a.get("isPrimary"))),
+            HISTORY, List.of(a -> with(a, "history", history(a).subList(1, history(a).size()))));
+    for (var promise : changes.entrySet()) {
+      for (UnaryOperator<GenericRecord> change : promise.getValue()) {
+        for (int twin = 0; twin < 2; twin++) {
+          Story story = new Story(1);
+          int at = story.deepTwins() + twin;
+          story.alerts.set(at, change.apply(story.alerts.get(at)));
+          Findings findings = story.audit(Files.createTempDirectory(dir, "twin")).findings();
+          assertThat(findings.broken()).as("%s", findings).contains(promise.getKey());
+        }
+      }
+    }
   }
 
   @TestFactory

@@ -2,16 +2,17 @@ package skytile.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skytile.client.AlertStream;
 import skytile.client.Client;
-import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.node.TestCluster;
 import skytile.survey.Player;
@@ -25,18 +26,22 @@ class SameStreamEndToEndTest {
   private static final int EXPOSURES = 6 * SURVEY.fieldCount();
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** Not progress marks: a heartbeat falls where the clock puts it. */
+  private static final List<String> VARIANTS =
+      List.of("", "&codec=zstandard&part=1/2", "&where=flux%3E0&codec=deflate", "&history=false");
+
   @TempDir Path dir;
 
   @Test
   void neitherNodesNorTilesNorRestartsChangeAByteOfTheStream() throws Exception {
-    byte[] plain = stream(1, 6, false);
-    assertThat(plain).hasSizeGreaterThan(5_000_000);
+    Map<String, String> plain = stream(1, 6, false);
     assertThat(stream(3, 13, true)).isEqualTo(plain);
     assertThat(stream(5, 10, true)).isEqualTo(plain);
   }
 
   /** Every stream is also audited, so they cannot all be wrong in the same way. */
-  private byte[] stream(int nodes, int tileOrder, boolean killHalfway) throws Exception {
+  private Map<String, String> stream(int nodes, int tileOrder, boolean killHalfway)
+      throws Exception {
     Path record = dir.resolve("record-" + nodes);
     try (TestCluster cluster =
             TestCluster.start(
@@ -59,10 +64,10 @@ class SameStreamEndToEndTest {
       Audit audit = Audit.of(record, 2);
       assertThat(audit.findings().broken()).as("%s", audit).isEmpty();
 
-      byte[] before = alertBytes(client, 0);
+      Map<String, String> before = bodies(client, 0);
       killAndRestartAll(cluster, nodes);
       for (int node = 0; node < nodes; node++) {
-        assertThat(alertBytes(client, node)).as("node %d of %d", node, nodes).isEqualTo(before);
+        assertThat(bodies(client, node)).as("node %d of %d", node, nodes).isEqualTo(before);
       }
       return before;
     }
@@ -75,16 +80,19 @@ class SameStreamEndToEndTest {
     cluster.local().start();
   }
 
-  private static byte[] alertBytes(Client client, int node) throws InterruptedException {
-    ByteArrayOutputStream all = new ByteArrayOutputStream();
-    try (Client one = new Client(client.endpoints().only(node));
-        AlertStream stream = one.alerts(Subscription.range(1, EXPOSURES).givingUpAfter(PATIENCE))) {
-      for (var event = stream.next(); event.isPresent(); event = stream.next()) {
-        if (event.get() instanceof StreamEvent.Alert alert) {
-          all.writeBytes(alert.bytes());
-        }
+  /** A digest of each whole response, with its header and the bounds of its blocks. */
+  private static Map<String, String> bodies(Client client, int node) throws Exception {
+    Map<String, String> digests = new TreeMap<>();
+    try (Client one = new Client(client.endpoints().only(node))) {
+      for (String variant : VARIANTS) {
+        String target = "/v1/alerts?from=1&until=" + EXPOSURES + variant;
+        String type = variant.contains("history") ? "application/x-ndjson" : "application/avro";
+        byte[] body = one.get(target, type, PATIENCE).succeeded().body();
+        assertThat(body.length).as(variant).isGreaterThan(variant.isEmpty() ? 5_000_000 : 100_000);
+        digests.put(
+            variant, HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(body)));
       }
     }
-    return all.toByteArray();
+    return digests;
   }
 }

@@ -98,6 +98,15 @@ final class Story {
         .orElseThrow();
   }
 
+  /** The first of two alerts of one object in one exposure, with a history. */
+  int deepTwins() {
+    return IntStream.range(0, alerts.size() - 1)
+        .filter(i -> history(alerts.get(i)).size() > 1)
+        .filter(i -> alerts.get(i).get("objectId").equals(alerts.get(i + 1).get("objectId")))
+        .findFirst()
+        .orElseThrow();
+  }
+
   static List<?> history(GenericRecord alert) {
     return (List<?>) alert.get("history");
   }
