@@ -1,17 +1,11 @@
 package skytile.api;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.exposure.Ids;
-import skytile.filter.Filter;
-import skytile.filter.Region;
-import skytile.filter.Watchlist;
-import skytile.filter.Where;
 import skytile.http.BodyReader;
 import skytile.http.Call;
 import skytile.http.HttpError;
@@ -40,6 +34,7 @@ public final class StreamRoutes {
   private static final double MAX_MJD = 1e6;
 
   private final Streams streams;
+  private final FilterDesk filters = new FilterDesk();
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
 
   public StreamRoutes(Streams streams) {
@@ -58,16 +53,15 @@ public final class StreamRoutes {
     Selection.Bounds bounds = bounds(query);
     Share share = query.text("part").map(StreamRoutes::share).orElse(Share.WHOLE);
     boolean history = query.flag("history").orElse(true);
-    List<Filter> filters = new ArrayList<>();
-    query.text("where").map(Where::parse).ifPresent(filters::add);
     Subscription subscription;
     // A body stays charged to the reader's budget until the stream's own limit takes over.
     try (BodyReader.Body body = bodies.open(call, 0)) {
-      if (hasBody) {
-        filters.addAll(narrowing(body.parts(2)));
-      }
-      Optional<Filter> filter = filters.stream().reduce(Filter::and);
-      subscription = open(new Selection(bounds, share, filter, history));
+      List<Part> parts = hasBody ? distinct(body.parts(2)) : List.of();
+      subscription =
+          filters.handOver(
+              query.text("where"),
+              parts,
+              filter -> open(new Selection(bounds, share, filter, history)));
     }
     return new Response.Streamed(
         format.mediaType(),
@@ -118,20 +112,10 @@ public final class StreamRoutes {
     return new Share(Integer.parseInt(part.group(1)), Integer.parseInt(part.group(2)));
   }
 
-  private static List<Filter> narrowing(List<Part> parts) {
+  private static List<Part> distinct(List<Part> parts) {
     if (parts.isEmpty() || parts.stream().map(Part::name).distinct().count() < parts.size()) {
       throw new BadInput("the body needs one part named watchlist, one named region, or both");
     }
-    return parts.stream()
-        .map(
-            part ->
-                switch (part.name()) {
-                  case "watchlist" -> Watchlist.read(part.bytes());
-                  case "region" -> Region.read(part.bytes());
-                  default ->
-                      throw new BadInput(
-                          "the body's part '" + part.name() + "' is not watchlist or region");
-                })
-        .toList();
+    return parts;
   }
 }

@@ -8,6 +8,9 @@ import skytile.world.BadInput;
 
 /** Reads a few columns of numbers, such as a watchlist's, from a CSV or Avro table. */
 public final class NumericColumns {
+  /** Less than for an exposure, because sending such a table takes no token. */
+  private static final long MAX_UNPACKED_BYTES = 64 << 20;
+
   private NumericColumns() {}
 
   /**
@@ -21,7 +24,7 @@ public final class NumericColumns {
             .open(
                 MemorySegment.ofBuffer(bytes),
                 header -> (int) names.stream().filter(name -> has(header, name)).count(),
-                new Allowance(Allowance.REQUEST_BYTES));
+                new Allowance(MAX_UNPACKED_BYTES));
     List<DoubleArrayList> values = names.stream().map(_ -> new DoubleArrayList()).toList();
     table.scan(
         new Row(table, names.stream().mapToInt(name -> find(table, name)).toArray()),
