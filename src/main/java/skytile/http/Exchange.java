@@ -199,7 +199,10 @@ final class Exchange implements Dispatcher.Client {
       case TooLongHttpLineException _ ->
           new HttpError(414, "the request line is past " + HttpLimits.MAX_LINE_BYTES + " bytes");
       case TooLongHttpHeaderException _ ->
-          new HttpError(431, "the headers are past " + HttpLimits.MAX_HEADER_BYTES + " bytes");
+          new HttpError(
+              431,
+              "the headers are past %d bytes or %d lines"
+                  .formatted(HttpLimits.MAX_HEADER_BYTES, HttpLimits.MAX_HEADERS));
       default -> new HttpError(400, "the request is not valid HTTP/1.1: " + cause.getMessage());
     };
   }

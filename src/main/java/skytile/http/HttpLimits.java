@@ -25,6 +25,7 @@ public record HttpLimits(
 
   static final int MAX_LINE_BYTES = 32 << 10;
   static final int MAX_HEADER_BYTES = 16 << 10;
+  static final int MAX_HEADERS = 100;
 
   /** Heads and pieces of bodies that may wait behind the request in progress. */
   static final int MAX_PIPELINED = 128;

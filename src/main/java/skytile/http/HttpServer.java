@@ -53,6 +53,8 @@ public final class HttpServer implements AutoCloseable {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.MAX_LINE_BYTES)
             .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
+            .setHeadersFactory(new FewHeaders())
+            .setTrailersFactory(new FewHeaders())
             .setMaxChunkSize(MAX_READ_BYTES);
     var bound =
         new ServerBootstrap()

@@ -61,6 +61,7 @@ class HttpServerTest {
     assertRefused(get("/away"), 503, "no majority");
     assertRefused(get("/" + "a".repeat(40_000)), 414, "32768");
     assertRefused(RawClient.get(server.port, "/", "A: " + "a".repeat(20_000)), 431, "16384");
+    assertRefused(RawClient.get(server.port, "/", "A:\r\n".repeat(100) + "A:"), 431, "100 lines");
   }
 
   @Test
