@@ -22,7 +22,7 @@ A slow link was 20 Mbit/s with 200 to 300 ms of delay and 5% loss; a slow disk, 
 | --- | --- | --- | --- | --- |
 | 1 | `87fee41` | 87 | 734 | Every answer right, but **waits of 100 s and 72 s** behind slow links |
 | 2 | with the fix below | 116 | 648 | Every promise kept. Worst wait 25.6 s; the clusters' medians 0.26 to 0.64 s; 223,000 look-ups right |
-| 3 | `74470d6` | about 105 | | **No verdict.** The records of the first two runs had filled the clients' disks |
+| 3 | `74470d6` | about 110 | | **No verdict.** The records of the first two runs had filled the clients' disks |
 
 So 116 faults were judged on the mended code, and not the 200 that we wanted. Run 3 had the long one-way and partial
 partitions, a long pause, a second destroyed machine and a power cut of all five. Ingest was seen to go on through
@@ -57,7 +57,7 @@ link. Waits of 15 to 25 s seem to be mostly a subscriber's own patience: it leav
 
 **A slow node kept its subscribers.** Our first plan had only short faults, and a fault of 8 s can hardly break a promise
 of 60. With a link that stayed slow, the cluster went on at full speed. But the slow node still heard the leader now and
-then, so it sent heartbeats, and its subscribers stayed while alerts trickled in at about 70 kB/s.
+then, so it sent heartbeats, and its subscribers stayed while 4,600 alerts trickled in over 38 s.
 
 | cure | verdict |
 | --- | --- |
@@ -78,7 +78,7 @@ them.
 | --- | --- |
 | An outage of 20 minutes, with 40 exposures of full size saved while a tile was away; then 429; then 20 more | The same bytes as with no outage, live and replayed |
 | The same, with all nodes down and the files waiting for `ingest --watch` | The same bytes |
-| 300 subscribers (20 full, 280 filtered), and 300 full ones, with a kill during 400,000 detections | Each got exactly its own alerts |
+| 300 subscribers (20 full, 280 filtered), and 300 full ones, with a kill during about 400,000 detections | Each got exactly its own alerts |
 | Planted: the guard lets any voter in | `RejoinEndToEndTest` fails, because the voter that forgot does not wait |
 | Planted: acknowledging before the commit | `FaultsEndToEndTest` fails: exposure 350 was acknowledged, and the log ends at 349 |
 
