@@ -38,6 +38,7 @@ final class Assignments {
   void start(List<Integer> onDisk) {
     onDisk.forEach(this::open);
     world.loop().every(SWEEP_PERIOD, this::sweep);
+    world.loop().every(SWEEP_PERIOD, this::reopen);
   }
 
   void follow(ClusterMap map) {
@@ -52,11 +53,26 @@ final class Assignments {
     assigned.stream().filter(shard -> !shards.holds(shard)).forEach(this::open);
   }
 
+  /**
+   * The fault that kept a shard shut may pass, and its files may be the only copy. It still counts
+   * as damaged once it is open, so a repair that is under way keeps its hold on the log.
+   */
+  private void reopen() {
+    shards.all().stream()
+        .filter(
+            replica -> replica.store.isEmpty() && !replica.busy && assigned.contains(replica.shard))
+        .forEach(this::open);
+  }
+
   private void open(int shard) {
-    Replica replica = shards.add(shard);
+    open(shards.add(shard));
+  }
+
+  private void open(Replica replica) {
+    replica.busy = true;
     Futures.listen(
         world.loop(),
-        CompletableFuture.supplyAsync(() -> store.open(shard), world.workers()),
+        CompletableFuture.supplyAsync(() -> store.open(replica.shard), world.workers()),
         opened -> {
           replica.store = Optional.of(opened);
           replica.busy = false;
@@ -65,6 +81,7 @@ final class Assignments {
         failure -> {
           replica.busy = false;
           shards.damaged(replica, failure);
+          shards.changed();
         });
   }
 
