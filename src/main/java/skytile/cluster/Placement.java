@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 
 /**
  * Where votes and shards should be, as a function of where they are: spread over zones, then evenly
@@ -80,24 +81,34 @@ public final class Placement {
         load.addTo(node, 1);
       }
     }
-    for (boolean moved = true; moved; ) {
-      moved = false;
-      for (int shard = 0; shard < shards.size(); shard++) {
-        for (int slot = shard < pairs.size() ? 2 : 0; slot < copies; slot++) {
-          moved |= improve(shard, shards.get(shard), slot);
-        }
-      }
-    }
+    // Straight from those above their share to those below it first, so that nothing moves twice.
+    int share = copies * shards.size() / holders.size();
+    improve(shards, pairs.size(), (from, to) -> from > share && to < share);
+    improve(shards, pairs.size(), (from, to) -> from > to + 1);
     return withPreferredFirst(shards);
   }
 
-  /** Moves one replica if that leaves zones less crowded, or else loads closer. */
-  private boolean improve(int shard, List<Integer> nodes, int slot) {
+  /** Moves replicas until none is worth moving, but not the voters' pairs in the first shards. */
+  private void improve(
+      List<List<Integer>> shards, int pairs, BiPredicate<Integer, Integer> uneven) {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (int shard = 0; shard < shards.size(); shard++) {
+        for (int slot = shard < pairs ? 2 : 0; slot < shards.get(shard).size(); slot++) {
+          moved |= move(shard, shards.get(shard), slot, uneven);
+        }
+      }
+    }
+  }
+
+  /** Moves one replica if that leaves zones less crowded, or else if the two loads are uneven. */
+  private boolean move(
+      int shard, List<Integer> nodes, int slot, BiPredicate<Integer, Integer> uneven) {
     int from = nodes.get(slot);
     List<Integer> others = nodes.stream().filter(node -> node != from).toList();
     int to = best(shard, nodes, others).orElse(from);
     int relief = crowding(from, others) - crowding(to, others);
-    if (relief < 0 || (relief == 0 && load.get(from) <= load.get(to) + 1)) {
+    if (relief < 0 || (relief == 0 && !uneven.test(load.get(from), load.get(to)))) {
       return false;
     }
     nodes.set(slot, to);
