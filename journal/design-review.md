@@ -51,3 +51,12 @@ authors never spell the same idea alike. Searching for ideas (a CRC, `>>> 1`, a 
   same files, and mattered more.
 - **`raft.Replicator`, of about 300 lines,** is one state machine whose steps all share its fields.
 - **Waiting helpers in the fault tests.** Merging them would change those tests' timing.
+
+## Two faults that the tests showed on the way
+
+- **A shard that would not open stayed shut.** In seed 114 of the simulation, a lone node met a passing disk error
+  as it started. It called the shards damaged, and tried for ever to copy them from nobody. I suspected my own
+  changes, but the seed failed before them too. Such a shard is now opened again every second. Trying only after
+  each failed copy would have been too slow: one takes 26 s to fail, and three run at once.
+- **A twelfth node caused 70 moves, not 64.** A shard that the new node already held could pass another replica to
+  an old node, which then had one too many. Replicas now go first from above their share straight to below it.

@@ -20,8 +20,8 @@ import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /**
- * The compacted topic that holds each topic's {@link Position}, as JSON. A consumer group's offsets
- * would not do: brokers forget them after an idle week.
+ * The compacted topic that holds each topic's {@link TopicPosition}, as JSON. A consumer group's
+ * offsets would not do: brokers forget them after an idle week.
  */
 final class Positions {
   static final String TOPIC = "skytile-positions";
@@ -34,27 +34,27 @@ final class Positions {
 
   private Positions() {}
 
-  static ProducerRecord<byte[], byte[]> record(String topic, Position position) {
+  static ProducerRecord<byte[], byte[]> record(String topic, TopicPosition position) {
     byte[] json = JSON.valueToTree(position).toString().getBytes(UTF_8);
     return new ProducerRecord<>(TOPIC, PARTITION.partition(), topic.getBytes(UTF_8), json);
   }
 
   /** Where each topic goes on. Valid only if the earlier publishers have been fenced. */
-  static Map<String, Position> recover(KafkaSettings settings, Topics topics)
+  static Map<String, TopicPosition> recover(KafkaSettings settings, Topics topics)
       throws ExecutionException, InterruptedException, IOException {
     Map<String, TopicDescription> described = topics.provide();
     Map<String, byte[]> stored = read(settings, topics.end(PARTITION));
-    Map<String, Position> positions = new HashMap<>();
+    Map<String, TopicPosition> positions = new HashMap<>();
     for (TopicDescription topic : described.values()) {
       byte[] json = stored.get(topic.name());
-      Position last = json == null ? null : JSON.readValue(json, Position.class);
+      TopicPosition last = json == null ? null : JSON.readValue(json, TopicPosition.class);
       positions.put(topic.name(), choose(settings, topics, topic, last));
     }
     return positions;
   }
 
-  private static Position choose(
-      KafkaSettings settings, Topics topics, TopicDescription topic, @Nullable Position last)
+  private static TopicPosition choose(
+      KafkaSettings settings, Topics topics, TopicDescription topic, @Nullable TopicPosition last)
       throws ExecutionException, InterruptedException {
     String topicId = topic.topicId().toString();
     boolean isKnown = last != null && last.topicId().equals(topicId);
@@ -67,7 +67,7 @@ final class Positions {
                   .formatted(topic.name(), TOPIC)
               + " there. Delete the topic to begin it again");
     }
-    return new Position(
+    return new TopicPosition(
         settings.cluster(), topicId, topic.partitions().size(), settings.fromExposure() - 1, 0);
   }
 

@@ -30,8 +30,8 @@ final class Progress {
   private static final KafkaStatus STARTING = KafkaStatus.waiting("the publisher is starting");
 
   private record Refusal(String topic, long alertId, Exception why) {
-    boolean isBehind(Map<String, Position> positions) {
-      Position now = Objects.requireNonNull(positions.get(topic));
+    boolean isBehind(Map<String, TopicPosition> positions) {
+      TopicPosition now = Objects.requireNonNull(positions.get(topic));
       return now.lastAlert() == alertId || now.completeThrough() >= Ids.exposureOf(alertId);
     }
   }
@@ -70,7 +70,7 @@ final class Progress {
     status = STARTING;
   }
 
-  synchronized void committed(Map<String, Position> positions, int alerts) {
+  synchronized void committed(Map<String, TopicPosition> positions, int alerts) {
     committedAlerts.increment(alerts);
     List<KafkaStatus.TopicStatus> topics =
         new TreeMap<>(positions)

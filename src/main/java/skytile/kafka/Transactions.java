@@ -30,7 +30,7 @@ final class Transactions implements AutoCloseable {
   private final KafkaSettings settings;
   private final Progress progress;
   private final Producer<byte[], byte[]> producer;
-  private final Map<String, Position> positions = new HashMap<>();
+  private final Map<String, TopicPosition> positions = new HashMap<>();
   private final Map<String, Long> lastAlerts = new HashMap<>();
   private final Set<String> moved = new HashSet<>();
   private boolean isOpen;
@@ -57,7 +57,7 @@ final class Transactions implements AutoCloseable {
     commit();
   }
 
-  Position position(String topic) {
+  TopicPosition position(String topic) {
     return Objects.requireNonNull(positions.get(topic));
   }
 

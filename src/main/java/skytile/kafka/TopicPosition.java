@@ -12,15 +12,15 @@ import skytile.stream.Selection;
  * @param completeThrough the topic has all its alerts up to this exposure
  * @param lastAlert and those of a later exposure up to this one; or 0
  */
-record Position(
+record TopicPosition(
     UUID cluster, String topicId, int partitions, long completeThrough, long lastAlert) {
 
-  Position completed(long exposureId) {
-    return new Position(cluster, topicId, partitions, exposureId, 0);
+  TopicPosition completed(long exposureId) {
+    return new TopicPosition(cluster, topicId, partitions, exposureId, 0);
   }
 
-  Position after(long alertId) {
-    return new Position(cluster, topicId, partitions, Ids.exposureOf(alertId) - 1, alertId);
+  TopicPosition after(long alertId) {
+    return new TopicPosition(cluster, topicId, partitions, Ids.exposureOf(alertId) - 1, alertId);
   }
 
   Selection.Bounds rest() {
