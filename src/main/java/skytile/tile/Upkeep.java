@@ -3,7 +3,9 @@ package skytile.tile;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -90,6 +92,10 @@ final class Upkeep {
     private final Consumer<ShardStore> work;
     private final Runnable afterEach;
     private final Deque<Replica> queue = new ArrayDeque<>();
+
+    /** They wait for the next round, so that a shard which always fails keeps no other from it. */
+    private final Set<Replica> failed = new LinkedHashSet<>();
+
     private boolean running;
 
     Chore(String name, Supplier<List<Replica>> due, Consumer<ShardStore> work, Runnable afterEach) {
@@ -101,7 +107,9 @@ final class Upkeep {
 
     void begin() {
       if (!running) {
-        queue.addAll(due.get());
+        failed.addAll(due.get());
+        queue.addAll(failed);
+        failed.clear();
         next();
       }
     }
@@ -130,7 +138,7 @@ final class Upkeep {
                   name,
                   replica.shard,
                   failure.toString());
-              queue.add(replica);
+              failed.add(replica);
               world.loop().schedule(PAUSE_AFTER_FAILURE, this::next);
             }
           });
