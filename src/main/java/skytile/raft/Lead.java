@@ -3,11 +3,13 @@ package skytile.raft;
 import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -33,16 +35,15 @@ final class Lead {
   private static final Logger LOG = LoggerFactory.getLogger(Lead.class);
   private static final long HAND_OVER_MILLIS = 2000;
   private static final long MAX_SILENCE_MILLIS = 2000;
-  private static final int MAX_SLOW_TICKS = 20;
+  private static final long ASIDE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Session session;
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private final CallThread lane;
-  private long othersHeld;
-  private long flushed;
-  private int slowTicks;
+  private final Drag drag = new Drag();
+  private volatile long asideUntilNanos = System.nanoTime();
 
   Lead(Session session) {
     this.session = session;
@@ -131,29 +132,35 @@ final class Lead {
    * synced.
    */
   void tick() {
-    if (!division.getInfo().isLeader() || session.quorum().replicators().isEmpty()) {
-      slowTicks = 0;
-      othersHeld = 0;
+    Quorum quorum = session.quorum();
+    var ahead =
+        quorum.replicators().stream().max(comparingLong(it -> it.getFollower().getMatchIndex()));
+    if (!division.getInfo().isLeader() || ahead.isEmpty()) {
+      drag.idle();
       return;
     }
-    long nowFlushed = session.log().getFlushIndex();
-    if (nowFlushed < othersHeld) {
-      slowTicks++;
-    } else if (nowFlushed > flushed && slowTicks > 0) {
-      slowTicks--;
-    }
-    flushed = nowFlushed;
-    var ahead =
-        session.quorum().replicators().stream()
-            .max(comparingLong(it -> it.getFollower().getMatchIndex()));
-    othersHeld = ahead.map(it -> it.getFollower().getMatchIndex()).orElse(0L);
-    if (!session.quorum().hasMajority(it -> silenceMillis(it) < MAX_SILENCE_MILLIS)) {
+    Drag.Cause cause =
+        drag.leading(
+            session.log().getFlushIndex(),
+            ahead.get().getFollower().getMatchIndex(),
+            session.log().getLastCommittedIndex());
+    Predicate<Replicator> answers = it -> silenceMillis(it) < MAX_SILENCE_MILLIS;
+    if (!quorum.hasMajority(answers)) {
       var _ = handOver(null);
-    } else if (slowTicks > MAX_SLOW_TICKS && ahead.isPresent()) {
+    } else if (cause == Drag.Cause.DISK) {
       LOG.warn("handing over, because this node's disk is slower than its followers'");
-      slowTicks = 0;
       var _ = handOver(ahead.get().getFollowerId());
+    } else if (cause == Drag.Cause.LINK && quorum.othersAreMajority(answers)) {
+      // Ratis hands over only to a follower that holds every entry, which is what takes so long.
+      LOG.warn("stepping aside, because this node's entries are slow to reach the others");
+      asideUntilNanos = System.nanoTime() + ASIDE_NANOS;
+      var _ = handOver(null);
     }
+  }
+
+  /** A leader that has just stepped aside has the longest log, and would be elected again. */
+  boolean standsAside() {
+    return System.nanoTime() - asideUntilNanos < 0;
   }
 
   private static long silenceMillis(Replicator replicator) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
@@ -85,10 +86,19 @@ final class Quorum {
   }
 
   boolean hasMajority(Predicate<Replicator> agrees) {
-    List<RaftPeerId> agreed =
-        new ArrayList<>(
-            replicators.stream().filter(agrees).map(Replicator::getFollowerId).toList());
-    agreed.add(division.getId());
+    return isMajority(Stream.concat(followers(agrees), Stream.of(division.getId())).toList());
+  }
+
+  /** Whether the followers that agree could elect a leader without this one. */
+  boolean othersAreMajority(Predicate<Replicator> agrees) {
+    return isMajority(followers(agrees).toList());
+  }
+
+  private Stream<RaftPeerId> followers(Predicate<Replicator> agrees) {
+    return replicators.stream().filter(agrees).map(Replicator::getFollowerId);
+  }
+
+  private boolean isMajority(List<RaftPeerId> agreed) {
     RaftConfiguration conf = division.getRaftConf();
     return isMajority(agreed, conf.getCurrentPeers())
         && isMajority(agreed, conf.getPreviousPeers());

@@ -64,6 +64,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     if (session.isBelowFloor()) {
       throw new IOException("this voter does not stand until it has caught up");
     }
+    if (session.lead().standsAside()) {
+      throw new IOException("this voter leaves the lead to another");
+    }
     session.promise(request.getCandidateTerm(), Position.NONE);
     return RequestVoteReplyProto.parseFrom(
         call(request.getServerRequest(), new Calls.Vote(request.toByteArray())));

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -49,6 +50,7 @@ final class Voters implements AutoCloseable {
   private final Map<Integer, Function<byte[], CompletableFuture<byte[]>>> listening =
       new ConcurrentHashMap<>();
   private final Set<Link> cut = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> bytesASecond = new ConcurrentHashMap<>();
   private final Map<Long, String> applied = new ConcurrentHashMap<>();
   private final List<String> acknowledged = new CopyOnWriteArrayList<>();
 
@@ -141,6 +143,33 @@ final class Voters implements AutoCloseable {
   /** Loses what one node sends to another, be it request or reply. */
   void cut(int from, int to) {
     cut.add(new Link(from, to));
+  }
+
+  /** Delays each message to or from the node by its size, so that heartbeats still pass. */
+  void slow(int id, long rate) {
+    bytesASecond.put(id, rate);
+  }
+
+  /** How often the node has been let in. */
+  long starts(int id) throws IOException {
+    byte[] owner = Files.readAllBytes(folder(id).resolve("voter"));
+    return Checked.decode(LogFolder.Owner.class, owner).orElseThrow().starts();
+  }
+
+  /** Waits until some node is stopped, and gives the reason. */
+  Throwable awaitStop() {
+    for (long waited = 0; bugs.isEmpty() && waited < PATIENCE.toMillis(); waited += 10) {
+      rest(Duration.ofMillis(10));
+    }
+    assertThat(bugs).as("reasons to stop").isNotEmpty();
+    return bugs.getFirst();
+  }
+
+  /** For a test that gives up entries, once the node that applied them has been stopped. */
+  void forgive() {
+    bugs.clear();
+    applied.clear();
+    acknowledged.clear();
   }
 
   void heal() {
@@ -266,6 +295,10 @@ final class Voters implements AutoCloseable {
             rest(Duration.ofSeconds(2)); // as a silent connection is given up
             throw new UncheckedIOException(new IOException("cut"));
           }
+          Stream.of(from, to)
+              .map(bytesASecond::get)
+              .filter(Objects::nonNull)
+              .forEach(rate -> rest(Duration.ofMillis(1000L * message.length / rate)));
           return message;
         },
         wire);

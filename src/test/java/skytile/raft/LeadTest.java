@@ -1,0 +1,81 @@
+package skytile.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.log.ReplicatedLog;
+import skytile.raft.Drag.Cause;
+import skytile.raft.Voters.Node;
+
+/** When a leader gives up the lead, and what a change of leader costs. */
+class LeadTest {
+  @TempDir Path root;
+
+  @Test
+  void aLeaderWhoseLinkCarriesHeartbeatsButNoEntriesIsReplaced() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      Node slow = voters.leader();
+      voters.slow(slow.id(), 10_000);
+      var _ = voters.append(slow, "stuck", ReplicatedLog.MAX_ENTRY_BYTES);
+
+      voters.await("another leader", () -> voters.leader().id() != slow.id());
+      voters.save("large", ReplicatedLog.MAX_ENTRY_BYTES);
+      voters.assertNothingLost(voters.others(slow.id()));
+    }
+  }
+
+  @Test
+  void electionsRestartNoLog() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      List<Long> starts = List.of(voters.starts(0), voters.starts(1), voters.starts(2));
+      for (int turn = 0; turn < 60; turn++) {
+        Node old = voters.leader();
+        old.log().handOver((old.id() + 1) % 3).exceptionally(_ -> null).join();
+      }
+      voters.assertNothingLost(0, 1, 2);
+
+      assertThat(List.of(voters.starts(0), voters.starts(1), voters.starts(2))).isEqualTo(starts);
+    }
+  }
+
+  @Test
+  void aDiskThatHangsOrStaysBehindIsBlamedAndOneThatKeepsUpIsNot() {
+    Drag hung = new Drag();
+    assertThat(ticks(25).mapToObj(_ -> hung.leading(5, 6, 5))).contains(Cause.DISK);
+    Drag slow = new Drag();
+    assertThat(ticks(50).mapToObj(tick -> slow.leading(tick / 4, tick / 4 + 1, tick / 4)))
+        .contains(Cause.DISK);
+    Drag busy = new Drag();
+    assertThat(ticks(1000).mapToObj(tick -> busy.leading(tick, tick + 1, tick)))
+        .containsOnly(Cause.NONE);
+  }
+
+  @Test
+  void aLongQueueThatIsCommittedBrisklyBlamesNoLink() {
+    Drag drag = new Drag();
+    assertThat(ticks(1000).mapToObj(tick -> drag.leading(9000, tick / 4 * 8, tick / 4 * 8)))
+        .containsOnly(Cause.NONE);
+  }
+
+  @Test
+  void whereAllAreSlowAVoterStepsAsideOnceUntilThingsHaveCalmed() {
+    Drag drag = new Drag();
+    assertThat(ticks(5000).mapToObj(tick -> drag.leading(9000, tick / 20, tick / 20)))
+        .containsOnlyOnce(Cause.LINK);
+
+    IntStream.range(0, 600).forEach(_ -> drag.idle());
+    assertThat(ticks(40).mapToObj(_ -> drag.leading(9000, 300, 300))).contains(Cause.LINK);
+  }
+
+  private static LongStream ticks(int count) {
+    return LongStream.range(0, count);
+  }
+}
