@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.wire.Wire;
@@ -25,17 +27,27 @@ import skytile.world.Unavailable;
  * Typed calls between nodes. A call to this node itself passes the objects as they are. Any thread
  * may use it, and futures complete on any thread.
  *
- * <p>A request is a version byte, the length and letters of its simple name, and its wire form. A
- * reply is an outcome byte and the wire form of the answer, or of the reason for refusing.
+ * <p>A request is a version byte, the length and letters of its simple name, its sender's era, and
+ * its wire form. A reply is an outcome byte and the wire form of the answer, or of the reason for
+ * refusing.
  */
 public final class Peers {
   /** Asks for a sign of life. */
-  public record Ping() implements Request<Boolean> {}
+  public record Ping() implements Request<Boolean> {
+    @Override
+    public boolean crossesEras() {
+      return true;
+    }
+  }
+
+  /** The era of a node that has yet to learn whether the log holds all that it remembers. */
+  public static final int UNSURE = -1;
 
   private record Handler(Class<?> type, Function<Object, CompletableFuture<?>> answer) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final Duration DEFAULT_LIMIT = Duration.ofSeconds(30);
+  private static final int ANY_ERA = -2;
   private static final byte VERSION = 1;
   private static final byte ANSWERED = 0;
   private static final byte UNAVAILABLE = 1;
@@ -62,6 +74,8 @@ public final class Peers {
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
 
+  private volatile IntSupplier era = () -> 0;
+
   public Peers(int self, List<Member> seeds, Scheduler loop, Network network) {
     this.self = self;
     this.loop = loop;
@@ -73,6 +87,11 @@ public final class Peers {
 
   public int self() {
     return self;
+  }
+
+  /** From now on, requests pass only between nodes that are sure of the same era. */
+  public void keepWithin(IntSupplier ownEra) {
+    era = ownEra;
   }
 
   /** Adds or updates addresses. */
@@ -114,25 +133,35 @@ public final class Peers {
    */
   @SuppressWarnings("unchecked") // A handler's reply has the type that its request declares.
   public <R> CompletableFuture<R> call(int node, Request<R> request, Duration limit) {
+    int from = request.crossesEras() ? ANY_ERA : era.getAsInt();
+    if (from == UNSURE) {
+      return CompletableFuture.failedFuture(outOfEra());
+    }
     CompletableFuture<R> result = new CompletableFuture<>();
     CompletableFuture<?> reply =
         Futures.attempt(
             () ->
                 node == self
                     ? run(request.getClass().getSimpleName(), _ -> request)
-                    : send(node, request, result));
+                    : send(node, from, request, result));
     Futures.listen(reply, value -> result.complete((R) value), result::completeExceptionally);
     return Futures.within(loop, limit, result, () -> "node " + node + " did not answer in time");
   }
 
   private CompletableFuture<Object> send(
-      int node, Request<?> request, CompletableFuture<?> wanted) {
+      int node, int from, Request<?> request, CompletableFuture<?> wanted) {
     Member member = members.get(node);
     if (member == null) {
       return Futures.unavailable("the address of node " + node + " is not known yet");
     }
     String name = request.getClass().getSimpleName();
-    byte[] header = ("" + (char) VERSION + (char) name.length() + name).getBytes(US_ASCII);
+    byte[] header =
+        ByteBuffer.allocate(headerBytes(name.length()))
+            .put(VERSION)
+            .put((byte) name.length())
+            .put(name.getBytes(US_ASCII))
+            .putInt(from)
+            .array();
     CompletableFuture<byte[]> sent =
         network.call(
             member.host(), member.peerPort(), Wire.encode(header, request.getClass(), request));
@@ -157,7 +186,7 @@ public final class Peers {
     if (request.length < 2
         || request[0] != VERSION
         || request[1] < 0
-        || request[1] > request.length - 2) {
+        || headerBytes(request[1]) > request.length) {
       return CompletableFuture.completedFuture(
           refusal(new Unavailable("node " + self + " speaks another protocol")));
     }
@@ -166,7 +195,11 @@ public final class Peers {
     if (handler == null) {
       return CompletableFuture.completedFuture(refusal(starting()));
     }
-    return run(name, type -> Wire.decode(type, request, 2 + name.length()))
+    int from = ByteBuffer.wrap(request).getInt(2 + name.length());
+    if (from != ANY_ERA && from != era.getAsInt()) {
+      return CompletableFuture.completedFuture(refusal(outOfEra()));
+    }
+    return run(name, type -> Wire.decode(type, request, headerBytes(name.length())))
         .thenApply(
             reply -> Wire.encode(new byte[] {ANSWERED}, REPLY_TYPES.get(handler.type()), reply))
         .exceptionally(failure -> refusal(Futures.cause(failure)));
@@ -194,6 +227,14 @@ public final class Peers {
                 }
               };
             });
+  }
+
+  private static int headerBytes(int nameLength) {
+    return 2 + nameLength + Integer.BYTES;
+  }
+
+  private Unavailable outOfEra() {
+    return new Unavailable("node " + self + " has yet to hear from the log's present leader");
   }
 
   private Unavailable starting() {

@@ -5,4 +5,9 @@ package skytile.cluster;
  * both it and its reply {@code R} are made of what {@code Wire} can carry. Any request may arrive
  * twice.
  */
-public interface Request<R> {}
+public interface Request<R> {
+  /** Whether it may pass between nodes that are not known to share one history. */
+  default boolean crossesEras() {
+    return false;
+  }
+}

@@ -16,6 +16,7 @@ import skytile.feed.Heartbeat;
 import skytile.feed.Questions;
 import skytile.feed.Report;
 import skytile.feed.Status;
+import skytile.ledger.Admissions;
 import skytile.ledger.Command;
 import skytile.ledger.Marks;
 import skytile.ledger.Recorder;
@@ -57,6 +58,7 @@ public final class Controller {
       Recorder recorder,
       ReplicatedLog log,
       Heartbeat heartbeat,
+      Admissions admissions,
       Supplier<Founding> founding,
       Duration deadAfter) {
     this.self = peers.self();
@@ -72,6 +74,13 @@ public final class Controller {
     peers.handleOnLoop(
         Questions.GetMap.class,
         _ -> recorder.whenCurrent(() -> completedFuture(recorder.ledger().map().orElseThrow())));
+    peers.handleOnLoop(
+        Questions.StillSending.class,
+        slow ->
+            completedFuture(
+                !admissions.hasArrived(slow.exposureId())
+                    && reign.isPresent()
+                    && reign.get().handOver(slow.node())));
     peers.handleOnLoop(Questions.GetWaits.class, _ -> completedFuture(waits.recent()));
   }
 

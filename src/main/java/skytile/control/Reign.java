@@ -92,7 +92,7 @@ final class Reign {
     if (map.replicas().stream()
         .anyMatch(
             nodes -> nodes.stream().allMatch(node -> roll.silentFor(node, HAND_OVER_AFTER)))) {
-      handOver(map);
+      handOver(self); // another voter may reach a shard that this one cannot
     }
   }
 
@@ -108,13 +108,16 @@ final class Reign {
     }
   }
 
-  /** Another voter may reach a shard that this one cannot. */
-  private void handOver(ClusterMap map) {
+  /** Starts to hand over to any ready voter but that one, and says whether there is one. */
+  boolean handOver(int notTo) {
     List<Integer> others =
-        map.voters().stream().filter(node -> node != self && roll.isReady(node)).toList();
+        map().voters().stream()
+            .filter(node -> node != self && node != notTo && roll.isReady(node))
+            .toList();
     if (!others.isEmpty()) {
       start(Duty.HAND_OVER, () -> log.handOver(others.get(world.random().nextInt(others.size()))));
     }
+    return !others.isEmpty();
   }
 
   /** A duty that fails is still due, and so is started again. */

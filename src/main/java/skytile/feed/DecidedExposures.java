@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import skytile.exposure.ExposureRecord;
+import skytile.ledger.Lineage;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Watch;
@@ -20,7 +21,6 @@ public final class DecidedExposures {
 
   private static final Duration WAIT = Duration.ofSeconds(1);
   private static final Duration POLL_LIMIT = Duration.ofSeconds(5);
-  private static final long UNKNOWN = -1;
 
   private final Scheduler loop;
   private final LeaderCalls leader;
@@ -31,30 +31,35 @@ public final class DecidedExposures {
   private final NavigableMap<Long, ExposureRecord> recent = new TreeMap<>();
 
   private long keptAfter = Long.MAX_VALUE;
-  private long last = UNKNOWN;
+  private volatile Lineage lineage;
 
-  DecidedExposures(Scheduler loop, Heartbeat heartbeat, LeaderCalls leader) {
+  DecidedExposures(Scheduler loop, LeaderCalls leader, Lineage remembered) {
     this.loop = loop;
     this.leader = leader;
     this.watch = new Watch(loop);
-    heartbeat.onAnswer(
-        () -> {
-          if (!isKnown() && heartbeat.leader() != Heartbeat.NOBODY) {
-            last = heartbeat.marks().lastDecided();
-            keptAfter = last;
-            add(List.of());
-          }
-        });
+    this.lineage = remembered;
+  }
+
+  /** Starts from what a leader has decided, which continues what this node remembered. */
+  void begin(Lineage decided) {
+    lineage = decided;
+    keptAfter = last();
+    add(List.of());
   }
 
   /** Whether a leader has been heard since this node started. */
   public boolean isKnown() {
-    return last != UNKNOWN;
+    return keptAfter != Long.MAX_VALUE;
   }
 
   /** The last exposure that this node knows to be decided. */
   public long last() {
-    return last;
+    return lineage.exposureId();
+  }
+
+  /** All that this node knows to be decided. None of its shards passes it. Any thread may ask. */
+  public Lineage lineage() {
+    return lineage;
   }
 
   public void onAdvance(Runnable listener) {
@@ -66,7 +71,7 @@ public final class DecidedExposures {
       return ask(after);
     }
     return watch
-        .until(() -> last > after, WAIT)
+        .until(() -> last() > after, WAIT)
         .thenCompose(
             _ ->
                 after < keptAfter
@@ -82,13 +87,13 @@ public final class DecidedExposures {
   private void add(List<ExposureRecord> exposures) {
     for (ExposureRecord exposure : exposures) {
       recent.put(exposure.id(), exposure);
-      last = exposure.id();
+      lineage = lineage.then(exposure);
     }
     while (recent.size() > PAGE) {
       keptAfter = recent.pollFirstEntry().getKey();
     }
     listeners.forEach(Runnable::run);
     watch.signal();
-    Futures.listen(loop, ask(last), this::add, _ -> add(List.of()));
+    Futures.listen(loop, ask(last()), this::add, _ -> add(List.of()));
   }
 }

@@ -38,7 +38,7 @@ public final class Heartbeat {
   private Supplier<List<Report.Replica>> replicas = List::of;
   private boolean hasNews;
   private long sentNanos;
-  private long term;
+  private volatile long term;
   private long syncThrough;
   private volatile boolean behind;
   private volatile long answeredNanos;
@@ -88,6 +88,11 @@ public final class Heartbeat {
   /** The last node that answered as the leader. */
   int leader() {
     return leader;
+  }
+
+  /** The term in which that node led. */
+  long term() {
+    return term;
   }
 
   boolean answeredWithin(Duration duration) {

@@ -35,6 +35,9 @@ public final class Questions {
   /** Forgets a member that has no shards and no vote any more. */
   public record DropMember(int node) implements Request<Boolean> {}
 
+  /** Says that this node has been sending the exposure to the leader for some seconds. */
+  public record StillSending(int node, long exposureId) implements Request<Boolean> {}
+
   /** How long an exposure took from saved to published. */
   public record Wait(ExposureRecord exposure, long nanos) {}
 }

@@ -14,6 +14,11 @@ import skytile.ledger.Marks;
  */
 public record Report(int node, long mapVersion, String logWaitingFor, List<Replica> replicas)
     implements Request<Report.Bulletin> {
+  @Override
+  public boolean crossesEras() {
+    return true;
+  }
+
   /**
    * One of its shards.
    *

@@ -9,6 +9,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.ledger.Held;
 import skytile.ledger.Ledger;
+import skytile.ledger.Lineage;
 import skytile.ledger.Payloads;
 import skytile.ledger.Recorder;
 import skytile.log.ReplicatedLog;
@@ -19,8 +20,13 @@ import skytile.world.World;
 
 /** A voter's answers to replicas that follow the log. Each exposure is cut once for all of them. */
 public final class SliceService {
-  /** Asks for these shards' slices of the next decided exposures past {@code after}. */
-  public record Follow(long after, List<Integer> shards) implements Request<Followed> {}
+  /**
+   * Asks for these shards' slices of the next decided exposures past {@code after}.
+   *
+   * @param within the history that they must be part of
+   */
+  public record Follow(long after, Lineage within, List<Integer> shards)
+      implements Request<Followed> {}
 
   /** What a follower gets. */
   public sealed interface Followed {
@@ -55,23 +61,26 @@ public final class SliceService {
   private CompletableFuture<Followed> follow(Follow request) {
     return recorder
         .watch()
-        .until(
-            () -> recorder.ledger().lastDecided() > request.after() || !log.waitingFor().isEmpty(),
-            WAIT_FOR_COMMIT)
+        .until(() -> canServe(request) || !log.waitingFor().isEmpty(), WAIT_FOR_COMMIT)
         .thenCompose(_ -> slices(request));
+  }
+
+  private boolean canServe(Follow request) {
+    Ledger ledger = recorder.ledger();
+    return ledger.lastDecided() > request.after() && ledger.register().continues(request.within());
   }
 
   private CompletableFuture<Followed> slices(Follow request) {
     Ledger ledger = recorder.ledger();
-    if (ledger.lastDecided() <= request.after()) {
+    if (!canServe(request)) {
       return Futures.unavailable("this voter's log is behind");
     }
     if (!ledger.holdsAllAfter(request.after())) {
       return CompletableFuture.completedFuture(new Followed.Trimmed());
     }
     Charter charter = ledger.map().orElseThrow().charter();
-    List<Held> batch =
-        ledger.held(request.after(), ledger.lastDecided(), MAX_EXPOSURES, MAX_DETECTIONS);
+    long through = Math.min(ledger.lastDecided(), request.within().exposureId());
+    List<Held> batch = ledger.held(request.after(), through, MAX_EXPOSURES, MAX_DETECTIONS);
     return Futures.all(batch.stream().map(held -> cut(charter, held)).toList())
         .thenApply(
             exposures ->

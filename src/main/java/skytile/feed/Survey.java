@@ -12,6 +12,7 @@ import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.ledger.Admission;
 import skytile.ledger.Admissions;
+import skytile.ledger.Lineage;
 import skytile.ledger.Marks;
 import skytile.ledger.Payloads;
 import skytile.world.Futures;
@@ -34,13 +35,15 @@ public final class Survey {
   private final Heartbeat heartbeat;
   private final LeaderCalls leader;
   private final DecidedExposures decided;
+  private final SlowSaves slowSaves;
 
-  public Survey(World world, Peers peers, Heartbeat heartbeat) {
+  public Survey(World world, Peers peers, Heartbeat heartbeat, Lineage remembered) {
     this.world = world;
     this.peers = peers;
     this.heartbeat = heartbeat;
     this.leader = new LeaderCalls(world.loop(), peers, heartbeat);
-    this.decided = new DecidedExposures(world.loop(), heartbeat, leader);
+    this.slowSaves = new SlowSaves(world.loop(), peers, heartbeat);
+    this.decided = new DecidedExposures(world.loop(), leader, remembered);
   }
 
   /** After a failure, the exposure may or may not be saved. */
@@ -53,7 +56,10 @@ public final class Survey {
         // One more second for each mebibyte, so that a slow link can still save a large exposure.
         .thenCompose(
             request ->
-                leader.call(request, SAVE_LIMIT.plusSeconds(request.detections().length >> 20)));
+                slowSaves.watch(
+                    exposure.id(),
+                    leader.call(
+                        request, SAVE_LIMIT.plusSeconds(request.detections().length >> 20))));
   }
 
   /** The status, after a quorum read. */

@@ -1,10 +1,12 @@
 package skytile.ledger;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -28,6 +30,7 @@ public final class Admissions {
   private final int maxBacklog;
   private final Consumer<SaveExposure> onAppend;
   private final NavigableMap<Long, ExposureRecord> inFlight = new TreeMap<>();
+  private final Collection<Long> arrived = new ConcurrentLinkedQueue<>();
 
   /**
    * Answers requests to save.
@@ -42,7 +45,20 @@ public final class Admissions {
     peers.handleOnLoop(SaveExposure.class, this::save);
   }
 
+  /** Whether the exposure is saved, or a request to save it is here and unanswered. */
+  public boolean hasArrived(long exposureId) {
+    return exposureId <= recorder.ledger().lastSaved() || arrived.contains(exposureId);
+  }
+
   private CompletableFuture<Admission> save(SaveExposure request) {
+    Long id = request.exposure().id();
+    arrived.add(id);
+    CompletableFuture<Admission> answer = admit(request);
+    Futures.whenDone(answer, () -> arrived.remove(id));
+    return answer;
+  }
+
+  private CompletableFuture<Admission> admit(SaveExposure request) {
     Command.Save save =
         new Command.Save(request.exposure(), request.previous(), request.jump(), maxBacklog);
     return recorder

@@ -29,7 +29,7 @@ public final class Recorder {
   private final List<Runnable> listeners = new ArrayList<>();
   private Ledger ledger = new Ledger();
   private CompletableFuture<Void> trimming = CompletableFuture.completedFuture(null);
-  private long term;
+  private volatile long term;
 
   /**
    * Prepares to follow the log.
@@ -66,7 +66,7 @@ public final class Recorder {
     listeners.add(listener);
   }
 
-  /** The term in which this node leads, or 0. */
+  /** The term in which this node leads, or 0. Any thread may ask. */
   public long term() {
     return term;
   }

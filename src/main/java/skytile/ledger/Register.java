@@ -1,6 +1,7 @@
 package skytile.ledger;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,10 @@ public final class Register {
   /** The greatest time up to each row, since time may step back between exposures. */
   private final DoubleArrayList latestMjd = new DoubleArrayList();
 
+  private final LongArrayList digests = new LongArrayList();
+
   void add(ExposureRecord exposure) {
+    digests.add(lineageOf(rows.size()).then(exposure).digest());
     latestMjd.add(
         rows.isEmpty() ? exposure.mjd() : Math.max(exposure.mjd(), latestMjd.topDouble()));
     rows.add(exposure);
@@ -43,6 +47,21 @@ public final class Register {
         Bisection.first(
             rows.size(), row -> rows.get(row).id() >= id && latestMjd.getDouble(row) >= mjd),
         limit);
+  }
+
+  public Lineage lineage(long through) {
+    return lineageOf(countThrough(through));
+  }
+
+  /** Whether the register begins with just these exposures. */
+  public boolean continues(Lineage lineage) {
+    return lineage(lineage.exposureId()).equals(lineage);
+  }
+
+  private Lineage lineageOf(int count) {
+    return count == 0
+        ? Lineage.NONE
+        : new Lineage(rows.get(count - 1).id(), digests.getLong(count - 1));
   }
 
   int countThrough(long id) {

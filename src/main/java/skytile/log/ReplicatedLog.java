@@ -14,6 +14,16 @@ public interface ReplicatedLog {
   /** Raft refuses much larger entries. */
   int MAX_ENTRY_BYTES = (1 << 20) + 4096;
 
+  /**
+   * Terms fall into eras of this length. Within one, no committed entry is lost. An operator who
+   * accepts a loss starts the next.
+   */
+  long TERMS_AN_ERA = 1_000_000_000;
+
+  static int era(long term) {
+    return (int) (term / TERMS_AN_ERA);
+  }
+
   /** What the log feeds. Calls come one at a time, and must not block for long. */
   interface Listener {
     /** Replaces all state with the snapshot that was given to {@link #trim} for this index. */

@@ -63,7 +63,7 @@ final class Rehearsal {
     try (RealWorld threads = new RealWorld("rehearsal-", rehearsal.bug::completeExceptionally)) {
       return rehearsal.play(threads.world(), store);
     } finally {
-      store.shards().forEach(store::delete);
+      disk.list().forEach(disk::delete);
     }
   }
 

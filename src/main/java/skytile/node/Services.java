@@ -10,6 +10,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.Replicas;
 import skytile.control.Controller;
 import skytile.control.Membership;
+import skytile.feed.Continuity;
 import skytile.feed.Heartbeat;
 import skytile.feed.RegisterService;
 import skytile.feed.SliceService;
@@ -71,16 +72,24 @@ public final class Services {
     ReplicatedLog log = logOf.apply(peers);
     recorder = new Recorder(world, log, config.logSlackBytes());
     heartbeat = new Heartbeat(world.loop(), peers, log);
-    survey = new Survey(world, peers, heartbeat);
+    survey = new Survey(world, peers, heartbeat, store.stamp());
+    new Continuity(world.loop(), peers, heartbeat, recorder, survey.decided());
     replicas = new Replicas(world.loop(), peers, heartbeat::map);
     new RegisterService(recorder, peers);
     Resolver resolver = new Resolver(world, recorder, replicas);
-    new Admissions(recorder, peers, config.maxBacklog(), resolver::foresee);
+    Admissions admissions = new Admissions(recorder, peers, config.maxBacklog(), resolver::foresee);
     new SliceService(world, recorder, log, peers);
     owner = new TileOwner(world, peers, replicas, heartbeat, survey, store, config.tiles());
     controller =
         new Controller(
-            world, peers, recorder, log, heartbeat, config.founding(), config.deadAfter());
+            world,
+            peers,
+            recorder,
+            log,
+            heartbeat,
+            admissions,
+            config.founding(),
+            config.deadAfter());
     new Membership(recorder, peers);
     TileLookups.serve(peers, owner.shards(), world.lookups());
     new AlertSource(world, peers, owner.shards());

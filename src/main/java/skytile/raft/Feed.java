@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import skytile.log.ReplicatedLog.Listener;
 import skytile.rejoin.Position;
-import skytile.world.Invariants;
+import skytile.world.BadInput;
 
 /**
  * Calls the listener, one call at a time. Ratis replays from its snapshot each time that it starts
@@ -44,12 +44,23 @@ final class Feed {
           if (at.index() > given.index()) {
             call.run();
             given = at;
-          } else {
-            Invariants.check(
-                at.term() <= given.term(),
-                "no applied entry is replaced, unless an operator gave it up: then start again");
+          } else if (at.term() > given.term()) {
+            throw lostEntries();
           }
         });
+  }
+
+  /** Stops the node, whose listener has been given entries that are no longer in the log. */
+  void givenUp() {
+    guarded(
+        () -> {
+          throw lostEntries();
+        });
+  }
+
+  private static BadInput lostEntries() {
+    return new BadInput(
+        "the log went on without entries that this node had applied. Start it again.");
   }
 
   /** The lead is checked under the lock, because its loss is announced from another thread. */

@@ -83,6 +83,7 @@ final class Inbound {
   }
 
   private CompletableFuture<byte[]> write(AppendEntriesRequestProto request) throws IOException {
+    requireNoCommitGivenUp(request);
     int count = request.getEntriesCount();
     Position end =
         count == 0
@@ -101,6 +102,16 @@ final class Inbound {
           }
           return promised(answer, end);
         });
+  }
+
+  /** Ratis never cuts back past its commit index, and would refuse such a leader for ever. */
+  private void requireNoCommitGivenUp(AppendEntriesRequestProto request) {
+    Position theirs = Protos.position(TermIndex.valueOf(request.getPreviousLog()));
+    if (theirs.index() <= session.log().getLastCommittedIndex()
+        && request.getLeaderTerm() >= session.term()
+        && session.positionAt(theirs.index()).filter(own -> !own.equals(theirs)).isPresent()) {
+      session.parts().feed().givenUp();
+    }
   }
 
   private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request)

@@ -87,7 +87,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         .loop()
         .execute(
             () -> {
-              throw new IllegalStateException("the log cannot go on", bug);
+              throw bug instanceof BadInput told
+                  ? told
+                  : new IllegalStateException("the log cannot go on", bug);
             });
   }
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import skytile.log.ReplicatedLog;
 import skytile.rejoin.Report.Role;
 import skytile.rejoin.Verdict.Way;
 
@@ -37,8 +38,6 @@ import skytile.rejoin.Verdict.Way;
  * a later start, which would mean that the voter has run somewhere else since.
  */
 public final class Guard {
-  /** Going on without a voter must outrank any term that it may have reached unseen. */
-  private static final long OPERATOR_TERM_LEAP = 1000;
 
   private static final String REMEDY =
       " If that cannot be mended, `skytile go-on` goes on with what is left, and may lose saved"
@@ -130,7 +129,9 @@ public final class Guard {
               + names(silent())
               + " did not answer");
     }
-    return enter(Way.OPERATOR, highestTerm() + OPERATOR_TERM_LEAP, best.log());
+    // A new era also outranks any term that a silent voter may have reached unseen.
+    long term = (ReplicatedLog.era(highestTerm()) + 1) * ReplicatedLog.TERMS_AN_ERA;
+    return enter(Way.OPERATOR, term, best.log());
   }
 
   /** Follows another node's {@link #overrule}, unless the cluster has since moved past it. */

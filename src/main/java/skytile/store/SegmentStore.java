@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import skytile.exposure.LightCurves;
+import java.util.function.Supplier;
+import skytile.ledger.Lineage;
 import skytile.world.Disk;
 import skytile.world.Invariants;
 
@@ -13,6 +15,7 @@ public final class SegmentStore implements Store {
   private final Disk disk;
   private final Tuning tuning;
   private final MergeRoom room;
+  private final LineageFile stamp;
   private final Map<Integer, ShardFiles> shards = new ConcurrentHashMap<>();
 
   public SegmentStore(Disk disk) {
@@ -23,6 +26,7 @@ public final class SegmentStore implements Store {
     this.disk = disk;
     this.tuning = tuning;
     this.room = new MergeRoom(disk);
+    this.stamp = new LineageFile(disk);
   }
 
   @Override
@@ -56,8 +60,18 @@ public final class SegmentStore implements Store {
     files(shard).deleteAll();
   }
 
+  @Override
+  public Lineage stamp() {
+    return stamp.read();
+  }
+
+  @Override
+  public void stampWith(Supplier<Lineage> source) {
+    stamp.takeFrom(source);
+  }
+
   private ShardFiles files(int shard) {
-    return shards.computeIfAbsent(shard, _ -> new ShardFiles(disk, shard, tuning, room));
+    return shards.computeIfAbsent(shard, _ -> new ShardFiles(disk, shard, tuning, room, stamp));
   }
 
   private static final class OneRun implements Replacement {

@@ -23,6 +23,7 @@ final class ShardFiles {
   private final int shard;
   private final Tuning tuning;
   private final MergeRoom room;
+  private final LineageFile stamp;
   private final String manifestName;
 
   // Guarded by this.
@@ -31,7 +32,8 @@ final class ShardFiles {
   private long nextNumber = 1;
   private boolean hasManifest;
 
-  ShardFiles(Disk disk, int shard, Tuning tuning, MergeRoom room) {
+  ShardFiles(Disk disk, int shard, Tuning tuning, MergeRoom room, LineageFile stamp) {
+    this.stamp = stamp;
     this.room = room;
     this.disk = disk;
     this.shard = shard;
@@ -98,6 +100,7 @@ final class ShardFiles {
   }
 
   synchronized void commit(Manifest manifest) {
+    stamp.renew();
     disk.write(manifestName, manifest.encode(shard));
     hasManifest = true;
   }

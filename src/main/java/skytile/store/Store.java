@@ -2,6 +2,8 @@ package skytile.store;
 
 import java.util.List;
 import skytile.exposure.LightCurves;
+import java.util.function.Supplier;
+import skytile.ledger.Lineage;
 
 /** The shard replicas on one node's disk. Calls block. */
 public interface Store {
@@ -20,6 +22,12 @@ public interface Store {
 
   /** Deletes a shard that is closed. */
   void delete(int shard);
+
+  /** The last stamp; {@link Lineage#NONE} if it is missing or damaged. */
+  Lineage stamp();
+
+  /** From now on, each new state of a shard is stamped with this history, which must cover it. */
+  void stampWith(Supplier<Lineage> source);
 
   /**
    * A shard's whole state, written in pages and in bounded memory: a copy, or a bulk load. After a

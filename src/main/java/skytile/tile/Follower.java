@@ -86,7 +86,11 @@ final class Follower {
       long after = replicas.stream().mapToLong(Replica::applied).min().orElseThrow();
       CompletableFuture<Boolean> held =
           voters
-              .askVoter(new Follow(after, replicas.stream().map(replica -> replica.shard).toList()))
+              .askVoter(
+                  new Follow(
+                      after,
+                      decided.lineage(),
+                      replicas.stream().map(replica -> replica.shard).toList()))
               .thenCompose(
                   followed ->
                       switch (followed) {

@@ -28,6 +28,7 @@ public final class TileOwner {
     assignments = new Assignments(peers.self(), world, survey, store, shards);
     upkeep = new Upkeep(world, shards, settings, heartbeat::syncThrough);
     onDisk = store.shards();
+    store.stampWith(survey.decided()::lineage);
     Follower follower =
         new Follower(world, survey.decided(), replicas, shards, 3 * settings.flushBytes());
     Repairs repairs = new Repairs(world, survey.decided(), replicas, store, shards);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,39 @@ class RejoinTest {
       voters.assertNothingLost(1, 2);
       voters.start(0);
       voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  @Test
+  void aVoterThatRanOnWithEntriesThatWereGivenUpStopsAndThenFollows() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      int away = voters.leader().id();
+      int[] others = voters.others(away);
+      voters.stop(others[0]);
+      voters.save("given up", 10);
+      voters.stop(others[1]);
+      voters.wipe(others[1]);
+      for (int id : others) {
+        voters.cut(id, away);
+        voters.cut(away, id);
+        voters.reboot(id);
+        voters.start(id);
+      }
+      voters.forgive();
+      RatisLog waiting = voters.node(others[0]).log();
+      voters.await(
+          "the order", () -> waiting.goOn().handle((_, failure) -> failure == null).join());
+      voters.assertNothingLost(others);
+
+      voters.heal();
+      assertThat(voters.awaitStop()).hasMessageContaining("Start it again");
+      voters.stop(away);
+      Voters.rest(Duration.ofMillis(100));
+      voters.forgive();
+      Node back = voters.start(away);
+      voters.assertNothingLost(0, 1, 2);
+      assertThat(back.copy().names()).doesNotContain("given up");
     }
   }
 

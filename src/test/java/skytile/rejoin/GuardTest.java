@@ -86,10 +86,11 @@ class GuardTest {
     Report knows = new Report(new Standing(1, 5, OLD, NEW, THREE, 1), Role.OUTSIDE, 0);
     Guard guard = new Guard(OWN, List.of(knows, follower(2, OLD)));
     assertWaits(guard.decide(FOLDER, false, Mark.NONE, Optional.empty()), "once reached " + NEW);
-    Enter order = new Enter(Way.OPERATOR, 1005, OLD, 2, THREE);
+    Enter order = new Enter(Way.OPERATOR, 1_000_000_000, OLD, 2, THREE);
     assertThat(guard.overrule()).isEqualTo(order);
     assertThat(guard.obey(order)).hasValue(order);
-    assertThat(new Guard(OWN, List.of(follower(1, new Position(1006, 30)))).obey(order)).isEmpty();
+    assertThat(new Guard(OWN, List.of(follower(1, new Position(1_000_000_001, 30)))).obey(order))
+        .isEmpty();
   }
 
   @Test

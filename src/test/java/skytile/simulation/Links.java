@@ -6,7 +6,9 @@ import static skytile.simulation.Timeline.SECOND;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import skytile.world.Futures;
@@ -20,6 +22,7 @@ final class Links {
   private final Map<Integer, Server> servers = new HashMap<>();
   private final boolean[][] cut;
   private final long[] extraNanos;
+  private final Set<Integer> narrow = new HashSet<>();
   private double mishapRate;
 
   Links(Timeline timeline, int nodes) {
@@ -34,6 +37,11 @@ final class Links {
       @Override
       public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        if (request.length > 50_000 && narrow.contains(Integer.parseInt(host))) {
+          timeline.after(
+              300 * SECOND, () -> send(node, life, Integer.parseInt(host), request, reply));
+          return reply;
+        }
         send(node, life, Integer.parseInt(host), request, reply);
         if (timeline.random.nextDouble() < mishapRate) {
           timeline.after(
@@ -60,6 +68,11 @@ final class Links {
 
   void slow(int node, long nanos) {
     extraNanos[node] = nanos;
+  }
+
+  /** Requests in bulk to this node take minutes, and small ones no longer than before. */
+  void narrow(int node) {
+    narrow.add(node);
   }
 
   void mishaps(double rate) {

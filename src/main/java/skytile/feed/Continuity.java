@@ -1,0 +1,119 @@
+package skytile.feed;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.ledger.Ledger;
+import skytile.ledger.Lineage;
+import skytile.ledger.Recorder;
+import skytile.log.ReplicatedLog;
+import skytile.world.BadInput;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/**
+ * Stops a node that remembers exposures which the log has lost. Its tiles would propose objects
+ * that no longer exist, and serve old alerts under ids that are used again.
+ *
+ * <p>A node holds what it remembers against a quorum read when it starts, and again when the term
+ * changes or the marks fall back. After a start, and in a new era, it neither asks nor answers its
+ * peers until it has; and a node that has not yet heard of a new era is in another than those that
+ * have. The control thread owns this.
+ */
+public final class Continuity {
+  /** Asks the leader whether it has decided all these exposures. */
+  public record Confirm(Lineage known) implements Request<Confirmed> {
+    @Override
+    public boolean crossesEras() {
+      return true;
+    }
+  }
+
+  /** The answer, after a quorum read. */
+  public record Confirmed(boolean continues, long term, Lineage decided) {}
+
+  private static final Duration REPLY_LIMIT = Duration.ofSeconds(4);
+
+  private final Scheduler loop;
+  private final Peers peers;
+  private final Heartbeat heartbeat;
+  private final Recorder recorder;
+  private final DecidedExposures decided;
+  private final Set<Integer> awaited = new HashSet<>();
+  private long confirmedTerm;
+  private long heardDecided;
+  private volatile int era = Peers.UNSURE;
+
+  public Continuity(
+      Scheduler loop,
+      Peers peers,
+      Heartbeat heartbeat,
+      Recorder recorder,
+      DecidedExposures decided) {
+    this.loop = loop;
+    this.peers = peers;
+    this.heartbeat = heartbeat;
+    this.recorder = recorder;
+    this.decided = decided;
+    peers.keepWithin(this::era);
+    peers.handleOnLoop(
+        Confirm.class, ask -> recorder.whenCurrent(() -> completedFuture(answer(ask.known()))));
+    heartbeat.onAnswer(this::check);
+  }
+
+  private int era() {
+    int confirmed = era;
+    long newestTerm = Math.max(heartbeat.term(), recorder.term());
+    return ReplicatedLog.era(newestTerm) > confirmed ? Peers.UNSURE : confirmed;
+  }
+
+  private Confirmed answer(Lineage known) {
+    Ledger ledger = recorder.ledger();
+    return new Confirmed(
+        known.exposureId() <= ledger.lastDecided() && ledger.register().continues(known),
+        recorder.term(),
+        ledger.register().lineage(ledger.lastDecided()));
+  }
+
+  private void check() {
+    if (heartbeat.marks().lastDecided() < heardDecided) {
+      confirmedTerm = 0;
+    }
+    heardDecided = heartbeat.marks().lastDecided();
+    int leader = heartbeat.leader();
+    if (heartbeat.term() != confirmedTerm && awaited.add(leader)) {
+      Lineage known = decided.lineage();
+      Futures.listen(
+          loop,
+          peers.call(leader, new Confirm(known), REPLY_LIMIT),
+          reply -> {
+            awaited.remove(leader);
+            confirmed(known, reply);
+          },
+          _ -> awaited.remove(leader));
+    }
+  }
+
+  private void confirmed(Lineage known, Confirmed reply) {
+    if (!reply.continues()) {
+      throw new BadInput(
+          ("this node holds exposures, up to %d, that the log has lost. Bring back the newer log,"
+                  + " or send the same exposures to the other nodes again, and then start it. Or"
+                  + " move its 'shards' folder away, and it will copy them from its peers.")
+              .formatted(known.exposureId()));
+    }
+    int newEra = ReplicatedLog.era(reply.term());
+    // What the node has learnt since it asked may be from the old era, so it must ask again.
+    if (newEra == era || decided.lineage().equals(known)) {
+      era = newEra;
+      confirmedTerm = reply.term();
+      if (!decided.isKnown()) {
+        decided.begin(reply.decided());
+      }
+    }
+  }
+}
