@@ -103,7 +103,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     return inSession(session -> call.apply(session.inbound()));
   }
 
-  private Optional<Session> session() {
+  Optional<Session> session() {
     return Optional.ofNullable(started).flatMap(it -> it.keeper().session());
   }
 

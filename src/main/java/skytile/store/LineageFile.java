@@ -26,8 +26,11 @@ final class LineageFile {
   Lineage read() {
     return disk.read(FILE)
         .filter(bytes -> bytes.length == CHECKED_BYTES + Integer.BYTES)
+        .filter(
+            bytes ->
+                ByteBuffer.wrap(bytes).getInt(CHECKED_BYTES)
+                    == Checksum.of(bytes, 0, CHECKED_BYTES))
         .map(ByteBuffer::wrap)
-        .filter(in -> in.getInt(CHECKED_BYTES) == Checksum.of(in.array(), 0, CHECKED_BYTES))
         .map(in -> new Lineage(in.getLong(4), in.getLong(12)))
         .orElse(Lineage.NONE);
   }

@@ -31,6 +31,25 @@ class LeadTest {
     }
   }
 
+  /** A leader that steps down holds this lock, and waits five seconds for its replicators. */
+  @Test
+  void aReplicatorThatHearsOfAHigherTermDoesNotWaitForTheServersLock() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      Node old = voters.leader();
+      synchronized (old.log().session().orElseThrow().division()) {
+        for (int other : voters.others(old.id())) {
+          voters.cut(old.id(), other);
+        }
+        voters.await("another leader", () -> voters.leader().id() != old.id());
+        voters.heal();
+        int sent = voters.heartbeatsFrom(old.id());
+        voters.await("its replicators to go on", () -> voters.heartbeatsFrom(old.id()) > sent + 30);
+      }
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
   @Test
   void electionsRestartNoLog() throws IOException {
     try (Voters voters = new Voters(root, 3)) {

@@ -1,5 +1,6 @@
 package skytile.raft;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -51,6 +52,7 @@ final class Voters implements AutoCloseable {
       new ConcurrentHashMap<>();
   private final Set<Link> cut = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> bytesASecond = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> heartbeats = new ConcurrentHashMap<>();
   private final Map<Long, String> applied = new ConcurrentHashMap<>();
   private final List<String> acknowledged = new CopyOnWriteArrayList<>();
 
@@ -148,6 +150,10 @@ final class Voters implements AutoCloseable {
   /** Delays each message to or from the node by its size, so that heartbeats still pass. */
   void slow(int id, long rate) {
     bytesASecond.put(id, rate);
+  }
+
+  int heartbeatsFrom(int id) {
+    return heartbeats.getOrDefault(id, 0);
   }
 
   /** How often the node has been let in. */
@@ -271,6 +277,9 @@ final class Voters implements AutoCloseable {
       @Override
       public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
         int to = port / 10;
+        if (new String(request, 2, request[1], US_ASCII).equals("Heartbeat")) {
+          heartbeats.merge(self, 1, Integer::sum);
+        }
         var receiver = listening.get(to);
         if (receiver == null || !handler.equals(listening.get(self))) {
           return Futures.unavailable("refused");
