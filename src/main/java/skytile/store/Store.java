@@ -1,8 +1,8 @@
 package skytile.store;
 
 import java.util.List;
-import skytile.exposure.LightCurves;
 import java.util.function.Supplier;
+import skytile.exposure.LightCurves;
 import skytile.ledger.Lineage;
 
 /** The shard replicas on one node's disk. Calls block. */

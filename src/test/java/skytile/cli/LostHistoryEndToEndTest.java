@@ -74,10 +74,7 @@ class LostHistoryEndToEndTest {
       cluster.restart(2);
       try (Client admin =
           new Client(cluster.endpoints().only(2).withToken(cluster.local().adminToken()))) {
-        await(
-            "the order",
-            () ->
-                admin.post("/v1/admin/go-on", "text/plain", new byte[0], PATIENCE).status() == 200);
+        await("the order", () -> admin.post("/v1/admin/go-on", PATIENCE).status() == 200);
       }
       save(cluster, 2, 2, 30);
       assertThat(positions(cluster, 2, 2)).containsExactly(30.0);

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import skytile.cluster.Member;
 import skytile.node.RealWorld;
+import skytile.wire.Envelope;
 import skytile.world.Futures;
 import skytile.world.Network;
 import skytile.world.World;
@@ -159,7 +160,7 @@ final class Voters implements AutoCloseable {
   /** How often the node has been let in. */
   long starts(int id) throws IOException {
     byte[] owner = Files.readAllBytes(folder(id).resolve("voter"));
-    return Checked.decode(LogFolder.Owner.class, owner).orElseThrow().starts();
+    return Envelope.decode(LogFolder.Owner.class, owner, "voter").orElseThrow().starts();
   }
 
   /** Waits until some node is stopped, and gives the reason. */
