@@ -105,7 +105,7 @@ class LostHistoryEndToEndTest {
     List<Object> found = new ArrayList<>();
     try (Client client = new Client(cluster.endpoints().only(node));
         AlertStream stream = client.alerts(Subscription.range(id, id).givingUpAfter(PATIENCE))) {
-      for (Optional<StreamEvent> next; (next = stream.next()).isPresent(); ) {
+      for (Optional<StreamEvent> next = stream.next(); next.isPresent(); next = stream.next()) {
         if (next.get() instanceof StreamEvent.Alert alert) {
           found.add(((GenericRecord) alert.decode().get("detection")).get("ra"));
         }
