@@ -53,6 +53,7 @@ final class Replicator extends LogAppenderBase {
   private final long term;
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
   private final Map<Long, CompletableFuture<?>> open = new HashMap<>();
+  private long nextIndex;
   private long calls;
   private long round;
   private boolean probing = true;
@@ -70,7 +71,17 @@ final class Replicator extends LogAppenderBase {
     this.follower = info;
     this.node = Protos.node(info.getId());
     this.term = server.getInfo().getCurrentTerm();
+    this.nextIndex = server.getRaftLog().getNextIndex();
+    unpinCache();
     info.setAttemptedToInstallSnapshot(); // or Ratis never counts a new voter as caught up
+  }
+
+  /**
+   * Ratis frees what it has cached past a follower's next index one segment at a time, and falls
+   * behind, so a follower that is dead or slow would fill the heap. It is told of no such index.
+   */
+  private void unpinCache() {
+    follower.setNextIndex(Long.MAX_VALUE);
   }
 
   /** The last quorum read after whose start this follower still took this node for its leader. */
@@ -107,7 +118,7 @@ final class Replicator extends LogAppenderBase {
       beat();
       while (System.nanoTime() - resumeNanos >= 0
           && open.size() < (probing ? 1 : WINDOW_CALLS)
-          && (probing || hasAppendEntries())) {
+          && (probing || nextIndex < getRaftLog().getNextIndex())) {
         sendEntries();
         beat();
       }
@@ -144,17 +155,17 @@ final class Replicator extends LogAppenderBase {
   }
 
   private void sendEntries() {
-    long first = follower.getNextIndex();
+    long first = nextIndex;
     Optional<Position> previous = session.positionAt(first - 1);
     if (previous.isEmpty()) {
       restartRound();
-      follower.setNextIndex(session.base().index() + 1);
+      nextIndex = session.base().index() + 1;
       return;
     }
     List<LogEntryProto> entries = probing ? List.of() : readFrom(first);
     long last = first - 1 + entries.size();
     var reply = call(new Calls.Entries(self(), request(previous, entries)), ENTRIES_PATIENCE);
-    follower.setNextIndex(last + 1);
+    nextIndex = last + 1;
     long sentIn = round;
     onReply(
         reply,
@@ -197,19 +208,20 @@ final class Replicator extends LogAppenderBase {
 
   /** Steps back ever faster over entries that differ, but never into the follower's commits. */
   private void mismatch(AppendEntriesReplyProto reply) {
-    long guess = Math.min(reply.getNextIndex(), follower.getNextIndex() - stepBack);
+    long guess = Math.min(reply.getNextIndex(), nextIndex - stepBack);
     long next = Math.max(guess, reply.getFollowerCommit() + 1);
-    boolean stuck = probing && next >= follower.getNextIndex();
+    boolean stuck = probing && next >= nextIndex;
     stepBack = Math.min(2 * stepBack, 1 << 20);
     restartRound();
     if (next <= follower.getMatchIndex()) {
       follower.setSnapshotIndex(-1); // the only way to lower the match
+      unpinCache();
+      nextIndex = 0;
       toldCommit = 0;
     }
     long base = session.base().index();
-    boolean triedBase = follower.getNextIndex() <= base + 1 || reply.getNextIndex() <= base;
-    follower.setNextIndex(
-        Math.clamp(next, base + 1, Math.max(base + 1, getRaftLog().getNextIndex())));
+    boolean triedBase = nextIndex <= base + 1 || reply.getNextIndex() <= base;
+    nextIndex = Math.clamp(next, base + 1, Math.max(base + 1, getRaftLog().getNextIndex()));
     if (next <= base && triedBase) {
       sendSnapshot();
     } else if (stuck) {

@@ -50,6 +50,24 @@ class LeadTest {
     }
   }
 
+  /** Ratis frees every cached segment below the least of these, and falls behind with the rest. */
+  @Test
+  void aFollowerThatIsAwayKeepsNoSegmentInTheLeadersMemory() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(voters.others(voters.leader().id())[0]);
+      voters.save("first", 10);
+      long last = voters.save("second", 10);
+
+      Session leader = voters.leader().log().session().orElseThrow();
+      assertThat(
+              LongStream.of(leader.division().getInfo().getFollowerNextIndices())
+                  .min()
+                  .orElseThrow())
+          .isGreaterThanOrEqualTo(last);
+    }
+  }
+
   @Test
   void electionsRestartNoLog() throws IOException {
     try (Voters voters = new Voters(root, 3)) {
