@@ -27,8 +27,7 @@ class SlowLeaderTest {
             .collect(Collectors.joining("", "ra,dec,flux,fluxErr\n", ""));
     UploadReader.Part table =
         UploadReader.Part.whole(UploadFormat.CSV, ByteBuffer.wrap(rows.getBytes(UTF_8)));
-    Exposure large =
-        UploadReader.read(new Heading(1, 61_000, Band.values()[0]), List.of(table)).whole();
+    Exposure large = UploadReader.read(new Heading(1, 61_000, Band.R), List.of(table)).whole();
 
     LongStream.iterate(1, seed -> seed + 1)
         .mapToObj(seed -> new Site(new Timeline(seed)))

@@ -1,0 +1,85 @@
+# Reading the code against what it relies on
+
+## The durable core
+
+Read: `raft`, `rejoin`, `ledger`, `feed`, `tile`, `control`, `store`, `transport`, the data folder and `FolderDisk`.
+They were held against the parts of Ratis 3.3.0's source that deal with the segment cache, the log's writer, stepping
+down and the follower's timer. Netty and the file system were judged from their known contracts, not from their source.
+No way was found to lose an acknowledged exposure within the stated faults. Figures are from a shared machine with a
+load average of 60 to 130.
+
+### A dead follower filled the leader's heap
+
+The limit of six cached segments is only the point at which Ratis starts to evict. Segments below every follower's next
+index go all at once. The others go one for each signal, and a signal is lost unless the evicting thread is waiting for
+it. Each new segment and each read that misses the cache adds one and sends one signal, so every lost signal costs
+16 MB for as long as the follower is away. With one of three voters stopped, 1 MiB entries and three threads reading old
+ones, as a backlog does:
+
+| log written | segments cached before | after |
+| --- | --- | --- |
+| 162 MiB | 9 | 3 |
+| 402 MiB | 25 | 2 |
+| 802 MiB | 51, which is all of them | 3 |
+
+Moving a silent follower's index to the end would not have covered a slow one. So the replicator keeps the index to
+itself, and Ratis evicts on a leader as it does on a follower.
+
+### Tiles ahead of the log
+
+"Every read names the exposure that it needs" is safe only while an id keeps its meaning. After a `go-on` that loses
+entries, or when a single voter boots with an older log, a tile at exposure 2 would answer for a new exposure 2 with the
+old one. It would also propose objects that no longer exist, even if no id is used again.
+
+| option | why not |
+| --- | --- |
+| At the start, compare each shard's position with the log's | Blind once the log has passed that position again |
+| A digest in each manifest | Changes the stored format, and the loader and every copy must carry it |
+| Roll the tiles back | They may be the last copy of acknowledged exposures, which is for an operator to give up |
+| Only check when a new leader is heard | A node that was paused or cut off is asked for tiles before it hears |
+
+Chosen: a running digest of the register (`Lineage`). A node's shards never pass the lineage that it knows, and that is
+written to one file before any manifest. `Continuity` holds it against a quorum read, and stops the node on a mismatch.
+For the last row of the table, `go-on` moves the term to the next thousand million, an era, and `Peers` refuses calls
+between eras. That needed no new entry in the log. A flush costs one more small synced file.
+
+A voter that ran on behind a cut, with commits that were given up, was a second fault. Ratis never cuts back past its
+commit index, so it refused the new leader for ever and said nothing. It now stops, and follows after a restart.
+
+### A leader on a slow link
+
+There were two ways to stall, and heartbeats passed in both.
+
+- **Entries do not get out.** Ratis hands over only to a follower that holds every entry, which is the very thing that is
+  slow, so the leader steps down. Its wait after stepping down applies only to a lost majority, and the old leader has
+  the longest log, so we hold back its requests for votes for five seconds. A leader cannot tell its own link from slow
+  followers, and if all are slow, leaders that keep stepping down would commit nothing. So each does it once, and not
+  again until a calm minute (`Drag`).
+- **The exposure does not get in.** The log is then idle, and the leader sees nothing. The node that forwards the
+  exposure says so after four seconds, and the leader hands over if it really has not arrived (`SlowSaves`).
+
+Both are tested on made-up links, and neither on a real one that is capped.
+
+### One shard stopped all upkeep
+
+A round of flushes ended only when each of its shards had succeeded. One shard that always failed kept the rest from ever
+being flushed again, and the node stopped following at its bound on memory. Failures now wait for the next round.
+
+### A real full disk
+
+Three nodes on one tmpfs of 600 MB, with exposures of 20,000 detections. It was filled three times, leaving 0, 7 and
+20 MB, and all nodes were restarted once while it was full. Each time the PUT that did not fit got 503 after 10 to 12 s, and
+each node said that its disk was full. The next PUT was saved within two seconds of freeing the space. A replay gave
+540,000 alerts for the 27 acknowledged exposures, which is all of them. Nothing needed mending.
+
+### Read, and left
+
+None of these was provoked.
+
+- After a failed `fsync`, Linux may mark the pages clean. The log restarts, reads its last entries from the page cache
+  and counts them as synced. A power cut then leaves that one voter with a damaged log, which the guard handles.
+- A running node keeps a map whose entry `go-on` gave up, and passes it on, until all nodes restart.
+- A missing or damaged `lineage` file counts as no history, so that node's shards are not checked at that start.
+- A loss without `go-on`, as when older folders are put under most voters, starts no era. A node that ran on stops only
+  once it hears the leader.
+- The hand-over from a slow disk is tested as a rule on indexes, and not on a slow disk.
