@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.exposure.Ids;
+import skytile.filter.Filter;
 import skytile.http.BodyReader;
 import skytile.http.Call;
 import skytile.http.HttpError;
@@ -34,6 +35,7 @@ public final class StreamRoutes {
   private static final double MAX_MJD = 1e6;
 
   private final Streams streams;
+  private final SideLane sideLane = new SideLane();
   private final FilterDesk filters = new FilterDesk();
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
 
@@ -63,10 +65,11 @@ public final class StreamRoutes {
               parts,
               filter -> open(new Selection(bounds, share, filter, history)));
     }
+    boolean isCostly = subscription.selection().filter().filter(Filter::isCostly).isPresent();
     return new Response.Streamed(
         format.mediaType(),
         Map.of("Skytile-From", Long.toString(subscription.start().from())),
-        body -> BlockWriter.connect(subscription, format, body));
+        body -> BlockWriter.connect(subscription, format, isCostly ? sideLane.take(body) : body));
   }
 
   private Subscription open(Selection selection) {

@@ -26,6 +26,7 @@ import net.sf.jsqlparser.schema.Column;
 import skytile.alert.AlertColumns;
 import skytile.filter.Term.Condition;
 import skytile.filter.Term.Literal;
+import skytile.filter.Term.Real;
 import skytile.filter.Term.Text;
 import skytile.filter.Term.Whole;
 import skytile.world.BadInput;
@@ -34,6 +35,8 @@ import skytile.world.BadInput;
 final class Compiler {
   /** Bounds the passes over a batch. BETWEEN and IN may make several for one operator. */
   static final int MAX_STEPS = 1024;
+
+  private static final int USUAL_STEPS = 64;
 
   private static final AlertColumns NO_FIELDS = AlertColumns.of(Map.of(), Map.of(), 1);
   private static final Map<String, Arithmetic> ARITHMETIC =
@@ -50,6 +53,7 @@ final class Compiler {
 
   private final WhereText text;
   private int steps;
+  private boolean hasRealRemainder;
   private int fieldsRead;
   private int character = 1;
 
@@ -64,6 +68,11 @@ final class Compiler {
     } catch (BadInput e) {
       throw text.mistake(character, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Of what was compiled. One remainder of real numbers can cost as much as a thousand sums. */
+  boolean isCostly() {
+    return steps > USUAL_STEPS || hasRealRemainder;
   }
 
   private Condition condition(Expression node) {
@@ -145,7 +154,9 @@ final class Compiler {
         throw new BadInput("databases differ on which bit operator comes first. Add parentheses");
       }
     }
-    return Typing.arithmetic(operator, left, right);
+    Term result = Typing.arithmetic(operator, left, right);
+    hasRealRemainder |= operator == Arithmetic.REMAINDER && result instanceof Real;
+    return result;
   }
 
   private static Arithmetic operator(BinaryExpression binary) {

@@ -11,6 +11,11 @@ public interface Filter {
   /** About how much heap this filter holds. */
   long memoryBytes();
 
+  /** Whether it takes many times as long as usual filters do. */
+  default boolean isCostly() {
+    return false;
+  }
+
   /** Passes what both pass. */
   default Filter and(Filter other) {
     Filter first = this;
@@ -22,6 +27,11 @@ public interface Filter {
           passing.and(other.passing(alerts));
         }
         return passing;
+      }
+
+      @Override
+      public boolean isCostly() {
+        return first.isCostly() || other.isCostly();
       }
 
       @Override

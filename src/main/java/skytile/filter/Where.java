@@ -11,8 +11,10 @@ public final class Where implements Filter {
 
   private final Condition condition;
   private final int length;
+  private final boolean isCostly;
 
-  private Where(Condition condition, int length) {
+  private Where(Condition condition, int length, boolean isCostly) {
+    this.isCostly = isCostly;
     this.condition = condition;
     this.length = length;
   }
@@ -23,12 +25,19 @@ public final class Where implements Filter {
    * @throws skytile.world.BadInput with the place of the mistake, and a remedy
    */
   public static Where parse(String text) {
-    return new Where(new Compiler(new WhereText(text)).compile(), text.length());
+    Compiler compiler = new Compiler(new WhereText(text));
+    Condition condition = compiler.compile();
+    return new Where(condition, text.length(), compiler.isCostly());
   }
 
   @Override
   public BitSet passing(AlertColumns alerts) {
     return alerts.size() == 0 ? new BitSet() : condition.truth().apply(alerts).yes();
+  }
+
+  @Override
+  public boolean isCostly() {
+    return isCostly;
   }
 
   @Override

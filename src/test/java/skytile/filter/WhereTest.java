@@ -21,6 +21,15 @@ class WhereTest {
   private static final long[] IDS = ALERTS.longs(AlertField.OBJECT_ID);
 
   @Test
+  void longConditionsAndRealRemaindersAreCostly() {
+    Where usual =
+        Where.parse("snr > 10 AND objectId % 2 = 0 AND alertId IN (" + "1,".repeat(500) + "2)");
+    assertThat(usual.isCostly()).isFalse();
+    assertThat(Where.parse("flux+".repeat(100) + "1 > 0").isCostly()).isTrue();
+    assertThat(usual.and(Where.parse("flux * 1e300 % 1e-300 > 0")).isCostly()).isTrue();
+  }
+
+  @Test
   void agreesWithAPlainEvaluator() {
     for (int seed = 0; seed < 4000; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
