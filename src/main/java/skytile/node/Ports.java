@@ -19,7 +19,7 @@ public final class Ports {
   private static final int HIGHEST = 32_000;
 
   /** One of a node's ports that nothing uses, so holding it open can mark the others as taken. */
-  private static final int SPARE = 8;
+  private static final int SPARE = 7;
 
   private static final Queue<ServerSocket> CLAIMS = new ConcurrentLinkedQueue<>();
 
