@@ -39,7 +39,7 @@ groups:
           summary: The backlog is past half of the bound at which exposures are refused.
 
       - alert: SkytileKafkaStopped
-        expr: max(skytile_kafka_state{state="publishing"}) == 0
+        expr: max(skytile_kafka_stopped) == 1
         for: 30s
         labels: {severity: page}
         annotations:

@@ -1,5 +1,7 @@
 """The libraries that astronomers already have, without this package."""
 
+from contextlib import closing
+
 import confluent_kafka
 import fastavro
 import pytest
@@ -29,6 +31,16 @@ def test_pyvo_runs_a_cone_search(cluster):
     assert {int(found) for found in table["objectId"]} == {objects[ids[0]], objects[ids[1]]}
 
 
+def partition_ends(cluster):
+    """Past the last commit too, whose marks may still be on their way to the partitions."""
+    access = {"bootstrap.servers": cluster.described["kafka"], "group.id": "ends"}
+    with closing(confluent_kafka.Consumer(access | {"isolation.level": "read_uncommitted"})) as raw:
+        return {
+            i: raw.get_watermark_offsets(confluent_kafka.TopicPartition("alerts", i))[1]
+            for i in raw.list_topics("alerts").topics["alerts"].partitions
+        }
+
+
 def test_confluent_kafka_reads_what_the_stream_gives_though_the_publisher_is_killed(cluster):
     for _ in range(3):
         cluster.save(field(11, 4000))
@@ -52,8 +64,8 @@ def test_confluent_kafka_reads_what_the_stream_gives_though_the_publisher_is_kil
         }
     )
     consumer.subscribe(["alerts"])
-    got, ended = [], set()
-    while len(ended) < 8:
+    got, ends = [], partition_ends(cluster)
+    while ends:
         try:
             if (message := consumer.poll(1)) is not None:
                 assert message.key() == message.value()["objectId"]
@@ -61,7 +73,9 @@ def test_confluent_kafka_reads_what_the_stream_gives_though_the_publisher_is_kil
         except confluent_kafka.error.ConsumeError as error:
             if error.code != confluent_kafka.KafkaError._PARTITION_EOF:
                 raise
-            ended.add(error.kafka_message.partition())
+            partition, offset = error.kafka_message.partition(), error.kafka_message.offset()
+            if offset >= ends.get(partition, 0):
+                ends.pop(partition, None)
     consumer.close()
 
     def by_object(alerts):

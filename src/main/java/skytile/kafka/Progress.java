@@ -147,6 +147,10 @@ final class Progress {
     status = new KafkaStatus(state, problem, status.topics());
   }
 
+  synchronized boolean isStopped() {
+    return isOnDuty && status.state() != State.PUBLISHING;
+  }
+
   private synchronized boolean isIn(State state) {
     return isOnDuty && status.state() == state;
   }

@@ -66,6 +66,11 @@ public final class Publisher {
         .exceptionally(why -> KafkaStatus.waiting(String.valueOf(Futures.cause(why).getMessage())));
   }
 
+  /** Whether this node should be publishing, and is not. */
+  public boolean isStopped() {
+    return progress.isStopped();
+  }
+
   private void run() {
     while (true) {
       if (leads()) {

@@ -16,6 +16,7 @@ import skytile.feed.Status;
 import skytile.feed.Survey;
 import skytile.http.Response;
 import skytile.http.Route;
+import skytile.kafka.Publisher;
 import skytile.settings.Setting;
 import skytile.settings.Settings;
 import skytile.stream.Streams;
@@ -39,7 +40,8 @@ final class Meters {
       Settings settings,
       Scheduler loop,
       Survey survey,
-      Streams streams) {
+      Streams streams,
+      Optional<Publisher> publisher) {
     this.registry = registry;
     this.promise = new PromiseWatch(registry);
     this.self = settings.nodeId();
@@ -66,6 +68,7 @@ final class Meters {
     leaderGauge("shards.degraded", all -> all.tiles().degraded());
     leaderGauge("shards.unavailable", all -> all.tiles().unavailable());
     gauge("streams.open", streams::openStreams);
+    gauge("kafka.stopped", () -> publisher.filter(Publisher::isStopped).isPresent() ? 1 : 0);
     gauge("disk.free.bytes", disk::getUsableSpace);
     gauge("disk.size.bytes", disk::getTotalSpace);
     loop.execute(() -> loop.every(PERIOD, this::refresh));

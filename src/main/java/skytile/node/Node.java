@@ -131,7 +131,8 @@ final class Node {
     return Stream.of(
             new Health(settings.nodeId(), world.loop(), survey, warm, publisher).routes(),
             List.of(
-                new Meters(registry, settings, world.loop(), survey, services.streams()).route()),
+                new Meters(registry, settings, world.loop(), survey, services.streams(), publisher)
+                    .route()),
             new MemberRoutes(survey).routes(),
             BackupRoutes.routes(survey, services.replicas()),
             List.of(RejoinRoute.of(log)),

@@ -91,6 +91,7 @@ class KafkaEndToEndTest {
           .containsExactlyElementsOf(first.keySet().stream().limit(before).toList());
     }
     awaitMetric("skytile_kafka_state{state=\"halted\"} 1.0");
+    awaitMetric("skytile_kafka_stopped 1.0");
     assertThat(get("/readyz").status()).isEqualTo(200);
     assertThat(kafka.cluster().local().kafkaProblem().orElseThrow()).contains("halted");
     assertThat(Files.readAllLines(kafka.cluster().local().node(0).logFile()))

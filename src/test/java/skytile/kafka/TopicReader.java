@@ -25,11 +25,13 @@ import skytile.client.Subscription;
 final class TopicReader implements AutoCloseable {
   private static final byte[] FRAME = {0, 0, 0, 0, 1};
 
+  private final Map<String, Object> access;
   private final KafkaConsumer<Long, byte[]> consumer;
   private final Map<Long, List<ByteBuffer>> byObject = new TreeMap<>();
   private final Map<Long, Integer> partitionOfObject = new HashMap<>();
 
   TopicReader(Map<String, ?> access, String topic) {
+    this.access = Map.copyOf(access);
     consumer = consumer(access, topic);
   }
 
@@ -50,16 +52,23 @@ final class TopicReader implements AutoCloseable {
     return consumer;
   }
 
-  /** Reads all that is committed, and gives each object's alerts in the order that they came. */
+  /**
+   * Reads all that is committed, and gives each object's alerts in the order that they came. A
+   * commit returns before its marks reach the partitions, so it reads to their very ends, which
+   * only a consumer of uncommitted records is told.
+   */
   Map<Long, List<ByteBuffer>> read() {
-    consumer
-        .endOffsets(consumer.assignment())
-        .forEach(
-            (partition, end) -> {
-              while (consumer.position(partition) < end) {
-                consumer.poll(Duration.ofMillis(100)).forEach(this::add);
-              }
-            });
+    long deadline = System.nanoTime() + KafkaCluster.PATIENCE.toNanos();
+    try (var all = new KafkaConsumer<>(access, new LongDeserializer(), new LongDeserializer())) {
+      all.endOffsets(consumer.assignment())
+          .forEach(
+              (partition, end) -> {
+                while (consumer.position(partition) < end) {
+                  assertThat(deadline - System.nanoTime()).as("reading %s", partition).isPositive();
+                  consumer.poll(Duration.ofMillis(100)).forEach(this::add);
+                }
+              });
+    }
     return byObject;
   }
 
