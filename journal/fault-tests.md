@@ -87,3 +87,10 @@ election. The nodes' logs, from a repeat, said otherwise: the test had flipped b
 before their scrubs came round, and then killed all three and restarted those two. Only the dead node still had the last
 entries, so waiting for it was right. The test now demands that a running node finds and mends its rot before the next
 fault. Its seed, load, order of faults and limits are as they were.
+
+**A second look at that change found it right, but not quite as strict.** Every assertion and limit is unchanged, the order of
+faults is drawn before the first is dealt, and the demand to mend within 90 s is new. The first form asked for progress
+where the promises say wait. But it also, by accident, let rot stand in two logs through a later crash, and the new form
+never does; `RandomFaultsTest` spoils one voter at a time. `RejoinTest.twoRottenVotersWaitForTheSoundOne` now deals that case
+on purpose: no leader without the sound voter, and nothing lost with it. With that, the two are as strict. The new wait also
+ends if a trim takes the rotten segment, so it shows that the rot is gone, not that the scrub found it; `RejoinTest` shows that.

@@ -44,10 +44,17 @@ final class Selections {
     return mistakes;
   }
 
+  static Path file(Path record, String stream) {
+    return record.resolve("streams").resolve(stream + ".avro");
+  }
+
   private static List<List<Long>> select(
       Path record, String stream, List<Predicate<GenericRecord>> tests) throws IOException {
     List<List<Long>> ids = tests.stream().<List<Long>>map(_ -> new ArrayList<>()).toList();
-    Path file = record.resolve("streams").resolve(stream + ".avro");
+    Path file = file(record, stream);
+    if (!Files.exists(file)) {
+      return ids; // a stream's file is made at its first alert
+    }
     try (var alerts =
         new DataFileStream<>(Files.newInputStream(file), new GenericDatumReader<GenericRecord>())) {
       for (GenericRecord alert = null; alerts.hasNext(); ) {

@@ -3,6 +3,10 @@ package skytile.faults;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import skytile.client.Endpoints;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
@@ -11,8 +15,8 @@ import skytile.telescope.Uploads;
 /**
  * Puts a new cluster under a full-size load while somebody else deals it faults, and judges the
  * record. One exposure in twelve is crowded. The arguments are the cluster's folder, a folder for
- * the record, a seed, and the milliseconds between exposures. It ends once the record's folder has
- * a file named {@code stop}.
+ * the record, a seed, and the milliseconds between exposures. A fifth names the Kafka brokers, if
+ * the cluster publishes to any. It ends once the record's folder has a file named {@code stop}.
  */
 public final class Soak {
   private Soak() {}
@@ -24,6 +28,8 @@ public final class Soak {
         new SimulatedSurvey(
             new SurveyPlan(Long.parseLong(arguments[2]), 40_000, 24, 2, 24, 3, false));
     Duration cadence = Duration.ofMillis(Long.parseLong(arguments[3]));
+    Optional<KafkaWitness> kafka =
+        Arrays.stream(arguments).skip(4).findFirst().map(KafkaWitness::new);
     Observatory.Verdict verdict;
     try (Observatory observatory =
         new Observatory(
@@ -34,18 +40,23 @@ public final class Soak {
       }
       verdict = observatory.finish();
     }
-    System.out.println("exposure,sentMillis,savedMillis,waitSeconds");
+    List<String> broken = new ArrayList<>(verdict.broken());
+    if (kafka.isPresent()) {
+      broken.addAll(kafka.get().mistakes(Selections.file(record, Selections.FULL)));
+    }
+    System.out.println("exposure,sentMillis,savedMillis,waitSeconds,kafkaWaitSeconds");
     for (Observatory.Receipt receipt : verdict.receipts()) {
       System.out.printf(
-          "%d,%d,%d,%s%n",
+          "%d,%d,%d,%s,%s%n",
           receipt.exposureId(),
           receipt.sent().toEpochMilli(),
           receipt.saved().toEpochMilli(),
-          verdict.audit().waitSeconds().get(receipt.exposureId()));
+          verdict.audit().waitSeconds().get(receipt.exposureId()),
+          kafka.map(it -> "" + it.waitSeconds(receipt)).orElse(""));
     }
     System.out.printf(
-        "%s%n%,d look-ups answered; broken: %s%n",
-        verdict.audit(), verdict.lookUps(), verdict.broken());
-    System.exit(verdict.broken().isEmpty() ? 0 : 1);
+        "%s%n%,d look-ups answered, %,d alerts read from Kafka; broken: %s%n",
+        verdict.audit(), verdict.lookUps(), kafka.map(KafkaWitness::alerts).orElse(0L), broken);
+    System.exit(broken.isEmpty() ? 0 : 1);
   }
 }

@@ -22,7 +22,7 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 
 /** A stock read_committed consumer of one topic, from its start. */
-final class TopicReader implements AutoCloseable {
+public final class TopicReader implements AutoCloseable {
   private static final byte[] FRAME = {0, 0, 0, 0, 1};
 
   private final Map<String, Object> access;
@@ -35,7 +35,7 @@ final class TopicReader implements AutoCloseable {
     consumer = consumer(access, topic);
   }
 
-  static KafkaConsumer<Long, byte[]> consumer(Map<String, ?> access, String topic) {
+  public static KafkaConsumer<Long, byte[]> consumer(Map<String, ?> access, String topic) {
     Map<String, Object> properties = new HashMap<>(access);
     properties.put("isolation.level", "read_committed");
     properties.put("auto.offset.reset", "none");

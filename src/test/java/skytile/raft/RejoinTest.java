@@ -174,6 +174,23 @@ class RejoinTest {
   }
 
   @Test
+  void twoRottenVotersWaitForTheSoundOne() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.save("rots twice", 100_000);
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(0, 1, 2);
+      for (int id = 0; id < 2; id++) {
+        Voters.flip(voters.segments(id).getFirst(), 50_000);
+        voters.start(id);
+      }
+
+      voters.assertNoLeader();
+      voters.start(2);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  @Test
   void aSingleVoterCutsATornWriteButNeverWhatItAcknowledged() throws IOException {
     try (Voters voters = new Voters(root, 1)) {
       voters.save("kept", 100_000);
