@@ -8,11 +8,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +38,7 @@ final class Topics implements AutoCloseable {
   Map<String, TopicDescription> provide() throws ExecutionException, InterruptedException {
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     Set<String> existing = admin.listTopics().names().get();
-    int replicas = Math.min(REPLICAS, admin.describeCluster().nodes().get().size());
+    int replicas = Math.min(REPLICAS, brokers());
     List<NewTopic> missing =
         Stream.concat(names.stream(), Stream.of(Positions.TOPIC))
             .filter(name -> !existing.contains(name))
@@ -64,6 +66,19 @@ final class Topics implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+  }
+
+  /** Those that are down count too, or a topic made in an outage would stay short of replicas. */
+  private int brokers() throws ExecutionException, InterruptedException {
+    try {
+      DescribeClusterOptions all = new DescribeClusterOptions().includeFencedBrokers(true);
+      return admin.describeCluster(all).nodes().get().size();
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof UnsupportedVersionException) {
+        return admin.describeCluster().nodes().get().size(); // all that Kafka 3 tells
+      }
+      throw failure;
+    }
   }
 
   private List<Long> ends(Stream<TopicPartition> partitions)
