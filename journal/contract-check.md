@@ -1,8 +1,8 @@
-# Checking the contract from outside
+# Checking the public interface from outside
 
 ## The problem
 
-Every test so far was written by the author of the code under it. This check used only the public interface, with stock
+Every test so far was written together with the code under it. This check used only the public interface, with stock
 clients, against real clusters on a machine that other work shared (load 60 to 140 on 32 cores). Figures are single runs.
 
 ## What held
