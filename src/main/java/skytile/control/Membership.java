@@ -34,10 +34,13 @@ public final class Membership {
                 .formatted(other.id(), other.host(), other.port()));
       }
     }
-    List<Member> members =
-        Stream.concat(others(map, member.id()).stream(), Stream.of(member))
-            .sorted(Comparator.comparingInt(Member::id))
-            .toList();
+    return Stream.concat(others(map, member.id()).stream(), Stream.of(member))
+        .sorted(Comparator.comparingInt(Member::id))
+        .toList();
+  }
+
+  /** Even a node with no shard yet may be the one that another's shards are about to move to. */
+  private static void requireEnoughHolders(ClusterMap map, List<Member> members) {
     long holders = members.stream().filter(Member::holdsTiles).count();
     if (holders < map.charter().replicas()
         && holders < map.members().stream().filter(Member::holdsTiles).count()) {
@@ -45,7 +48,6 @@ public final class Membership {
           "%d nodes cannot hold %d replicas of each tile; add a node first"
               .formatted(holders, map.charter().replicas()));
     }
-    return members;
   }
 
   private static List<Member> without(ClusterMap map, int node) {
@@ -65,6 +67,7 @@ public final class Membership {
         () -> {
           ClusterMap map = map();
           List<Member> members = edit.apply(map);
+          requireEnoughHolders(map, members);
           return recorder
               .record(
                   new Command.Remap(
