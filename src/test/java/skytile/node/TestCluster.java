@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import skytile.client.Client;
 import skytile.client.Endpoints;
@@ -65,8 +66,27 @@ public final class TestCluster implements AutoCloseable {
     resume(cluster.node(id));
   }
 
+  /** Returns once every thread has stopped: one that is in a system call finishes it first. */
   public static void pause(LocalProcess process) throws IOException, InterruptedException {
     signal("STOP", process);
+    Path threads = Path.of("/proc/" + process.process().orElseThrow().pid() + "/task");
+    while (!allStopped(threads)) {
+      Thread.sleep(1);
+    }
+  }
+
+  private static boolean allStopped(Path threads) throws IOException {
+    try (Stream<Path> each = Files.list(threads)) {
+      return each.allMatch(TestCluster::isStoppedOrGone);
+    }
+  }
+
+  private static boolean isStoppedOrGone(Path thread) {
+    try {
+      return Files.readString(thread.resolve("status")).contains("State:\tT");
+    } catch (IOException gone) {
+      return true;
+    }
   }
 
   public static void resume(LocalProcess process) throws IOException, InterruptedException {
