@@ -22,9 +22,20 @@ On its first run 87 of 100 seeds failed. The simulated clocks start at any value
 heartbeat compared the clock with a field that started at 0, so a node with a negative clock never reported. Linux
 would never have shown it. We spent a while suspecting the model log.
 
+Later it found two more, both real:
+
+- **A shard that failed to open stayed shut.** Opening had come to sync the folder, so a passing disk error could make it
+  fail. The replica was then marked as damaged, and on a lone node waited for a copy that nobody could give. It is opened
+  again now. Seeds 114 and 157 showed it.
+- **Two nodes left for three replicas.** One seed in 100,000, number 41528, drained one of four nodes and 0.3 s later dropped
+  another, which had no shard yet and so looked free to go. The check that enough nodes remain stood only in the request
+  that drains. It now covers every change of members.
+
+With that fix, seeds 1,000 to 100,999 all passed, in seven minutes on 25 threads.
+
 ## Can it fail?
 
-It then passed 4,300 seeds straight, which made us doubt it. We planted bugs, and ran 300 seeds against each.
+After the first fix it passed 4,300 seeds straight, which made us doubt it. We planted bugs, and ran 300 seeds against each.
 
 | planted bug | seeds that failed | first sign |
 | --- | --- | --- |
