@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import skytile.settings.Address;
 import skytile.settings.Settings;
@@ -22,6 +24,9 @@ public final class Ports {
   private static final int SPARE = 7;
 
   private static final Queue<ServerSocket> CLAIMS = new ConcurrentLinkedQueue<>();
+
+  private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(3);
+  private static final Duration POLL = Duration.ofMillis(25);
 
   private Ports() {}
 
@@ -50,13 +55,21 @@ public final class Ports {
     }
   }
 
+  /** Waits a moment, because a dying process lets go of its pid file before its ports. */
   public static void requireFree(String user, InetSocketAddress address) {
-    try {
-      bind(address);
-    } catch (IOException e) {
-      throw new BadInput(
-          "%s cannot listen on %s port %d: %s"
-              .formatted(user, address.getHostString(), address.getPort(), e.getMessage()));
+    long deadlineNanos = System.nanoTime() + TIME_TO_CLOSE.toNanos();
+    while (true) {
+      try {
+        bind(address);
+        return;
+      } catch (IOException e) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new BadInput(
+              "%s cannot listen on %s port %d: %s"
+                  .formatted(user, address.getHostString(), address.getPort(), e.getMessage()));
+        }
+        LockSupport.parkNanos(POLL.toNanos());
+      }
     }
   }
 
