@@ -46,10 +46,32 @@ survey whose ids have gaps. So a gap is refused only where neither the files nor
 | it parses, and text ends with a line end | the cut falls between rows |
 | a marker, or a rename | the writer has to be changed |
 
-Only the last is proof, but demanding it would make a plain `cp` into the folder do nothing. The default asks for the first three
-together, and `--markers` for the last. What passes wrongly is a writer that is closed or unseen, and pauses for over 2 s between whole
-rows; the wait has since become 20 s for a file that was not renamed into place (contract-check.md). Open writers are found by asking for a read lease, one system call about the file itself, and not by searching every process's
-descriptors.
+Only the last is proof. We first took the other three together, so that a plain `cp` would work, with a wait of 2 s and then of
+20 s (contract-check.md). Either way a writer that closed its file between rows and paused had its exposure saved short, for good. A
+`cp` that waits with a message costs a `touch`, so quiet now counts only with `--settle`. A quiet `NAME.part` was likewise taken for
+abandoned and overtaken, and now holds the queue. Parquet and VOTable prove their own end. FITS does not: `fits.append` adds an
+extension to a valid file, as `>>` adds a member to a gzip file.
+
+Open writers are found by asking for a read lease, one system call about the file itself, and not by searching every process's
+descriptors. Renames were first read from Java's watch service, as a creation with no write after it. That also describes a hard link to
+a growing file, it counts `chmod` as a write, and it keeps 512 events. The watcher now calls inotify, which names a rename as such.
+Renames within a subfolder are not counted: its watch could only be added after its first files may have come, so the same writer
+would pass on one night and wait on the next.
+
+### Renames that nobody saw
+
+| evidence after a restart | wrong when |
+| --- | --- |
+| the change time is past the last write | a paused file had `chmod`, or came by `cp -p`; and it misses a rename in the tick of the last write |
+| a later entry was renamed in | two writers share the folder |
+| the folder's writer has always renamed | another began while the watcher was down |
+| none: ask for markers | never, but each restart would need an operator |
+
+A file that was written and renamed in one tick has the same times as one that was written in place, so no rule both sends every
+backlog and is proof. We ask for the habit, noted before the gap, and with it the times or, for a writer whose renames have been seen
+to leave no trace, a later rename; and for 20 s of quiet, so that no file passes which the old rule held. To pass wrongly, a writer in
+place must first appear during the downtime, pause, and be followed by another's rename. The price is that the backlog of a writer
+that leaves no trace waits for its next exposure.
 
 The watcher's log was first checked against the cluster only at the start and after an outage. A cluster restored from a backup
 while the watcher sat idle would then have been sent the next exposure, overtaking those that it had lost. The log is now checked

@@ -69,9 +69,10 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
       names = "--settle",
       paramLabel = "SECONDS",
       description =
-          "With --watch: how long a file must stay unchanged, unless it was renamed into place or"
-              + " NAME.done exists.")
-  private double settleSeconds = 20;
+          "With --watch: also take a file once it is unchanged for this long. If its writer pauses"
+              + " for longer, the exposure is saved short. Default: wait for a rename or"
+              + " NAME.done.")
+  private @Nullable Double settleSeconds;
 
   @Option(names = "--markers", description = "With --watch: take NAME only once NAME.done exists.")
   private boolean markers;
@@ -88,6 +89,9 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
     Narrator narrator = new Narrator(out(), err());
     if (watch && (dryRun || paths.size() > 1 || !Files.isDirectory(paths.getFirst()))) {
       throw new BadInput("--watch takes one folder that exists, and no --dry-run");
+    }
+    if (settleSeconds != null && !(settleSeconds >= 0 && settleSeconds <= 1e9)) {
+      throw new BadInput("--settle takes a number of seconds, from 0, not " + settleSeconds);
     }
     if (dryRun && !cluster.isGiven()) {
       Ingest.dryRun(paths, options.intake(), Optional.empty(), narrator);
@@ -107,10 +111,13 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
 
   private void watch(Path folder, Client client, Narrator narrator)
       throws IOException, InterruptedException {
-    Duration settle = Duration.ofMillis(Math.round(1000 * settleSeconds));
+    Optional<Duration> settle =
+        Optional.ofNullable(settleSeconds)
+            .map(seconds -> Duration.ofMillis(Math.round(1000 * seconds)));
     Path log = Objects.requireNonNullElse(sentLog, folder.resolve(".skytile-sent"));
-    try (Renames renames = new Renames(folder)) {
-      Readiness readiness = new Readiness(settle, Chips.parse(chips), markers, renames);
+    try (Renames renames = new Renames(folder, Path.of(log + ".seen"))) {
+      Readiness readiness =
+          new Readiness(settle, Chips.parse(chips), markers, renames, System::nanoTime);
       new Watcher(folder, log, options.intake(), readiness, client, narrator).run();
     }
   }

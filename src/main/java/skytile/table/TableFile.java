@@ -8,7 +8,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,8 @@ import skytile.world.BadInput;
 public final class TableFile {
   private static final int MAGIC_BYTES = 64;
   private static final String GZIP = "\u001f\u008b";
+  private static final String PARQUET = "PAR1";
+  private static final String VOTABLE = "(?s)<(\\?xml|!|VOTABLE).*";
   private static final String BYTE_ORDER_MARK = "^\u00ef\u00bb\u00bf";
 
   private TableFile() {}
@@ -40,21 +41,41 @@ public final class TableFile {
     }
   }
 
+  /**
+   * Whether the file is in a format that cannot be read until its writer has ended it: Parquet, by
+   * its footer, and VOTable, by its closing tag. FITS and gzip may always gain another part.
+   */
+  public static boolean marksItsEnd(Path file) throws IOException {
+    String magic = magicOf(Files.newInputStream(file));
+    if (magic.startsWith(GZIP)) {
+      try (InputStream packed = Files.newInputStream(file)) {
+        magic = magicOf(new GZIPInputStream(packed));
+      } catch (ZipException | EOFException cutShort) {
+        return false;
+      }
+    }
+    return magic.startsWith(PARQUET) || magic.matches(VOTABLE);
+  }
+
+  private static String magicOf(InputStream bytes) throws IOException {
+    try (bytes) {
+      String start = new String(bytes.readNBytes(MAGIC_BYTES), ISO_8859_1);
+      return start.startsWith(GZIP) ? GZIP : start.replaceFirst(BYTE_ORDER_MARK, "").stripLeading();
+    }
+  }
+
   private static void read(
       Path file, String name, Mapping mapping, BiConsumer<String, Table> reader)
       throws IOException {
     try (Arena arena = Arena.ofShared();
         FileChannel channel = FileChannel.open(file)) {
       MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-      byte[] start =
-          bytes.asSlice(0, Math.min(MAGIC_BYTES, bytes.byteSize())).toArray(ValueLayout.JAVA_BYTE);
-      String magic = new String(start, ISO_8859_1);
+      String magic = magicOf(new SegmentStream(bytes));
       if (magic.startsWith(GZIP)) {
         readUnpacked(bytes, name, mapping, reader);
         return;
       }
-      List<Table> all =
-          open(file, bytes, magic.replaceFirst(BYTE_ORDER_MARK, "").stripLeading(), mapping);
+      List<Table> all = open(file, bytes, magic, mapping);
       List<Table> wanted =
           all.stream().filter(table -> Binding.hasPositions(table, mapping)).toList();
       if (all.isEmpty()) {
@@ -67,12 +88,11 @@ public final class TableFile {
   }
 
   private static List<Table> open(Path file, MemorySegment bytes, String magic, Mapping mapping) {
-    if (magic.startsWith("PAR1")) {
+    if (magic.startsWith(PARQUET)) {
       return List.of(new ParquetTable(file));
     } else if (magic.startsWith("SIMPLE  =")) {
       return StarFormats.fits(bytes);
-
-    } else if (magic.matches("(?s)<(\\?xml|!|VOTABLE).*")) {
+    } else if (magic.matches(VOTABLE)) {
       return StarFormats.voTable(bytes);
     }
     UploadFormat format = AvroTable.isAvro(bytes) ? UploadFormat.AVRO : UploadFormat.CSV;

@@ -7,11 +7,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 record Arrival(String name, List<Path> paths, Kind kind, boolean done) {
   static final String DONE = ".done";
   static final String SKIP = ".skip";
+
+  private static final Pattern TEMPORARY_ENDING =
+      Pattern.compile("(?i)\\.(tmp|temp|part|partial|filepart)(\\..*)?$");
 
   enum Kind {
     FILE,
@@ -53,15 +56,36 @@ record Arrival(String name, List<Path> paths, Kind kind, boolean done) {
     for (String name : FileNames.inOrder(byName.keySet())) {
       List<Path> paths = byName.getOrDefault(name, List.of());
       boolean done = paths.stream().allMatch(path -> names.contains(FileNames.nameOf(path) + DONE));
-      queue.add(new Arrival(name, paths, kindOf(name, paths.getFirst()), done));
+      Kind kind = kindOf(name, paths.getFirst());
+      // An attempt that was made again, and finished, stands in nobody's way.
+      if (kind != Kind.TEMPORARY
+          || !byName.containsKey(TEMPORARY_ENDING.matcher(name).replaceFirst(""))) {
+        queue.add(new Arrival(name, paths, kind, done));
+      }
     }
     return queue;
   }
 
   static boolean isTemporary(Path path) {
-    return FileNames.nameOf(path)
-        .toLowerCase(Locale.ROOT)
-        .matches(".*\\.(tmp|temp|part|partial|filepart)(\\..*)?");
+    return TEMPORARY_ENDING.matcher(FileNames.nameOf(path)).find();
+  }
+
+  /** Whether this entry of a watched folder is a table or a subfolder, under its final name. */
+  static boolean isSendable(Path entry) {
+    Kind kind = kindOf(FileNames.nameOf(entry), entry);
+    return !FileNames.isHidden(entry) && (kind == Kind.FILE || kind == Kind.CHIPS);
+  }
+
+  static Path markerOf(Path path) {
+    return path.resolveSibling(FileNames.nameOf(path) + DONE);
+  }
+
+  static List<Path> filesOf(Path entry) throws IOException {
+    return Files.isDirectory(entry) ? FileNames.filesBelow(entry) : List.of(entry);
+  }
+
+  static List<Path> tablesAmong(List<Path> files) {
+    return files.stream().filter(file -> FileNames.isTable(file) && !isTemporary(file)).toList();
   }
 
   private static Kind kindOf(String name, Path first) {
@@ -81,13 +105,13 @@ record Arrival(String name, List<Path> paths, Kind kind, boolean done) {
   List<Path> files() throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path path : paths) {
-      files.addAll(Files.isDirectory(path) ? FileNames.filesBelow(path) : List.of(path));
+      files.addAll(filesOf(path));
     }
     return files;
   }
 
   List<Path> tables() throws IOException {
-    return files().stream().filter(file -> FileNames.isTable(file) && !isTemporary(file)).toList();
+    return tablesAmong(files());
   }
 
   /** Changes when any of these is written, replaced, or as a folder gains or loses a file. */

@@ -12,48 +12,70 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import skytile.table.TableFile;
 
-/** Judges whether an arrival is whole, from the looks that it has had at it. For one thread. */
+/**
+ * Judges whether an arrival is finished. That takes evidence for each of its files: a marker, a
+ * rename, or a format that marks its own end. A writer may pause for any time, so quiet is evidence
+ * only where the operator has said how long. For one thread.
+ */
 public final class Readiness {
-  /** For a file that was renamed into place. The events of a write have long come by then. */
+  /** Time for a marker to follow its file, and for a writer to show that it goes on. */
   private static final Duration BRIEFLY = Duration.ofSeconds(1);
+
+  /** The same, where a rename was not seen but inferred. */
+  private static final Duration WARILY = Duration.ofSeconds(20);
 
   /** How an arrival looked, and since when. */
   private record Look(long fingerprint, long sinceNanos) {}
 
-  private final Duration settle;
+  private final Optional<Duration> settle;
   private final BitSet chips;
   private final boolean needsMarker;
   private final Renames renames;
+  private final LongSupplier nanoTime;
   private final Map<String, Look> looks = new HashMap<>();
 
   /**
    * Makes a judge.
    *
-   * @param settle how long files must stay unchanged, unless a marker or a rename says that they
-   *     are whole
+   * @param settle after how long without a change files count as finished, if ever
    * @param chips those that an exposure in chip files must have
    */
-  public Readiness(Duration settle, BitSet chips, boolean needsMarker, Renames renames) {
+  public Readiness(
+      Optional<Duration> settle,
+      BitSet chips,
+      boolean needsMarker,
+      Renames renames,
+      LongSupplier nanoTime) {
     this.renames = renames;
     this.settle = settle;
     this.chips = chips;
     this.needsMarker = needsMarker;
+    this.nanoTime = nanoTime;
   }
 
-  /** Looks at the arrival, and says whether it has stopped changing. */
+  /**
+   * Looks at the arrival, and says whether it has stopped changing for long enough to be judged.
+   */
   boolean isStill(Arrival arrival) throws IOException {
     long fingerprint = Arrival.fingerprint(arrival.files());
     Look look = looks.get(arrival.name());
     if (look == null || look.fingerprint != fingerprint) {
-      look = new Look(fingerprint, System.nanoTime());
-      looks.put(arrival.name(), look);
+      looks.put(arrival.name(), new Look(fingerprint, nanoTime.getAsLong()));
     }
-    long stillNanos = System.nanoTime() - look.sinceNanos;
-    boolean isRenamed = arrival.paths().stream().allMatch(renames::brought);
-    return arrival.done()
-        || stillNanos >= settle.toNanos()
-        || (isRenamed && stillNanos >= BRIEFLY.toNanos());
+    return arrival.done() || hasSettled(arrival) || isStillFor(BRIEFLY, arrival);
+  }
+
+  /** Whether it has been quiet for as long as the operator takes for the end. */
+  boolean hasSettled(Arrival arrival) {
+    return settle.filter(duration -> isStillFor(duration, arrival)).isPresent();
+  }
+
+  private boolean isStillFor(Duration duration, Arrival arrival) {
+    Look look = looks.get(arrival.name());
+    return look != null && nanoTime.getAsLong() - look.sinceNanos >= duration.toNanos();
   }
 
   /** The fingerprint of the arrival's files when they were last looked at. */
@@ -68,9 +90,13 @@ public final class Readiness {
 
   /** What an arrival that has stopped changing is still waiting for. */
   Optional<String> lacks(Arrival arrival) throws IOException {
-    String marker = FileNames.nameOf(arrival.paths().getFirst()) + Arrival.DONE;
     if (needsMarker && !arrival.done()) {
-      return Optional.of("there is no marker " + marker);
+      return Optional.of(
+          arrival.paths().stream()
+              .filter(entry -> !isMarked(entry))
+              .findFirst()
+              .map(entry -> "there is no marker " + FileNames.nameOf(entry) + Arrival.DONE)
+              .orElse("its markers are still coming"));
     }
     List<Path> tables = arrival.tables();
     // A marker beside a folder speaks for all of it; one beside a chip's file, for that file alone.
@@ -87,15 +113,69 @@ public final class Readiness {
     for (Path file : tables) {
       if (Writers.hasWriter(file)) {
         return Optional.of(file + " is open for writing");
-      } else if (!arrival.done() && endsWithinALine(file)) {
+      } else if (!arrival.done() && !isMarked(file) && endsWithinALine(file)) {
         return Optional.of(
-            "%s is empty or ends within a line; if it is whole, create %s".formatted(file, marker));
+            "%s is empty or ends within a line; if it is whole, create %s"
+                .formatted(file, Arrival.markerOf(file)));
       }
     }
-    return tables.isEmpty() ? Optional.of("it holds no table") : Optional.empty();
+    if (tables.isEmpty()) {
+      return Optional.of("it holds no table");
+    }
+    for (Path entry : arrival.paths()) {
+      Optional<String> doubt = hasSettled(arrival) ? Optional.empty() : doubt(arrival, entry);
+      if (doubt.isPresent()) {
+        return doubt;
+      }
+    }
+    return Optional.empty();
   }
 
-  /** Binary formats show by themselves that they are cut, but half a number is still a number. */
+  private Optional<String> doubt(Arrival arrival, Path entry) throws IOException {
+    if (isMarked(entry) || tablesShowTheirEnds(entry)) {
+      return Optional.empty();
+    }
+    String name = FileNames.nameOf(entry);
+    String remedy = "If it is finished, create " + Arrival.markerOf(entry);
+    return switch (renames.of(entry)) {
+      case SEEN -> Optional.empty();
+      case INFERRED ->
+          isStillFor(WARILY, arrival)
+              ? Optional.empty()
+              : Optional.of(
+                  "it came while nobody watched, and goes once it is unchanged for %s s"
+                      .formatted(WARILY.toSeconds()));
+      case AWAITED ->
+          Optional.of(
+              ("%s came while nobody watched, and its times do not show whether it was renamed. It"
+                      + " goes when the writer renames the next one in. %s")
+                  .formatted(name, remedy));
+      case NONE ->
+          Optional.of(
+              settle.isPresent()
+                  ? "it goes once it is unchanged for --settle seconds"
+                  : ("nothing shows that %s is finished: it was not seen to be renamed into the"
+                         + " folder, and its writer may add more. %s%nHave the writer create such"
+                         + " markers, or finish each file or subfolder as NAME.part and then rename"
+                         + " it. If it never pauses for N seconds, run with --settle N.")
+                      .formatted(name, remedy));
+    };
+  }
+
+  private static boolean tablesShowTheirEnds(Path entry) throws IOException {
+    for (Path file : Arrival.tablesAmong(Arrival.filesOf(entry))) {
+      if (!isMarked(file) && !TableFile.marksItsEnd(file)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isMarked(Path path) {
+    return Files.exists(Arrival.markerOf(path));
+  }
+
+  /** Binary formats show a cut within a row, but half a number is still a number. */
   private static boolean endsWithinALine(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       if (channel.size() == 0) {

@@ -105,6 +105,8 @@ public final class Watcher {
           long fingerprint = Arrival.fingerprint(arrival.paths());
           if (!sent.has(arrival, fingerprint)) {
             queue.add(new Waiting(arrival, fingerprint, followsSkip));
+          } else {
+            queue.removeIf(overtaken -> overtaken.arrival.kind() == Arrival.Kind.TEMPORARY);
           }
           followsSkip = false;
         }
@@ -113,6 +115,9 @@ public final class Watcher {
         break;
       }
     }
+    while (!queue.isEmpty() && queue.getLast().arrival.kind() == Arrival.Kind.TEMPORARY) {
+      queue.removeLast(); // It holds nothing up.
+    }
     return queue;
   }
 
@@ -120,8 +125,7 @@ public final class Watcher {
   private boolean take(Waiting waiting) throws IOException, InterruptedException {
     Arrival arrival = waiting.arrival;
     if (arrival.kind() == Arrival.Kind.TEMPORARY) {
-      // One that nobody is writing any more was abandoned, and must not hold the queue for ever.
-      return arrival.files().stream().noneMatch(Writers::hasWriter);
+      return isAbandoned(arrival);
     }
     Optional<String> lack = readiness.lacks(arrival);
     if (lack.isPresent()) {
@@ -147,6 +151,18 @@ public final class Watcher {
               .formatted(arrival.name(), e.getMessage(), Arrival.SKIP));
       return false;
     }
+  }
+
+  private boolean isAbandoned(Arrival temporary) throws IOException {
+    if (readiness.hasSettled(temporary)
+        && temporary.files().stream().noneMatch(Writers::hasWriter)) {
+      return true;
+    }
+    trouble(
+        ("waiting at %s: its writer may yet finish it, and it could not be saved after the later"
+                + " ones. If it was abandoned, delete it, or add %s to its name.")
+            .formatted(temporary.name(), Arrival.SKIP));
+    return false;
   }
 
   private boolean send(Waiting waiting, long seen, Intake now)

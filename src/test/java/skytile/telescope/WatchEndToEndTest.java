@@ -10,8 +10,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +30,7 @@ import skytile.node.TestCluster;
 /** A real watcher process, beside a real node. */
 class WatchEndToEndTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final String SETTLE = "--settle=0.3";
 
   @TempDir Path dir;
   private Path inbox;
@@ -41,7 +44,6 @@ class WatchEndToEndTest {
     inbox = Files.createDirectory(dir.resolve("inbox"));
     cluster = TestCluster.start(dir.resolve("cluster"), 1);
     client = cluster.client();
-    startWatcher();
   }
 
   @AfterEach
@@ -54,6 +56,7 @@ class WatchEndToEndTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void nothingHalfWrittenIsTakenAndNothingIsOvertaken() throws Exception {
+    startWatcher(SETTLE);
     try (OutputStream slow = Files.newOutputStream(inbox.resolve("e1.csv"))) {
       slow.write((HEADER + row(1, 1)).getBytes(UTF_8));
       write(inbox, "e2.csv", HEADER + row(2, 1) + "2,60002,r,2,2,2,2");
@@ -97,13 +100,63 @@ class WatchEndToEndTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void byDefaultAWriterThatPausesIsWaitedForThroughARestart() throws Exception {
+    startWatcher();
+    awaitOutput("watching");
+    Path paused = write(inbox, "e1.csv", HEADER + row(1, 1));
+    for (int chip = 0; chip <= 2; chip++) {
+      write(inbox, "e2/" + chip + ".csv", HEADER + row(2, chip));
+    }
+    Path slow = write(inbox, "e3.csv.part", HEADER + row(3, 1));
+    renameIn(4);
+    awaitOutput("waiting at e1.csv: nothing shows that e1.csv is finished");
+    assertThat(Files.readString(output)).contains("e1.csv.done", "rename", "--settle");
+
+    watcher.destroyForcibly().waitFor();
+    startWatcher();
+    awaitOutput("waiting at e1.csv: nothing shows that e1.csv is finished");
+    Files.writeString(paused, row(1, 2), StandardOpenOption.APPEND);
+    write(inbox, "e1.csv.done", "");
+    awaitOutput("waiting at e2: nothing shows that e2 is finished");
+    Files.writeString(inbox.resolve("e2/1.csv"), row(2, 3), StandardOpenOption.APPEND);
+    write(inbox, "e2.done", "");
+    awaitOutput("waiting at e3.csv.part: its writer may yet finish it");
+    Files.writeString(slow, row(3, 2), StandardOpenOption.APPEND);
+    Files.move(slow, inbox.resolve("e3.csv"));
+    awaitOutput("e4.csv: saved");
+    assertThat(client.exposures(1))
+        .containsExactly(saved(1, 2), saved(2, 4), saved(3, 2), saved(4, 1));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void byDefaultWhatWasRenamedInWhileTheWatcherWasDownIsSent() throws Exception {
+    startWatcher();
+    awaitOutput("watching");
+    renameIn(1);
+    awaitOutput("e1.csv: saved");
+    watcher.destroyForcibly().waitFor();
+    write(inbox, "e2.csv.tmp", "an attempt that was given up");
+    for (int id = 2; id <= 40; id++) {
+      renameIn(id);
+    }
+    startWatcher();
+    awaitOutput("e40.csv: saved");
+    assertThat(client.exposures(1))
+        .hasSize(40)
+        .allSatisfy(each -> assertThat(each).isEqualTo(saved(each.exposureId(), 1)));
+  }
+
+  @Test
   void theWatcherSurvivesItsRestartAndAnOutageOfTheCluster() throws Exception {
+    startWatcher(SETTLE);
     writeWithoutIds(1, 5);
     awaitOutput("n5.csv: saved 1 exposure (id 5)");
     cluster.kill(0);
     writeWithoutIds(6, 45);
     watcher.destroyForcibly().waitFor();
-    startWatcher();
+    startWatcher(SETTLE);
     cluster.restart(0);
     awaitOutput("n10.csv: saved");
     cluster.restart(0);
@@ -114,7 +167,7 @@ class WatchEndToEndTest {
     watcher.destroyForcibly().waitFor();
     Files.delete(inbox.resolve(".skytile-sent"));
     writeWithoutIds(51, 51);
-    startWatcher();
+    startWatcher(SETTLE);
     awaitOutput("n51.csv: saved 1 exposure (id 51)");
     List<SavedExposure> all = client.exposures(1);
     assertThat(all)
@@ -124,6 +177,7 @@ class WatchEndToEndTest {
 
   @Test
   void whatARestoredClusterLacksIsSentAgainBeforeAnythingNew() throws Exception {
+    startWatcher(SETTLE);
     writeWithoutIds(1, 1);
     awaitOutput("n1.csv: saved 1 exposure (id 1)");
     cluster.kill(0);
@@ -149,6 +203,13 @@ class WatchEndToEndTest {
     }
   }
 
+  /** As rsync does, which keeps the time of the original. */
+  private void renameIn(int id) throws IOException {
+    Path finished = write(inbox, ".next", HEADER + row(id, 1));
+    Files.setLastModifiedTime(finished, FileTime.from(Instant.now().minusSeconds(5)));
+    Files.move(finished, inbox.resolve("e" + id + ".csv"));
+  }
+
   private void writeWithoutIds(int first, int last) throws IOException {
     for (int at = first; at <= last; at++) {
       write(inbox, "n" + at + ".csv", HEADER.replace("exposureId", "note") + row(at, 1));
@@ -163,10 +224,11 @@ class WatchEndToEndTest {
     return new SavedExposure(id, 60_000.0 + id, "r", detections);
   }
 
-  private void startWatcher() throws IOException {
+  private void startWatcher(String... options) throws IOException {
     output = Files.createTempFile(dir, "watcher", ".txt");
-    watcher =
-        new ProcessBuilder(
+    List<String> command =
+        new ArrayList<>(
+            List.of(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
@@ -176,8 +238,10 @@ class WatchEndToEndTest {
                 "--watch",
                 inbox.toString(),
                 "--dir=" + dir.resolve("cluster"),
-                "--chips=0-2",
-                "--settle=0.3")
+                "--chips=0-2"));
+    command.addAll(List.of(options));
+    watcher =
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
