@@ -118,9 +118,14 @@ public final class Bench {
     lines.addAll(Figures.figures(which, timings, count, options.client == 0));
     processes.flatMap(Processes::memory).ifPresent(memory -> lines.add("memory: " + memory));
     lines.addAll(lookUpLines);
-    if (which == Case.FAN_OUT) {
-      double floor =
-          0.99 * PlainSockets.seconds(full, Math.toIntExact(timings.get(count / 2).bytes()));
+    if (!which.isContinuous() && processes.isPresent() && full > 0 && options.clients == 1) {
+      Timing middle = timings.get(count / 2);
+      // What the filters and the parts take counts as so many more whole streams.
+      int streams =
+          full
+              + Math.min(1, options.parts)
+              + Math.round((float) middle.selected() / middle.detections());
+      double floor = 0.99 * PlainSockets.seconds(streams, middle.bytes());
       lines.add(
           "plain sockets: %.3f s for 99%% of the same bytes; the median wait is %.2f times that"
               .formatted(floor, Figures.waits(timings).median() / floor));

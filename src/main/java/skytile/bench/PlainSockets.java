@@ -20,12 +20,23 @@ import java.util.concurrent.Future;
  */
 final class PlainSockets {
   private static final int WRITE_BYTES = 1 << 20;
+  private static final int MAX_PAYLOAD_BYTES = 1 << 30;
 
   private PlainSockets() {}
 
-  static double seconds(int readers, int bytes)
+  /** The best of three tries, since this is a floor. */
+  static double seconds(int readers, long bytes)
       throws IOException, InterruptedException, ExecutionException {
-    ByteBuffer payload = ByteBuffer.allocateDirect(bytes);
+    ByteBuffer payload = ByteBuffer.allocateDirect((int) Math.min(bytes, MAX_PAYLOAD_BYTES));
+    double best = Double.POSITIVE_INFINITY;
+    for (int i = 0; i < 3; i++) {
+      best = Math.min(best, seconds(readers, bytes, payload));
+    }
+    return best;
+  }
+
+  private static double seconds(int readers, long bytes, ByteBuffer payload)
+      throws IOException, InterruptedException, ExecutionException {
     List<Callable<Long>> ends = new ArrayList<>();
     try (ServerSocketChannel server = ServerSocketChannel.open();
         ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -34,7 +45,7 @@ final class PlainSockets {
         SocketChannel reader = SocketChannel.open(server.getLocalAddress());
         SocketChannel writer = server.accept();
         ByteBuffer buffer = ByteBuffer.allocateDirect(RawResponse.BUFFER_BYTES);
-        ends.add(() -> write(writer, payload));
+        ends.add(() -> write(writer, bytes, payload));
         ends.add(() -> read(reader, buffer));
       }
       long startNanos = System.nanoTime();
@@ -48,11 +59,14 @@ final class PlainSockets {
     }
   }
 
-  private static long write(SocketChannel socket, ByteBuffer payload) throws IOException {
+  private static long write(SocketChannel socket, long bytes, ByteBuffer payload)
+      throws IOException {
     try (socket) {
-      int sent = 0;
-      while (sent < payload.limit()) {
-        sent += socket.write(payload.slice(sent, Math.min(WRITE_BYTES, payload.limit() - sent)));
+      long sent = 0;
+      while (sent < bytes) {
+        int at = (int) (sent % payload.limit());
+        int length = (int) Math.min(bytes - sent, Math.min(WRITE_BYTES, payload.limit() - at));
+        sent += socket.write(payload.slice(at, length));
       }
       return sent;
     }
