@@ -35,7 +35,17 @@ public final class NodeJvm {
                     + Math.clamp(Integer.highestOneBit(memoryMib / 256), 1, 32)
                     + "m",
                 "-XX:MaxTenuringThreshold=2", // what outlives a request is cached for long
+                // Or the first detection of a new kind would throw compiled code away, and all
+                // cores would then fight over the counters of the profiled code that replaces it.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                // A loop over a batch is called too seldom to leave that code by the usual rule.
+                "-XX:Tier3MinInvocationThreshold=10",
+                "-XX:Tier4MinInvocationThreshold=30",
                 "-XX:+UseTransparentHugePages"));
+    if (settings.get(Setting.WARM_UP)) {
+      all.add("-XX:+AlwaysPreTouch");
+    }
     all.addAll(options);
     all.addAll(settings.get(Setting.JAVA_OPTIONS));
     return command(all, NodeMain.class, settings.file());

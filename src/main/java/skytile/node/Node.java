@@ -40,6 +40,7 @@ import skytile.security.Tls;
 import skytile.settings.Setting;
 import skytile.settings.Settings;
 import skytile.store.SegmentStore;
+import skytile.stream.Streams;
 import skytile.transport.TlsNetwork;
 import skytile.world.BadInput;
 import skytile.world.Disk;
@@ -71,11 +72,6 @@ final class Node {
     Ports.requireFree(settings);
     Preload.requireNoneUnderWay(data);
     Disk shards = new FolderDisk(data.shards());
-    CompletableFuture<Void> warm =
-        settings.get(Setting.WARM_UP)
-            ? CompletableFuture.runAsync(
-                () -> warmUp(data), Thread.ofPlatform().name("warm-up")::start)
-            : CompletableFuture.completedFuture(null);
     Metrics.addRegistry(registry);
     Member self = settings.self();
     world = new RealWorld("", onBug).world();
@@ -87,6 +83,11 @@ final class Node {
             new SegmentStore(shards),
             _ -> log,
             Wiring.services(settings, shards));
+    CompletableFuture<Void> warm =
+        settings.get(Setting.WARM_UP)
+            ? CompletableFuture.runAsync(
+                () -> warmUp(data, services.streams()), Thread.ofPlatform().name("warm-up")::start)
+            : CompletableFuture.completedFuture(null);
     services.start(LoadCheck.start(world, services.survey(), shards));
     publisher =
         kafka.map(
@@ -117,9 +118,11 @@ final class Node {
   }
 
   /** A node that cannot rehearse, as on a full disk, is only slower at first. */
-  private static void warmUp(DataFolder data) {
+  private static void warmUp(DataFolder data, Streams streams) {
+    streams.claimMemory();
     try {
-      LOG.info("warmed up on {} made-up alerts", Rehearsal.play(data.rehearsal()));
+      Rehearsal.play(data.rehearsal(), _ -> {});
+      LOG.info("warmed up");
     } catch (ExecutionException | TimeoutException | InterruptedException | RuntimeException e) {
       LOG.warn("the warm-up was cut short: {}", e.toString());
     }

@@ -3,32 +3,36 @@ package skytile.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import skytile.cluster.Charter;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
 import skytile.control.Controller;
-import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
-import skytile.exposure.Ids;
+import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.store.SegmentStore;
+import skytile.stream.AvroContainer;
+import skytile.stream.BlockWriter;
+import skytile.stream.Outlet;
 import skytile.stream.Selection;
 import skytile.stream.Share;
 import skytile.stream.StreamLimits;
 import skytile.stream.Streams;
-import skytile.stream.Subscriber;
-import skytile.stream.Window;
 import skytile.table.ExposureWriter;
 import skytile.table.UploadFormat;
 import skytile.table.UploadReader;
@@ -37,6 +41,7 @@ import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Futures;
 import skytile.world.Network;
+import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
@@ -44,63 +49,67 @@ import skytile.world.World;
  * role's code before a real exposure needs it. It shares no state, thread or port with the node.
  */
 final class Rehearsal {
-  private static final int EXPOSURES = 8;
-  private static final int DETECTIONS = 25_000;
+  private static final int EXPOSURES = 24;
+  private static final int DETECTIONS = 10_000;
   private static final Duration LIMIT = Duration.ofSeconds(20);
   private static final List<Member> ALONE = List.of(new Member(0, "", 0, "", true));
 
   private final CompletableFuture<Long> bug = new CompletableFuture<>();
   private final long deadlineNanos = System.nanoTime() + LIMIT.toNanos();
 
+  private final List<Where> filters = MadeUpSky.CONDITIONS.stream().map(Where::parse).toList();
+
   private Rehearsal() {}
 
-  /** Returns the number of alerts that came out, and leaves the folder empty. */
-  static long play(Path scratch) throws InterruptedException, ExecutionException, TimeoutException {
+  /**
+   * Leaves the folder empty.
+   *
+   * @param stream is shown each exposure's whole stream
+   */
+  static void play(Path scratch, Consumer<ByteBuf> stream)
+      throws InterruptedException, ExecutionException, TimeoutException {
     Rehearsal rehearsal = new Rehearsal();
     Disk disk = new FolderDisk(scratch);
     disk.list().forEach(disk::delete);
     SegmentStore store = new SegmentStore(disk);
     try (RealWorld threads = new RealWorld("rehearsal-", rehearsal.bug::completeExceptionally)) {
-      return rehearsal.play(threads.world(), store);
+      World world = threads.world();
+      Services node = new Services(world, new NoNetwork(), store, _ -> new LoneLog(), config());
+      node.start();
+      try (Streams _ = node.streams()) {
+        rehearsal.play(world, node, stream);
+      }
     } finally {
       disk.list().forEach(disk::delete);
     }
   }
 
-  private long play(World world, SegmentStore store)
+  private void play(World world, Services node, Consumer<ByteBuf> stream)
       throws InterruptedException, ExecutionException, TimeoutException {
-    Services node = new Services(world, new NoNetwork(), store, _ -> new LoneLog(), config());
-    node.start();
-    try (Streams _ = node.streams()) {
-      return play(world, node);
-    }
-  }
-
-  private long play(World world, Services node)
-      throws InterruptedException, ExecutionException, TimeoutException {
-    long alerts = 0;
     for (int id = 1; id <= EXPOSURES; id++) {
-      Exposure made = madeUp(id);
+      Exposure made = MadeUpSky.exposure(id, DETECTIONS);
       UploadFormat format = id % 2 == 0 ? UploadFormat.CSV : UploadFormat.AVRO;
       UploadReader.Part body =
           UploadReader.Part.whole(format, ByteBuffer.wrap(ExposureWriter.write(format, made)));
       Exposure read =
           UploadReader.read(new Heading(id, made.mjd(), made.band()), List.of(body)).whole();
       await(node.survey().save(read, id - 1, false));
-      Selection.Bounds bounds = Selection.Bounds.between(id, id);
-      alerts += listen(world, node, Selection.all(bounds));
-      String where = "snr > 10 AND nHistory >= 3 AND band = 'r'";
-      listen(
-          world, node, new Selection(bounds, Share.WHOLE, Optional.of(Where.parse(where)), true));
+      List<CompletableFuture<Void>> ends = new ArrayList<>();
+      ends.add(listen(node, id, Optional.empty(), new Drain(world.loop(), stream)));
+      for (Filter filter : filters) {
+        ends.add(listen(node, id, Optional.of(filter), new Drain(world.loop(), _ -> {})));
+      }
+      await(Futures.all(ends));
     }
-    return alerts;
   }
 
-  private long listen(World world, Services node, Selection selection)
+  private CompletableFuture<Void> listen(
+      Services node, long id, Optional<Filter> filter, Drain drain)
       throws InterruptedException, ExecutionException, TimeoutException {
-    Counter counter = new Counter();
-    await(node.streams().open(selection)).deliverTo(counter, world.loop());
-    return await(counter.total);
+    Selection selection =
+        new Selection(Selection.Bounds.between(id, id), Share.WHOLE, filter, true);
+    BlockWriter.connect(await(node.streams().open(selection)), AvroContainer.PLAIN, drain);
+    return drain.closed();
   }
 
   private <T> T await(CompletableFuture<T> step)
@@ -121,51 +130,35 @@ final class Rehearsal {
         StreamLimits.forHeap(64 << 20));
   }
 
-  /** Four fifths of the sources are the same each time, seen with a little scatter. */
-  private static Exposure madeUp(int id) {
-    Random known = new Random(0);
-    Random chance = new Random(id);
-
-    Exposure made =
-        Exposure.blank(id, 61_000 + 9.5 * id, id % 3 == 0 ? Band.G : Band.R, DETECTIONS);
-    for (int row = 0; row < DETECTIONS; row++) {
-      Random place = row % 5 == 0 ? chance : known;
-      made.keys()[row] = Ids.key(row / 1000, row % 1000);
-      made.ra()[row] = 270 + place.nextDouble() + chance.nextGaussian() * 3e-5;
-      made.dec()[row] =
-          -42 + place.nextDouble() + chance.nextGaussian() * 3e-5; // two HEALPix zones
-      made.flux()[row] = (float) chance.nextGaussian(3000, 2000);
-      made.fluxErr()[row] = 200;
+  /** A connection that takes everything at once. */
+  private record Drain(Executor executor, Consumer<ByteBuf> reader, CompletableFuture<Void> closed)
+      implements Outlet {
+    Drain(Executor executor, Consumer<ByteBuf> reader) {
+      this(executor, reader, new CompletableFuture<>());
     }
-    return made;
-  }
-
-  private static final class Counter implements Subscriber {
-    final CompletableFuture<Long> total = new CompletableFuture<>();
-    private long alerts;
 
     @Override
-    public CompletableFuture<?> room() {
+    public ByteBufAllocator allocator() {
+      return ByteBufAllocator.DEFAULT;
+    }
+
+    @Override
+    public CompletableFuture<?> write(List<ByteBuf> buffers) {
+      for (ByteBuf buffer : buffers) {
+        reader.accept(buffer);
+        buffer.release();
+      }
       return completedFuture(true);
     }
 
     @Override
-    public int take(Window window, int from, int to) {
-      alerts += to - from;
-      return to;
+    public void end() {
+      closed.complete(null);
     }
 
     @Override
-    public void completed(long exposureId) {}
-
-    @Override
-    public void ended() {
-      total.complete(alerts);
-    }
-
-    @Override
-    public void failed(Throwable why) {
-      total.completeExceptionally(why);
+    public void abort() {
+      closed.completeExceptionally(new Unavailable("a stream of the rehearsal was cut"));
     }
   }
 

@@ -52,6 +52,11 @@ public final class Streams implements AutoCloseable {
     return owners.objectOf(alertId);
   }
 
+  /** Takes the live cache's memory from the system now, and not while subscribers wait. Blocks. */
+  public void claimMemory() {
+    memory().claim();
+  }
+
   public int openStreams() {
     return places.streams();
   }

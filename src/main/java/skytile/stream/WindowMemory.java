@@ -25,17 +25,32 @@ final class WindowMemory {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong orphanedBytes = new AtomicLong();
 
-  /** Windows leave in the order they came, so the pool would free and clear whole chunks. */
+  /**
+   * All of the budget that nothing else needs. The pool would give whole chunks back, and the first
+   * touch of new memory costs more than building the alerts that fill it.
+   */
   private final Deque<ByteBuf> spare = new ArrayDeque<>();
 
   private final List<Area> lent = new ArrayList<>();
 
   private long lentBytes;
+  private long takenBytes;
   private boolean isClosed;
 
   WindowMemory(int windowBytes, long budgetBytes) {
     this.windowBytes = windowBytes;
     this.budgetBytes = budgetBytes;
+  }
+
+  /** Takes the whole budget from the system now, so that no exposure waits for that. */
+  void claim() {
+    for (long bytes = windowBytes; bytes <= budgetBytes; bytes += windowBytes) {
+      ByteBuf touched = POOL.buffer(windowBytes, windowBytes).setZero(0, windowBytes);
+      synchronized (this) {
+        spare.addLast(touched);
+        trim();
+      }
+    }
   }
 
   /** What is left for the live cache. */
@@ -60,6 +75,7 @@ final class WindowMemory {
 
   /** A buffer for a connection's own copies, from the pool that dropped windows return to. */
   ByteBuf buffer(int length) {
+    trim();
     return POOL.buffer(length);
   }
 
@@ -106,23 +122,23 @@ final class WindowMemory {
   }
 
   Area take(int length) {
-    if (length <= windowBytes / 2 || length > windowBytes) {
-      return new Area(POOL.buffer(length, length));
-    }
+    boolean isUsual = length > windowBytes / 2 && length <= windowBytes;
+    int capacity = isUsual ? windowBytes : length;
     ByteBuf reused;
     synchronized (this) {
       collect();
-      reused = spare.pollLast();
+      reused = isUsual ? spare.pollLast() : null;
+      takenBytes += capacity;
+      trim();
     }
-    return new Area(reused != null ? reused : POOL.buffer(windowBytes, windowBytes));
+    return new Area(reused != null ? reused : POOL.buffer(capacity, capacity));
   }
 
   /** Gives back what it keeps for reuse, and keeps no more. */
   synchronized void close() {
     isClosed = true;
     collect();
-    spare.forEach(ByteBuf::release);
-    spare.clear();
+    trim();
   }
 
   /** Takes back the areas whose slices have all been released. */
@@ -142,12 +158,20 @@ final class WindowMemory {
   }
 
   private void recycle(ByteBuf bytes) {
-    if (!isClosed
-        && bytes.capacity() == windowBytes
-        && spare.size() < budgetBytes / 32 / windowBytes) {
+    takenBytes -= bytes.capacity();
+    if (bytes.capacity() == windowBytes) {
       spare.addLast(bytes);
+      trim();
     } else {
       bytes.release();
+    }
+  }
+
+  /** A full cache still keeps a few spares, for the windows that are on their way. */
+  private synchronized void trim() {
+    long room = Math.max(budgetBytes / 32, budgetBytes - takenBytes - queuedBytes.get());
+    while (spare.size() > (isClosed ? 0 : room / windowBytes)) {
+      spare.removeLast().release();
     }
   }
 }
