@@ -90,7 +90,8 @@ final class Inbound {
             ? Protos.position(TermIndex.valueOf(request.getPreviousLog()))
             : Protos.position(request.getEntries(count - 1));
     CompletableFuture<AppendEntriesReplyProto> reply =
-        append(request).thenCombine(written, (answer, _) -> answer);
+        append(isRepeat(request, end) ? asProbe(request) : request)
+            .thenCombine(written, (answer, _) -> answer);
     written = reply;
     return reply.thenApply(
         answer -> {
@@ -102,6 +103,17 @@ final class Inbound {
           }
           return promised(answer, end);
         });
+  }
+
+  private boolean isRepeat(AppendEntriesRequestProto request, Position end) {
+    return request.getEntriesCount() > 0
+        && session.positionAt(end.index()).equals(Optional.of(end));
+  }
+
+  /** Given entries again, Ratis forgets any later change of the voters that its log still holds. */
+  private static AppendEntriesRequestProto asProbe(AppendEntriesRequestProto request) {
+    TermIndex last = TermIndex.valueOf(request.getEntriesList().getLast());
+    return request.toBuilder().clearEntries().setPreviousLog(last.toProto()).build();
   }
 
   /** Ratis never cuts back past its commit index, and would refuse such a leader for ever. */

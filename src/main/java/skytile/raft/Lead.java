@@ -99,19 +99,33 @@ final class Lead {
         .thenAccept(_ -> {});
   }
 
-  /** Newcomers may not be a majority, which could not elect: they are then added one by one. */
+  /**
+   * Changes one voter at a time, so that every majority of the old shares a member with every
+   * majority of the new. Ratis's joint consensus does not see to that: a leader that is elected
+   * during a change drops the old voters at once.
+   *
+   * <p>Newcomers join first. Then the longest silent leave, so that the rest keep their majority.
+   */
   CompletableFuture<Void> setVoters(List<Voter> wanted) {
     List<Voter> present = Protos.voters(division.getRaftConf().getCurrentPeers());
-    List<Voter> newcomers =
-        wanted.stream()
-            .filter(voter -> present.stream().noneMatch(it -> it.id() == voter.id()))
-            .toList();
-    if (2 * newcomers.size() < wanted.size()) {
+    List<Voter> newcomers = without(wanted, present);
+    List<Voter> leavers = without(present, wanted);
+    if (newcomers.size() + leavers.size() <= 1) {
       return change(wanted);
     }
     List<Voter> between = new ArrayList<>(present);
-    between.add(newcomers.getFirst());
+    if (newcomers.isEmpty()) {
+      between.remove(leavers.stream().max(comparingLong(this::silenceMillis)).orElseThrow());
+    } else {
+      between.add(newcomers.getFirst());
+    }
     return change(between).thenCompose(_ -> setVoters(wanted));
+  }
+
+  private static List<Voter> without(List<Voter> voters, List<Voter> others) {
+    return voters.stream()
+        .filter(voter -> others.stream().noneMatch(it -> it.id() == voter.id()))
+        .toList();
   }
 
   private CompletableFuture<Void> change(List<Voter> voters) {
@@ -161,6 +175,15 @@ final class Lead {
   /** A leader that has just stepped aside has the longest log, and would be elected again. */
   boolean standsAside() {
     return System.nanoTime() - asideUntilNanos < 0;
+  }
+
+  /** Least for this node itself. */
+  private long silenceMillis(Voter voter) {
+    return session.quorum().replicators().stream()
+        .filter(it -> Protos.node(it.getFollowerId()) == voter.id())
+        .mapToLong(Lead::silenceMillis)
+        .findAny()
+        .orElse(-1);
   }
 
   private static long silenceMillis(Replicator replicator) {

@@ -22,14 +22,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import skytile.cluster.Member;
 import skytile.node.RealWorld;
 import skytile.wire.Envelope;
+import skytile.wire.Wire;
 import skytile.world.Futures;
 import skytile.world.Network;
 import skytile.world.World;
@@ -39,6 +42,13 @@ final class Voters implements AutoCloseable {
   record Node(int id, RatisLog log, Copy copy) {}
 
   private record Link(int from, int to) {}
+
+  /** One call, by the simple name of its request. */
+  record Call(int from, int to, String kind, byte[] bytes) {
+    <Q> Q as(Class<Q> type) {
+      return type.cast(Wire.decode(type, bytes, 2 + kind.length() + Integer.BYTES));
+    }
+  }
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -56,6 +66,8 @@ final class Voters implements AutoCloseable {
   private final Map<Integer, Integer> heartbeats = new ConcurrentHashMap<>();
   private final Map<Long, String> applied = new ConcurrentHashMap<>();
   private final List<String> acknowledged = new CopyOnWriteArrayList<>();
+  private volatile Predicate<Call> lost = _ -> false;
+  private volatile Function<Call, Duration> replyDelay = _ -> Duration.ZERO;
 
   Voters(Path root, int count) {
     this.root = root;
@@ -151,6 +163,20 @@ final class Voters implements AutoCloseable {
   /** Delays each message to or from the node by its size, so that heartbeats still pass. */
   void slow(int id, long rate) {
     bytesASecond.put(id, rate);
+  }
+
+  /** Refuses these calls, in place of any that were named before. */
+  void lose(Predicate<Call> calls) {
+    lost = calls;
+  }
+
+  void delayReplies(Function<Call, Duration> delay) {
+    replyDelay = delay;
+  }
+
+  /** Delivers a call once more, and waits for its reply. */
+  void repeat(Call call) {
+    listening.get(call.to()).apply(call.bytes()).join();
   }
 
   int heartbeatsFrom(int id) {
@@ -278,15 +304,17 @@ final class Voters implements AutoCloseable {
       @Override
       public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
         int to = port / 10;
-        if (new String(request, 2, request[1], US_ASCII).equals("Heartbeat")) {
+        Call call = new Call(self, to, new String(request, 2, request[1], US_ASCII), request);
+        if (call.kind().equals("Heartbeat")) {
           heartbeats.merge(self, 1, Integer::sum);
         }
         var receiver = listening.get(to);
-        if (receiver == null || !handler.equals(listening.get(self))) {
+        if (receiver == null || !handler.equals(listening.get(self)) || lost.test(call)) {
           return Futures.unavailable("refused");
         }
         return carry(self, to, request)
             .thenCompose(receiver)
+            .thenCompose(it -> after(replyDelay.apply(call), it))
             .thenCompose(it -> carry(to, self, it));
       }
 
@@ -296,6 +324,13 @@ final class Voters implements AutoCloseable {
         listening.put(self, handler);
       }
     };
+  }
+
+  private static CompletableFuture<byte[]> after(Duration delay, byte[] message) {
+    return delay.isZero()
+        ? CompletableFuture.completedFuture(message)
+        : new CompletableFuture<byte[]>()
+            .completeOnTimeout(message, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private CompletableFuture<byte[]> carry(int from, int to, byte[] message) {
