@@ -39,6 +39,7 @@ final class Keeper implements Inquiry.Subject {
   private volatile @Nullable Session session;
   private volatile @Nullable Standing outside;
   private volatile String waitingFor = "reading the log";
+  private boolean needsPatience;
 
   Keeper(Parts parts, Inquiry inquiry) {
     this.parts = parts;
@@ -132,7 +133,7 @@ final class Keeper implements Inquiry.Subject {
         .set(new Mark(found.identity(), entry.starts(), entry.term(), held, entry.floor()));
     Snapshot base = parts.folder().prepare(found, entry);
     parts.feed().restore(base);
-    Session running = new Session(parts, entry, base);
+    Session running = new Session(parts, entry, base, needsPatience);
     running.start();
     session = running;
     if (stopped || order.get() != null) {
@@ -140,6 +141,7 @@ final class Keeper implements Inquiry.Subject {
     }
     new Watchdog(running, inquiry, this::say).run();
     session = null;
+    needsPatience = running.candidacy().isFruitless();
     Session.Ending ending = running.ending().join();
     if (ending.replacement().isPresent()) {
       parts.folder().replace(ending.replacement());

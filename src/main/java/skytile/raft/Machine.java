@@ -104,6 +104,7 @@ final class Machine extends BaseStateMachine {
    */
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+    session.candidacy().leaderElected();
     if (leader.equals(self.getPeerId()) && session.isBelowFloor()) {
       session.end("this voter may not lead until it has caught up");
       try {

@@ -45,7 +45,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private final Session session;
 
@@ -67,16 +67,27 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     if (session.lead().standsAside()) {
       throw new IOException("this voter leaves the lead to another");
     }
+    if (!request.getPreVote()) {
+      session.candidacy().stoodIn(request.getCandidateTerm());
+    }
     session.promise(request.getCandidateTerm(), Position.NONE);
     return RequestVoteReplyProto.parseFrom(
         call(request.getServerRequest(), new Calls.Vote(request.toByteArray())));
   }
 
+  /**
+   * A failure is given as a refusal. After one that comes at once, Ratis never ends the hand-over,
+   * and goes on leading without taking entries.
+   */
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
-      throws IOException {
-    return StartLeaderElectionReplyProto.parseFrom(
-        call(request.getServerRequest(), new Calls.Stand(request.toByteArray())));
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    try {
+      return StartLeaderElectionReplyProto.parseFrom(
+          call(request.getServerRequest(), new Calls.Stand(request.toByteArray())));
+    } catch (IOException _) {
+      return StartLeaderElectionReplyProto.getDefaultInstance();
+    }
   }
 
   private byte[] call(RaftRpcRequestProto header, Request<byte[]> request) throws IOException {

@@ -24,18 +24,21 @@ final class RatisSettings {
 
   private static final int MAX_PENDING_ENTRIES = 65_536;
 
+  /** Most of the timeouts that are drawn up to this outlast a vote from a slow disk. */
+  private static final long PATIENT_MAX_MILLIS = 6000;
+
   private RatisSettings() {}
 
-  static RaftProperties forFolder(Path folder) {
+  static RaftProperties forFolder(Path folder, boolean patient) {
     RaftProperties p = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
     p.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisRpc.Type.class.getName());
 
     Rpc.setTimeoutMin(p, millis(600));
-    Rpc.setTimeoutMax(p, millis(900));
+    Rpc.setTimeoutMax(p, millis(patient ? PATIENT_MAX_MILLIS : 900));
     // A voter that starts under a live leader only loses a trial vote, so it may ask early.
     Rpc.setFirstElectionTimeoutMin(p, millis(200));
-    Rpc.setFirstElectionTimeoutMax(p, millis(500));
+    Rpc.setFirstElectionTimeoutMax(p, millis(patient ? PATIENT_MAX_MILLIS : 500));
     // A leader that stepped down may be the only voter with the whole log.
     LeaderElection.setLeaderStepDownWaitTime(p, millis(1500));
     // By default the server closes for good after a pause of a minute.

@@ -73,6 +73,7 @@ final class Replicator extends LogAppenderBase {
     this.term = server.getInfo().getCurrentTerm();
     this.nextIndex = server.getRaftLog().getNextIndex();
     unpinCache();
+    info.updateLastRpcResponseTime(); // Ratis counts it silent for an election's timeout already
     info.setAttemptedToInstallSnapshot(); // or Ratis never counts a new voter as caught up
   }
 

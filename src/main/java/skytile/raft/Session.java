@@ -39,6 +39,8 @@ final class Session {
   private final Parts parts;
   private final Verdict.Enter entry;
   private final CompletableFuture<Ending> ending = new CompletableFuture<>();
+  private final Candidacy candidacy = new Candidacy();
+  private final boolean patient;
   private final Machine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -49,7 +51,8 @@ final class Session {
   private @Nullable RaftStorageMetadata syncedVote;
   private int unwrittenTermTicks;
 
-  Session(Parts parts, Verdict.Enter entry, Snapshot base) throws IOException {
+  Session(Parts parts, Verdict.Enter entry, Snapshot base, boolean patient) throws IOException {
+    this.patient = patient;
     this.parts = parts;
     this.entry = entry;
     this.machine = new Machine(this, parts, base);
@@ -59,7 +62,7 @@ final class Session {
             .setServerId(Protos.id(parts.settings().self().id()))
             .setGroup(RaftGroup.valueOf(group, List.of()))
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(RatisSettings.forFolder(parts.folder().ratisRoot()))
+            .setProperties(RatisSettings.forFolder(parts.folder().ratisRoot(), patient))
             .setParameters(new RatisRpc(this).parameters())
             .setStateMachine(machine)
             .build();
@@ -95,6 +98,10 @@ final class Session {
 
   Quorum quorum() {
     return quorum;
+  }
+
+  Candidacy candidacy() {
+    return candidacy;
   }
 
   long term() {
@@ -212,6 +219,9 @@ final class Session {
     if (!division.getInfo().isAlive() || !log().isOpened()) {
       end("Raft has closed itself");
       return;
+    }
+    if (!patient && candidacy.isFruitless()) {
+      end("elections keep running out of time, so they will be given longer");
     }
     boolean unwritten = log().loadMetadata().getTerm() < term();
     unwrittenTermTicks = unwritten ? unwrittenTermTicks + 1 : 0;

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.log.ReplicatedLog;
@@ -80,6 +85,60 @@ class LeadTest {
       voters.assertNothingLost(0, 1, 2);
 
       assertThat(List.of(voters.starts(0), voters.starts(1), voters.starts(2))).isEqualTo(starts);
+    }
+  }
+
+  /** A vote waits for two syncs, and Ratis drops one that comes after its election's timeout. */
+  @Test
+  void aLeaderIsElectedThoughTheVoteThatItNeedsComesFromASlowDisk() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      int old = voters.leader().id();
+      int slow = voters.others(old)[0];
+      voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
+      voters.save("not yet on the slow disk", 10);
+      voters.delayReplies(
+          call -> Duration.ofMillis(call.to() == slow && isBindingVote(call) ? 1500 : 0));
+      voters.stop(old);
+      voters.lose(_ -> false);
+
+      voters.assertNothingLost(voters.others(old));
+    }
+  }
+
+  private static boolean isBindingVote(Voters.Call call) {
+    return call.kind().equals("Vote")
+        && !Protos.parse(RequestVoteRequestProto.parser(), call.as(Calls.Vote.class).request())
+            .getPreVote();
+  }
+
+  /** Ratis refuses appends during a hand-over, and never ends one whose call failed very fast. */
+  @Test
+  void handOversToADeadVoterLeaveTheLeaderTakingEntries() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      Node leader = voters.leader();
+      RaftServer.Division ratis = leader.log().session().orElseThrow().division();
+      long last = ratis.getRaftLog().getLastCommittedIndex();
+      voters.await(
+          "the leader to know that both hold all",
+          () ->
+              LongStream.of(ratis.getInfo().getFollowerMatchIndices()).allMatch(it -> it >= last));
+      int dead = voters.others(leader.id())[0];
+      voters.stop(dead);
+      for (int call = 0; call < 2000; call++) {
+        var impatient =
+            new TransferLeadershipRequest(
+                ClientId.randomId(),
+                ratis.getId(),
+                ratis.getMemberId().getGroupId(),
+                call,
+                Protos.id(dead),
+                1);
+        ratis.getRaftServer().transferLeadershipAsync(impatient).join();
+      }
+
+      voters.assertNothingLost(voters.others(dead));
     }
   }
 
