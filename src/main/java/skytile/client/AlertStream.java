@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +39,7 @@ public final class AlertStream implements AutoCloseable {
   private final Subscription subscription;
   private final Bookmark position;
   private int failures;
+  private String endedBefore = "";
   private @Nullable Container container;
   private volatile @Nullable WatchedInput body;
   private volatile boolean closed;
@@ -61,11 +65,7 @@ public final class AlertStream implements AutoCloseable {
           container = connect();
         }
         if (!ready.addAll(container.nextBlock())) {
-          if (subscription.parameters().keySet().stream()
-              .noneMatch(name -> name.startsWith("until"))) {
-            throw new IOException("an endless stream ended, as it may behind a proxy");
-          }
-          close();
+          judgeEnd(container);
         }
       } catch (IOException e) {
         if (Thread.interrupted()) {
@@ -107,6 +107,25 @@ public final class AlertStream implements AutoCloseable {
     return failures;
   }
 
+  /**
+   * A proxy may pass on a cut as an end. So an end is believed only after the mark of the last
+   * exposure, or once a second connection has ended in the same place.
+   */
+  private void judgeEnd(Container ended) throws IOException {
+    if (ended.isCutShort()
+        || subscription.parameters().keySet().stream()
+            .noneMatch(name -> name.startsWith("until"))) {
+      throw new IOException("it ended too early, as it may behind a proxy");
+    }
+    if (position.isPastUntil() || position.target().equals(endedBefore)) {
+      close();
+    } else {
+      endedBefore = position.target();
+      disconnect();
+      container = null;
+    }
+  }
+
   private void moveOn(IOException cause, int tries, long deadlineNanos)
       throws InterruptedException {
     String what = node() + ": " + cause;
@@ -130,8 +149,7 @@ public final class AlertStream implements AutoCloseable {
   }
 
   private Container connect() throws IOException, InterruptedException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(node().resolve(position.target())).timeout(subscription.silence());
+    HttpRequest.Builder request = HttpRequest.newBuilder(node().resolve(position.target()));
     subscription
         .body()
         .ifPresent(
@@ -139,8 +157,7 @@ public final class AlertStream implements AutoCloseable {
                 request
                     .header("Content-Type", multipart.contentType())
                     .POST(HttpRequest.BodyPublishers.ofByteArray(multipart.bytes())));
-    HttpResponse<InputStream> response =
-        http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+    HttpResponse<InputStream> response = awaitHead(request.build());
     WatchedInput input = new WatchedInput(response.body(), subscription.silence());
     body = input;
     if (response.statusCode() != 200) {
@@ -154,6 +171,23 @@ public final class AlertStream implements AutoCloseable {
     }
     response.headers().firstValueAsLong("Skytile-From").ifPresent(position::startsAt);
     return new Container(input);
+  }
+
+  /** A request's own timeout will not do: from JDK 26 on, it bounds the whole body too. */
+  private HttpResponse<InputStream> awaitHead(HttpRequest request)
+      throws IOException, InterruptedException {
+    var response = http.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream());
+    try {
+      return response.get(subscription.silence().toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (TimeoutException _) {
+      response.cancel(true);
+      throw new IOException("it did not answer in time");
+    } catch (InterruptedException e) {
+      response.cancel(true);
+      throw e;
+    }
   }
 
   private void disconnect() {

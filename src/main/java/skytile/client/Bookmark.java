@@ -37,6 +37,12 @@ public final class Bookmark {
     }
   }
 
+  /** Whether every exposure up to {@code until} is known to be complete. */
+  boolean isPastUntil() {
+    String until = subscription.parameters().get("until");
+    return until != null && afterAlert == 0 && fromExposure > Long.parseLong(until);
+  }
+
   /** The path and query of the rest of the stream. */
   public String target() {
     Map<String, String> query = new TreeMap<>(subscription.parameters());

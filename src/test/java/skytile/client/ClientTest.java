@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,7 +76,7 @@ class ClientTest {
           FakeNode.begin(exchange, 200, Map.of("Skytile-From", "7"), new byte[1]);
           throw new IOException("cut");
         };
-    // The second mark is a heartbeat inside exposure 7. The third pushes it through Avro's buffer.
+    // The later marks are heartbeats inside exposure 7.
     byte[] stalls = stream(progress(6), alert(FIRST), alert(FIRST + 1), progress(6), progress(6));
     cluster(
         cutAtOnce,
@@ -95,6 +96,72 @@ class ClientTest {
     }
     assertThat(nodes.get(2).queries)
         .containsExactly("after=" + (FIRST + 1) + "&progress=true&until=7&where=a");
+  }
+
+  /** As behind a proxy that ends its own answer properly when the node's is cut. */
+  @Test
+  void aStreamWithAnEndLosesAndRepeatsNothingWhereverItsBytesStop() throws Exception {
+    // A block of this alert takes two bytes to state its size.
+    GenericRecord wide = alert(FIRST + 1);
+    wide.put("rest", "x".repeat(100));
+    byte[] whole = stream(alert(FIRST), wide, progress(7));
+    Map<String, byte[]> rests =
+        Map.of(
+            "from=7",
+            whole,
+            "after=" + FIRST,
+            stream(wide, progress(7)),
+            "after=" + (FIRST + 1),
+            stream(progress(7)));
+    AtomicInteger stopAt = new AtomicInteger();
+    HttpHandler node =
+        exchange -> {
+          byte[] rest = rests.get(exchange.getRequestURI().getQuery().split("&", -1)[0]);
+          int length = Math.min(rest.length, stopAt.getAndSet(Integer.MAX_VALUE));
+          FakeNode.answering(200, Map.of(), Arrays.copyOf(rest, length)).handle(exchange);
+        };
+    cluster(node, node);
+
+    for (int bytes = stream().length - 2; bytes < whole.length - 8192; bytes++) {
+      stopAt.set(bytes);
+      try (AlertStream stream = client.alerts(Subscription.range(7, 7))) {
+        assertThat(stream.nextAlerts())
+            .as("stopped after %d bytes", bytes)
+            .extracting(StreamEvent.Alert::alertId)
+            .containsExactly(FIRST, FIRST + 1);
+      }
+    }
+  }
+
+  @Test
+  void anEndThatNoMarkVouchesForIsBelievedOnceNothingMoreComes() throws Exception {
+    AtomicInteger turn = new AtomicInteger();
+    List<byte[]> turns = List.of(stream(alert(FIRST), progress(7)), stream(progress(7)));
+    cluster(
+        exchange ->
+            FakeNode.answering(200, Map.of(), turns.get(turn.getAndIncrement())).handle(exchange));
+
+    try (AlertStream stream = client.alerts(Subscription.range(7, 9))) {
+      assertThat(stream.nextAlerts()).hasSize(1);
+      assertThat(stream.failures()).isZero();
+    }
+    assertThat(nodes.getFirst().queries).endsWith("from=8&progress=true&until=9");
+  }
+
+  @Test
+  void aStreamGetsPastANodeThatNeverAnswers() throws Exception {
+    cluster(SILENT, FakeNode.answering(200, Map.of(), stream(alert(FIRST), progress(7))));
+    Subscription hasty =
+        new Subscription(
+            Map.of("from", "7", "until", "7"),
+            Optional.empty(),
+            0,
+            Duration.ofSeconds(1),
+            PATIENCE);
+
+    try (AlertStream stream = client.alerts(hasty)) {
+      assertThat(stream.nextAlerts()).hasSize(1);
+    }
   }
 
   @Test
