@@ -15,12 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
-import org.junit.jupiter.api.AfterAll;
+import javax.net.ssl.HttpsURLConnection;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
@@ -28,6 +32,8 @@ import skytile.node.TestCluster;
 
 /** A node with little memory, and pile-ups whose alerts are several times its caches. */
 @Timeout(180)
+@ParameterizedClass(name = "https={0}")
+@ValueSource(booleans = {false, true})
 class SlowReadersTest {
   private static final int TWINS = 2000;
   private static final long[] EXPOSURES = {1, 2, 1000, 1001};
@@ -37,9 +43,11 @@ class SlowReadersTest {
   private static TestCluster cluster;
   private final List<HttpURLConnection> open = new ArrayList<>();
 
-  @BeforeAll
-  static void pileUp(@TempDir Path dir) throws Exception {
-    cluster = TestCluster.start(dir, 1, Map.of("memory-mib", "1024"));
+  @Parameter private boolean https;
+
+  @BeforeParameterizedClassInvocation
+  static void pileUp(boolean https, @TempDir Path dir) throws Exception {
+    cluster = TestCluster.start(dir, 1, Map.of("memory-mib", "1024", "https", "" + https));
     byte[] csv = ("ra,dec,flux,fluxErr\n" + "10,20,300,40\n".repeat(TWINS)).getBytes(US_ASCII);
     try (Client client = cluster.client()) {
       long previous = 0;
@@ -57,7 +65,7 @@ class SlowReadersTest {
     open.forEach(HttpURLConnection::disconnect);
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation(injectArguments = false)
   static void stop() throws IOException {
     cluster.close();
   }
@@ -76,6 +84,19 @@ class SlowReadersTest {
     assertThat(drain(connect("from=1000&until=1000")).bytes()).isGreaterThan(prompt.bytes() / 2);
     assertThat(drain(open.get(0))).isEqualTo(prompt);
     assertThat(drain(open.get(98))).isEqualTo(prompt);
+  }
+
+  /** They share their windows, but encryption gives each a copy of its own. */
+  @Test
+  void readersThatStallAtOnePlaceHoldNobodyUpAndLoseNothing() throws IOException {
+    String query = "from=1001&until=1001";
+    for (int i = 0; i < 400; i++) {
+      open.add(connect(query));
+    }
+    Sum prompt = drain(connect(query));
+    assertThat(prompt.bytes()).isGreaterThan(3L * TWINS * TWINS * 38);
+    assertThat(drain(open.getFirst())).isEqualTo(prompt);
+    assertThat(drain(open.getLast())).isEqualTo(prompt);
   }
 
   @Test
@@ -98,6 +119,9 @@ class SlowReadersTest {
   private static HttpURLConnection connect(String query) throws IOException {
     URI target = cluster.endpoints().nodes().getFirst().resolve("/v1/alerts?" + query);
     HttpURLConnection connection = (HttpURLConnection) target.toURL().openConnection();
+    if (connection instanceof HttpsURLConnection secured) {
+      secured.setSSLSocketFactory(cluster.endpoints().tls().getSocketFactory());
+    }
     assertThat(connection.getResponseCode()).isIn(200, 503);
     return connection;
   }
