@@ -99,7 +99,8 @@ public final class Bench {
 
     reference.run();
     Verifier verifier = reference.get();
-    List<Timing> timings = check(rounds, new Checker(client, script, interests, verifier));
+    int node = options.client * client.endpoints().nodes().size() / options.clients;
+    List<Timing> timings = check(rounds, new Checker(client, script, interests, verifier, node));
     out.println(verifier.findings());
 
     List<String> lines = new ArrayList<>();

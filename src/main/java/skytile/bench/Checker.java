@@ -38,9 +38,15 @@ final class Checker {
   private final Script script;
   private final List<Interest> interests;
   private final Verifier verifier;
+  private final int node;
 
-  /** The verifier must know every exposure before the first round's. */
-  Checker(Client client, Script script, List<Interest> interests, Verifier verifier) {
+  /**
+   * The verifier must know every exposure before the first round's.
+   *
+   * @param node where to read exposures again, so that several clients can each use another
+   */
+  Checker(Client client, Script script, List<Interest> interests, Verifier verifier, int node) {
+    this.node = node;
     this.client = client;
     this.script = script;
     this.interests = interests;
@@ -100,15 +106,12 @@ final class Checker {
     Verifier.Subscriber whole =
         replay(
             id,
-            new Interest.Everything(),
             (alerts, seen) -> {
               due.entrySet().parallelStream()
-                  .filter(each -> !(each.getKey() instanceof Interest.Part))
                   .forEach(each -> add(each.getKey(), alerts, seen, each.getValue()));
               seen.stream().mapToLong(Seen::nHistory).filter(n -> n > 0).forEach(histories);
             });
     verifier.expectAll(List.of(whole), id, id);
-    checkParts(id, due);
     verifier.forget(id);
 
     long heldNanos = receipt.savedNanos();
@@ -142,30 +145,12 @@ final class Checker {
     return timing;
   }
 
-  /** Every part is read again, also those that other clients hold: only all can be complete. */
-  private void checkParts(long id, Map<Interest, Tally> due)
-      throws InterruptedException, ExecutionException {
-    int count =
-        interests.stream().mapToInt(i -> i instanceof Interest.Part p ? p.of() : 0).max().orElse(0);
-    List<Verifier.Subscriber> parts = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
-      Interest part = new Interest.Part(index, count);
-      Tally tally = due.computeIfAbsent(part, _ -> new Tally());
-      parts.add(replay(id, part, (alerts, seen) -> add(part, alerts, seen, tally)));
-    }
-    if (count > 0) {
-      verifier.expectAll(parts, id, id);
-    }
-  }
-
   private Verifier.Subscriber replay(
-      long id, Interest interest, BiConsumer<List<StreamEvent.Alert>, List<Seen>> reader)
+      long id, BiConsumer<List<StreamEvent.Alert>, List<Seen>> reader)
       throws InterruptedException, ExecutionException {
-    Verifier.Subscriber subscriber = verifier.subscriber("replay " + interest.query(), false);
-    Subscription again = Subscription.range(id, id).givingUpAfter(Duration.ofMinutes(1));
-    for (Map.Entry<String, String> each : interest.query().entrySet()) {
-      again = again.with(each.getKey(), each.getValue());
-    }
+    Verifier.Subscriber subscriber = verifier.subscriber("the replay", false);
+    Subscription again =
+        Subscription.range(id, id).startingOn(node).givingUpAfter(Duration.ofMinutes(1));
     try (ExecutorService fetcher = Executors.newSingleThreadExecutor();
         AlertStream stream = client.alerts(again)) {
       for (var batch = stream.nextAlerts(); !batch.isEmpty(); ) {
@@ -180,7 +165,7 @@ final class Checker {
   private static void add(
       Interest interest, List<StreamEvent.Alert> alerts, List<Seen> seen, Tally due) {
     IntStream.range(0, alerts.size())
-        .filter(i -> !(interest instanceof Interest.Filter f) || f.selects().test(seen.get(i)))
+        .filter(i -> interest.selects(seen.get(i)))
         .forEach(i -> due.addAlert(ByteBuffer.wrap(alerts.get(i).bytes())));
   }
 

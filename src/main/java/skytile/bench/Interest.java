@@ -1,5 +1,6 @@
 package skytile.bench;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,7 +16,15 @@ import skytile.verify.Seen;
 sealed interface Interest {
   Map<String, String> query();
 
+  /** The same as plain code, to check the server by. */
+  boolean selects(Seen alert);
+
   record Everything() implements Interest {
+    @Override
+    public boolean selects(Seen alert) {
+      return true;
+    }
+
     @Override
     public Map<String, String> query() {
       return Map.of();
@@ -23,14 +32,24 @@ sealed interface Interest {
   }
 
   record Part(int index, int of) implements Interest {
+    /** Any hash gives just one index below {@code of}, so the parts are disjoint and complete. */
+    @Override
+    public boolean selects(Seen alert) {
+      return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(alert.objectId()), of) == index;
+    }
+
     @Override
     public Map<String, String> query() {
       return Map.of("part", index + "/" + of);
     }
   }
 
-  /** A condition twice over: for the server, and as plain code to check the server by. */
-  record Filter(String where, Predicate<Seen> selects) implements Interest {
+  record Filter(String where, Predicate<Seen> condition) implements Interest {
+    @Override
+    public boolean selects(Seen alert) {
+      return condition.test(alert);
+    }
+
     @Override
     public Map<String, String> query() {
       return Map.of("where", where);

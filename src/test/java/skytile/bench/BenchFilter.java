@@ -10,7 +10,7 @@ public record BenchFilter(String where, Predicate<Seen> selects) {
   public static List<BenchFilter> mix(int count, Exposure sample, long seed) {
     return Interest.mix(0, 0, count, sample, seed).stream()
         .map(Interest.Filter.class::cast)
-        .map(filter -> new BenchFilter(filter.where(), filter.selects()))
+        .map(filter -> new BenchFilter(filter.where(), filter.condition()))
         .toList();
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,13 +33,17 @@ class CheckerEndToEndTest {
       Round round = new Stage(client, Optional.empty(), options, interests).play(bill);
 
       Verifier verifier = Checker.knowing(script, script.lastOfPast(), 2);
-      Timing timing = new Checker(client, script, interests, verifier).check(round).getFirst();
+      Timing timing = new Checker(client, script, interests, verifier, 0).check(round).getFirst();
       assertThat(verifier.findings().broken()).as("%s", verifier.findings()).isEmpty();
       assertThat(timing.detections()).isEqualTo(800);
       assertThat(timing.matches()).isEqualTo(640);
       assertThat(timing.history() / timing.matches()).isBetween(52L, 68L);
       assertThat(timing.selected()).isBetween(12 * 3L, 12 * 20L);
       assertThat(verifier.objects()).isBetween(4150, 4160);
+
+      List<Interest> partsSwapped = new ArrayList<>(interests);
+      Collections.swap(partsSwapped, 1, 2);
+      assertThat(broken(client, script, partsSwapped, round)).contains(Promise.ONE_ALERT);
 
       round.tallies().getFirst().add(ByteBuffer.allocate(1));
       assertThat(broken(client, script, interests, round)).containsExactly(Promise.REDELIVERY);
@@ -49,7 +55,7 @@ class CheckerEndToEndTest {
   private static Set<Promise> broken(
       Client client, Script script, List<Interest> interests, Round round) throws Exception {
     Verifier verifier = Checker.knowing(script, script.lastOfPast(), 2);
-    new Checker(client, script, interests, verifier).check(round);
+    new Checker(client, script, interests, verifier, 0).check(round);
     return verifier.findings().broken();
   }
 }
