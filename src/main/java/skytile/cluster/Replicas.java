@@ -70,6 +70,13 @@ public final class Replicas {
         .thenApply(List::getFirst);
   }
 
+  /** The share of the shards that this node can read without the network, from 0 to 1. */
+  public double localShare() {
+    return map.get()
+        .map(known -> (double) known.shardsOf(peers.self()).size() / known.charter().shards())
+        .orElse(0.0);
+  }
+
   private List<Integer> spread(List<Integer> voters) {
     List<Integer> rotated = new ArrayList<>(voters);
     Collections.rotate(rotated, peers.self());

@@ -1,6 +1,7 @@
 package skytile.filter;
 
 import java.util.BitSet;
+import java.util.Optional;
 import skytile.alert.AlertColumns;
 
 /** Chooses alerts by their scalar fields. Immutable, and safe on any thread. */
@@ -14,6 +15,11 @@ public interface Filter {
   /** Whether it takes many times as long as usual filters do. */
   default boolean isCostly() {
     return false;
+  }
+
+  /** A {@link Where} text that passes the same, if it is short and cheap enough to hand around. */
+  default Optional<String> portable() {
+    return Optional.empty();
   }
 
   /** Passes what both pass. */

@@ -1,6 +1,7 @@
 package skytile.filter;
 
 import java.util.BitSet;
+import java.util.Optional;
 import skytile.alert.AlertColumns;
 import skytile.filter.Term.Condition;
 
@@ -9,14 +10,16 @@ public final class Where implements Filter {
   /** A generous bound: a term takes a few small objects, and at least two characters. */
   private static final int BYTES_PER_CHARACTER = 64;
 
+  private static final int MAX_PORTABLE_LENGTH = 1024;
+
   private final Condition condition;
-  private final int length;
+  private final String text;
   private final boolean isCostly;
 
-  private Where(Condition condition, int length, boolean isCostly) {
+  private Where(Condition condition, String text, boolean isCostly) {
     this.isCostly = isCostly;
     this.condition = condition;
-    this.length = length;
+    this.text = text;
   }
 
   /**
@@ -27,7 +30,7 @@ public final class Where implements Filter {
   public static Where parse(String text) {
     Compiler compiler = new Compiler(new WhereText(text));
     Condition condition = compiler.compile();
-    return new Where(condition, text.length(), compiler.isCostly());
+    return new Where(condition, text, compiler.isCostly());
   }
 
   @Override
@@ -41,7 +44,12 @@ public final class Where implements Filter {
   }
 
   @Override
+  public Optional<String> portable() {
+    return isCostly || text.length() > MAX_PORTABLE_LENGTH ? Optional.empty() : Optional.of(text);
+  }
+
+  @Override
   public long memoryBytes() {
-    return (long) BYTES_PER_CHARACTER * length;
+    return (long) BYTES_PER_CHARACTER * text.length();
   }
 }

@@ -6,12 +6,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import skytile.alert.AlertColumns;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
+import skytile.filter.Where;
 import skytile.sky.SortedIds;
 import skytile.store.ShardStore;
 import skytile.store.Visit;
@@ -28,6 +31,10 @@ public final class AlertSource {
   public record ListAlerts(List<Integer> shards, long first, long last, Share share, boolean live)
       implements Request<List<Rows>> {}
 
+  /** Lists only the alerts that pass at least one of some {@code where} conditions. */
+  public record SiftAlerts(ListAlerts among, int recipe, List<String> conditions)
+      implements Request<List<Rows>> {}
+
   public record BuildAlerts(List<Order> orders, int recipe, boolean history, boolean live)
       implements Request<List<Built>> {}
 
@@ -38,7 +45,14 @@ public final class AlertSource {
 
   public record Built(int shard, Alerts alerts) {}
 
+  private record Listing(int shard, long first, long last, Share share) {}
+
+  private static final long LISTING_CACHE_BYTES = 8 << 20;
   private static final long LIGHT_CACHE_BYTES = 32 << 20;
+  private static final long COLUMN_CACHE_BYTES = 64 << 20;
+
+  /** An alert's fields, and all that filters may derive from them. */
+  private static final long COLUMN_ROW_BYTES = 320;
 
   private final World world;
   private final Shards shards;
@@ -52,20 +66,37 @@ public final class AlertSource {
           built -> 512L + (Recipe.MAX_HEAD_BYTES + 32L) * built.alerts().size(),
           _ -> {});
 
+  /** They all have their sieves applied to the same alerts, too. */
+  private final SharedCache<Batch, AlertColumns> columns =
+      new SharedCache<>(
+          () -> COLUMN_CACHE_BYTES, alerts -> 2048 + COLUMN_ROW_BYTES * alerts.size(), _ -> {});
+
+  private final SharedCache<Listing, Rows> listings =
+      new SharedCache<>(() -> LISTING_CACHE_BYTES, rows -> 512 + 20L * rows.size(), _ -> {});
+
+  private final Sifter sifter = new Sifter();
+
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
     this.shards = shards;
     peers.handle(ListAlerts.class, this::list);
+    peers.handle(SiftAlerts.class, this::sift);
     peers.handle(BuildAlerts.class, this::build);
     peers.handle(FindAlert.class, this::find);
   }
 
   private CompletableFuture<List<Rows>> list(ListAlerts request) {
-    Executor on = executor(request.live());
-    return Futures.all(
-        request.shards().stream()
-            .map(shard -> shards.read(shard, request.last(), on, store -> list(store, request)))
-            .toList());
+    return Futures.all(request.shards().stream().map(shard -> list(shard, request)).toList());
+  }
+
+  private CompletableFuture<Rows> list(int shard, ListAlerts request) {
+    Supplier<CompletableFuture<Rows>> read =
+        () ->
+            shards.read(
+                shard, request.last(), executor(request.live()), store -> list(store, request));
+    return request.live()
+        ? listings.get(new Listing(shard, request.first(), request.last(), request.share()), read)
+        : read.get();
   }
 
   private static Rows list(ShardStore store, ListAlerts request) {
@@ -91,29 +122,59 @@ public final class AlertSource {
     return new Rows(objectIds, alerts.toLongArray(), curveBytes);
   }
 
+  private CompletableFuture<List<Rows>> sift(SiftAlerts request) {
+    return sifter
+        .compile(request.conditions(), executor(request.among().live()))
+        .thenCompose(
+            conditions ->
+                Futures.all(
+                    request.among().shards().stream()
+                        .map(shard -> sift(shard, request, conditions))
+                        .toList()));
+  }
+
+  private CompletableFuture<Rows> sift(int shard, SiftAlerts request, List<Where> conditions) {
+    boolean live = request.among().live();
+    Executor on = executor(live);
+    return list(shard, request.among())
+        .thenComposeAsync(
+            rows ->
+                Sifter.sift(
+                    rows, request.recipe(), conditions, batch -> columns(shard, batch, live), on),
+            on);
+  }
+
+  private CompletableFuture<AlertColumns> columns(int shard, Batch batch, boolean live) {
+    Supplier<CompletableFuture<AlertColumns>> decode =
+        () ->
+            read(shard, batch, live)
+                .thenApply(
+                    built -> AlertColumns.decode(built.alerts().heads(), built.alerts().size()));
+    return live ? columns.get(batch, decode) : decode.get();
+  }
+
   private CompletableFuture<List<Built>> build(BuildAlerts request) {
     return Futures.all(request.orders().stream().map(order -> build(order, request)).toList());
   }
 
   private CompletableFuture<Built> build(Order order, BuildAlerts request) {
+    Batch batch = new Batch(order.rows(), request.recipe(), request.history());
     return request.live() && !request.history()
-        ? light.get(new Batch(order.rows(), request.recipe(), false), () -> read(order, request))
-        : read(order, request);
+        ? light.get(batch, () -> read(order.shard(), batch, true))
+        : read(order.shard(), batch, request.live());
   }
 
-  private CompletableFuture<Built> read(Order order, BuildAlerts request) {
-    Rows rows = order.rows();
-    Recipe recipe = Recipe.of(request.recipe());
+  private CompletableFuture<Built> read(int shard, Batch batch, boolean live) {
+    Rows rows = batch.rows();
+    Recipe recipe = Recipe.of(batch.recipe());
     return shards.read(
-        order.shard(),
+        shard,
         rows.exposureId(rows.size() - 1),
-        executor(request.live()),
+        executor(live),
         store -> {
           LightCurves curves = store.lightCurves(risingStrictly(rows.objectIds()));
-
           return new Built(
-              order.shard(),
-              recipe.build(rows.objectIds(), rows.alertIds(), curves, request.history()));
+              shard, recipe.build(rows.objectIds(), rows.alertIds(), curves, batch.history()));
         });
   }
 

@@ -88,7 +88,8 @@ final class Itinerary {
   private void cut() {
     if (!small.isEmpty()) {
       List<Long> ids = small.stream().map(ExposureRecord::id).toList();
-      spans.add(new Span(ids, ids.getFirst(), ids.getLast(), small.getFirst().recipe()));
+      spans.add(
+          new Span(ids, ids.getFirst(), ids.getLast(), small.getFirst().recipe(), smallDetections));
       small.clear();
       smallDetections = 0;
     }

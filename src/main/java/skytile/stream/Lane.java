@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * those who are behind have another, so the second can take nothing from the first.
  */
 final class Lane {
-  private record PlanKey(long first, long last, Share share, boolean history) {}
+  private record PlanKey(long first, long last, Share share, long sieve, boolean history) {}
 
   /** Names a block of an unfiltered stream, whose alerts follow from its first and their count. */
   record BlockKey(Format format, Share share, boolean history, long firstAlertId, int count) {}
@@ -69,15 +69,15 @@ final class Lane {
     return budget.fetches();
   }
 
-  CompletableFuture<Plan> plan(Span span, Share share, boolean history) {
+  CompletableFuture<Plan> plan(Span span, Share share, Sieve sieve, boolean history) {
     return plans.get(
-        new PlanKey(span.first(), span.last(), share, history),
+        new PlanKey(span.first(), span.last(), share, sieve.serial(), history),
         () ->
             listings.run(
                 1,
                 () ->
                     owners
-                        .list(span, share, faster == null)
+                        .list(span, share, sieve, faster == null)
                         .thenApplyAsync(
                             lists -> Plan.merge(lists, planBuilder(span, history)), executor)));
   }

@@ -21,6 +21,7 @@ import skytile.stream.AlertSource.Built;
 import skytile.stream.AlertSource.FindAlert;
 import skytile.stream.AlertSource.ListAlerts;
 import skytile.stream.AlertSource.Order;
+import skytile.stream.AlertSource.SiftAlerts;
 import skytile.world.Futures;
 
 /** The tile owners, as a stream server asks them. */
@@ -43,18 +44,28 @@ final class Owners {
     this.pool = pool;
   }
 
+  double localShare() {
+    return replicas.localShare();
+  }
+
   WindowMemory memory() {
     return pool;
   }
 
-  /** Each shard's alerts in the span. Success shows that the span is published. */
-  CompletableFuture<List<Rows>> list(Span span, Share share, boolean live) {
+  /** Each shard's alerts in the span that the sieve keeps. Success shows that it is published. */
+  CompletableFuture<List<Rows>> list(Span span, Share share, Sieve sieve, boolean live) {
     return withMap(
             known ->
                 replicas.ask(
                     known.allShards(),
                     live ? LIVE : REPLAY,
-                    shards -> new ListAlerts(shards, span.first(), span.last(), share, live)))
+                    shards -> {
+                      ListAlerts all =
+                          new ListAlerts(shards, span.first(), span.last(), share, live);
+                      return sieve.equals(Sieve.NONE)
+                          ? all
+                          : new SiftAlerts(all, span.recipe(), sieve.conditions());
+                    }))
         .thenApply(replies -> replies.stream().flatMap(List::stream).toList());
   }
 

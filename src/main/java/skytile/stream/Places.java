@@ -1,6 +1,8 @@
 package skytile.stream;
 
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import skytile.filter.Filter;
 import skytile.world.Unavailable;
@@ -36,14 +38,22 @@ final class Places {
   synchronized double demand(Share share) {
     double sum = 0;
     for (Place place : open) {
-      sum += place.history && !place.isReplay && place.share.equals(share) ? place.wanted : 0;
+      sum += place.isLiveWithHistories(share) ? place.wanted : 0;
     }
     return sum;
   }
 
+  /** The conditions of those who will want a span's alerts with their histories, replays aside. */
+  synchronized List<String> conditionsComingTo(Span span, Share share) {
+    return open.stream()
+        .filter(place -> place.isLiveWithHistories(share) && place.exposureId <= span.first())
+        .flatMap(place -> place.condition.stream())
+        .toList();
+  }
+
   /** Gives a place, or throws {@link Unavailable}. */
   synchronized Place enter(Selection selection, Start start) {
-    Place place = new Place(selection, start.from() < start.lastPublished() - REPLAY_EXPOSURES);
+    Place place = new Place(selection, start);
     refuseIf(open.size() == limits.streams(), limits.streams() + " open streams");
     refuseIf(place.isReplay && replays == limits.replays(), limits.replays() + " replays");
     refuseIf(
@@ -67,16 +77,28 @@ final class Places {
     private final Share share;
     private final boolean history;
     private final boolean isFiltered;
+    private final Optional<String> condition;
     private boolean isReplay;
+    private volatile long exposureId;
     private volatile double wanted;
 
-    private Place(Selection selection, boolean isReplay) {
+    private Place(Selection selection, Start start) {
       bytes = selection.filter().map(Filter::memoryBytes).orElse(0L);
       share = selection.share();
       history = selection.history();
       isFiltered = selection.filter().isPresent();
       wanted = isFiltered ? USUAL_FILTER_SHARE : 1;
-      this.isReplay = isReplay;
+      condition = selection.filter().flatMap(Filter::portable);
+      isReplay = start.from() < start.lastPublished() - REPLAY_EXPOSURES;
+      exposureId = start.from();
+    }
+
+    private boolean isLiveWithHistories(Share part) {
+      return history && !isReplay && share.equals(part);
+    }
+
+    void reach(Span span) {
+      exposureId = span.first();
     }
 
     /** The share of its part's alerts that the stream is thought to take. */

@@ -20,6 +20,8 @@ final class Sending {
   private final Runnable whenSent;
   private Optional<Span> following;
   private boolean isPicking;
+  private Sieve sieve = Sieve.NONE;
+  private int passed;
   private Optional<Plan> picked = Optional.empty();
   private int position = -1;
   private int completed;
@@ -45,7 +47,10 @@ final class Sending {
 
   void begin() {
     reader.restart();
-    isPicking = subscription.shouldPick();
+    Subscription.Way way = subscription.enter(span);
+    isPicking = way == Subscription.Way.PICKED;
+    // A position counts the alerts that the sieve keeps, so a span must stay with one sieve.
+    sieve = way == Subscription.Way.SIFTED ? subscription.sieveFor(span) : Sieve.NONE;
     if (isPicking) {
       steps.await(subscriber.room(), _ -> steps.await(planOf(span), this::pick));
     } else {
@@ -64,7 +69,6 @@ final class Sending {
             plan -> {
               picked = plan;
               isPicking = plan.isPresent();
-              plan.ifPresent(own -> subscription.count(light.size(), own.size()));
               reader.restart();
               resume();
             })
@@ -79,7 +83,11 @@ final class Sending {
 
   private CompletableFuture<Plan> planOf(Span wanted) {
     Selection selection = subscription.selection();
-    return subscription.lane().plan(wanted, selection.share(), selection.history() && !isPicking);
+    Sieve through =
+        wanted.equals(span) || sieve.equals(Sieve.NONE) ? sieve : subscription.sieveFor(wanted);
+    return subscription
+        .lane()
+        .plan(wanted, selection.share(), through, selection.history() && !isPicking);
   }
 
   private void planAhead() {
@@ -132,7 +140,7 @@ final class Sending {
     if (!batch.equals(filtered)) {
       filtered = batch;
       passing = filter.map(f -> f.passing(window.columns())).orElseGet(() -> all(rows.size()));
-      filter.ifPresent(_ -> subscription.count(rows.size(), passing.cardinality()));
+      passed += passing.cardinality();
     }
     int row = firstRow;
     while (row < rows.size() && subscriber.room().isDone()) {
@@ -158,6 +166,9 @@ final class Sending {
     if (completed < span.exposureIds().size()) {
       steps.await(subscriber.room(), _ -> finish());
     } else {
+      if (subscription.selection().filter().isPresent()) {
+        subscription.count(span, passed);
+      }
       whenSent.run();
     }
   }

@@ -17,6 +17,7 @@ public final class Streams implements AutoCloseable {
   private final Survey survey;
   private final Owners owners;
   private final Places places;
+  private final Sieves sieves;
   private final Lane live;
   private final Lane replay;
 
@@ -29,6 +30,7 @@ public final class Streams implements AutoCloseable {
             survey::map,
             new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes()));
     places = new Places(limits);
+    sieves = new Sieves(4 * limits.streams());
     live = new Lane(owners, places, world.workers(), limits.live(), limits.windowBytes(), null);
     replay =
         new Lane(owners, places, world.background(), limits.replay(), limits.windowBytes(), live);
@@ -81,8 +83,16 @@ public final class Streams implements AutoCloseable {
     return owners.memory();
   }
 
+  double localShare() {
+    return owners.localShare();
+  }
+
   Places places() {
     return places;
+  }
+
+  Sieves sieves() {
+    return sieves;
   }
 
   Lane lane(boolean isLive) {

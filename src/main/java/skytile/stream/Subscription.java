@@ -1,9 +1,11 @@
 package skytile.stream;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import skytile.filter.Filter;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 
@@ -17,8 +19,15 @@ public final class Subscription {
 
   private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
-  /** The share of the stream that is wanted in all, above which fetching all of it is cheaper. */
-  private static final double PICK_BELOW = 0.25;
+  /**
+   * On a node that holds every tile, fetching all alerts is cheaper once this share is wanted.
+   * Choosing costs a node as much as building its own tiles' alerts, so fewer tiles raise it.
+   */
+  private static final double NARROW_BELOW = 0.25;
+
+  /** For timing the ways against each other: exposures take turns at those that are named. */
+  private static final List<String> TRIAL =
+      List.of(System.getProperty("skytile.ways", "auto").split(",", -1));
 
   /** About how many of the latest alerts the estimate of a filter's share rests on. */
   private static final double MEMORY_ALERTS = 20_000;
@@ -86,19 +95,52 @@ public final class Subscription {
         });
   }
 
-  /**
-   * Whether to fetch only the alerts that pass the filter. That pays unless the subscribers that
-   * would share this one's windows want much of the stream between them.
-   */
-  boolean shouldPick() {
-    if (selection.filter().isEmpty() || !selection.history()) {
-      return false;
-    }
-    return (isLive() ? streams.places().demand(selection.share()) : place.wanted()) < PICK_BELOW;
+  /** How a span's alerts get to this node. It changes nothing that the subscriber receives. */
+  enum Way {
+    WHOLE,
+    /** The tile owners leave out what nobody here wants. */
+    SIFTED,
+    /** For a filter that cannot go to them: see {@link Picking}. */
+    PICKED
   }
 
-  /** Notes how many alerts the filter saw and passed. */
-  void count(int seen, int passed) {
+  /**
+   * Notes that the stream has come to a span, and chooses its way. Fetching only what is wanted
+   * pays unless the subscribers that would share this one's windows want much of it between them.
+   */
+  Way enter(Span span) {
+    place.reach(span);
+    if (selection.filter().isEmpty() || !selection.history()) {
+      return Way.WHOLE;
+    }
+    String trial = TRIAL.get((int) (span.first() % TRIAL.size()));
+    if (!trial.equals("auto") && isLive()) {
+      return Way.valueOf(trial);
+    }
+    double wanted = isLive() ? streams.places().demand(selection.share()) : place.wanted();
+    if (wanted >= 1 || wanted * streams.localShare() >= NARROW_BELOW) {
+      return Way.WHOLE;
+    }
+    return selection.filter().get().portable().isPresent() ? Way.SIFTED : Way.PICKED;
+  }
+
+  /** For a stream whose way is {@link Way#SIFTED}. */
+  Sieve sieveFor(Span span) {
+    return streams
+        .sieves()
+        .holding(
+            selection.filter().flatMap(Filter::portable).orElseThrow(),
+            span,
+            selection.share(),
+            () ->
+                isLive()
+                    ? streams.places().conditionsComingTo(span, selection.share())
+                    : List.of());
+  }
+
+  /** Notes how many of a span's alerts passed the filter. */
+  void count(Span span, int passed) {
+    double seen = Math.max(passed, (double) span.detections() / selection.share().count());
     place.want(place.wanted() + (passed - place.wanted() * seen) / (seen + MEMORY_ALERTS));
   }
 
