@@ -3,7 +3,6 @@ package skytile.bench;
 import static skytile.bench.ForVerifier.sent;
 
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,21 +10,12 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import skytile.client.AlertStream;
 import skytile.client.Client;
-import skytile.client.StreamEvent;
-import skytile.client.Subscription;
 import skytile.exposure.Exposure;
 import skytile.survey.Player.Receipt;
 import skytile.verify.Promise;
-import skytile.verify.Seen;
 import skytile.verify.Verifier;
 
 /**
@@ -38,7 +28,7 @@ final class Checker {
   private final Script script;
   private final List<Interest> interests;
   private final Verifier verifier;
-  private final int node;
+  private final Replay replay;
 
   /**
    * The verifier must know every exposure before the first round's.
@@ -46,11 +36,11 @@ final class Checker {
    * @param node where to read exposures again, so that several clients can each use another
    */
   Checker(Client client, Script script, List<Interest> interests, Verifier verifier, int node) {
-    this.node = node;
     this.client = client;
     this.script = script;
     this.interests = interests;
     this.verifier = verifier;
+    replay = new Replay(client, verifier, node);
   }
 
   /** A verifier that knows the script's exposures up to this one. */
@@ -103,15 +93,16 @@ final class Checker {
     long[] before = interests.stream().mapToLong(each -> sum(due, each).alerts()).toArray();
     LongSummaryStatistics histories = new LongSummaryStatistics();
     long bytesBefore = sum(due, new Interest.Everything()).bytes();
-    Verifier.Subscriber whole =
-        replay(
-            id,
-            (alerts, seen) -> {
-              due.entrySet().parallelStream()
-                  .forEach(each -> add(each.getKey(), alerts, seen, each.getValue()));
-              seen.stream().mapToLong(Seen::nHistory).filter(n -> n > 0).forEach(histories);
-            });
-    verifier.expectAll(List.of(whole), id, id);
+    replay.read(
+        id,
+        alerts -> {
+          due.entrySet().parallelStream()
+              .forEach(each -> add(each.getKey(), alerts, each.getValue()));
+          alerts.stream()
+              .mapToLong(each -> each.seen().nHistory())
+              .filter(n -> n > 0)
+              .forEach(histories);
+        });
     verifier.forget(id);
 
     long heldNanos = receipt.savedNanos();
@@ -145,28 +136,10 @@ final class Checker {
     return timing;
   }
 
-  private Verifier.Subscriber replay(
-      long id, BiConsumer<List<StreamEvent.Alert>, List<Seen>> reader)
-      throws InterruptedException, ExecutionException {
-    Verifier.Subscriber subscriber = verifier.subscriber("the replay", false);
-    Subscription again =
-        Subscription.range(id, id).startingOn(node).givingUpAfter(Duration.ofMinutes(1));
-    try (ExecutorService fetcher = Executors.newSingleThreadExecutor();
-        AlertStream stream = client.alerts(again)) {
-      for (var batch = stream.nextAlerts(); !batch.isEmpty(); ) {
-        Future<List<StreamEvent.Alert>> next = fetcher.submit(stream::nextAlerts);
-        reader.accept(batch, subscriber.got(batch));
-        batch = next.get();
-      }
-    }
-    return subscriber;
-  }
-
-  private static void add(
-      Interest interest, List<StreamEvent.Alert> alerts, List<Seen> seen, Tally due) {
-    IntStream.range(0, alerts.size())
-        .filter(i -> interest.selects(seen.get(i)))
-        .forEach(i -> due.addAlert(ByteBuffer.wrap(alerts.get(i).bytes())));
+  private static void add(Interest interest, List<Replay.Checked> alerts, Tally due) {
+    alerts.stream()
+        .filter(alert -> interest.selects(alert.seen()))
+        .forEach(alert -> due.addAlert(ByteBuffer.wrap(alert.bytes())));
   }
 
   private static Tally.Sum sum(Map<Interest, Tally> due, Interest interest) {
