@@ -101,7 +101,8 @@ final class Reign {
     if (ledger.lastPublished() < ledger.lastDecided()
         && !underWay.contains(Duty.PUBLISH)
         && recorder.term() == term) {
-      long through = Math.min(ledger.lastDecided(), roll.appliedSomewhere(map()));
+      long through =
+          Math.min(ledger.lastDecided(), roll.appliedSomewhere(map(), ledger.lastPublished()));
       if (through > ledger.lastPublished()) {
         start(Duty.PUBLISH, () -> recorder.record(new Command.Publish(through)));
       }

@@ -22,6 +22,7 @@ final class Roll {
   private final Scheduler loop;
   private final long sinceNanos;
   private final Map<Integer, Heard> heard = new HashMap<>();
+  private int laggard;
 
   Roll(Scheduler loop) {
     this.loop = loop;
@@ -49,12 +50,21 @@ final class Roll {
     return fresh(node).map(last -> last.replicas().get(shard));
   }
 
-  /** The last exposure that every shard has applied on some replica. */
-  long appliedSomewhere(ClusterMap map) {
-    return map.allShards().stream()
-        .mapToLong(shard -> positions(map, shard, Report.Replica::applied).max().orElse(0))
-        .min()
-        .orElse(0);
+  /**
+   * The last exposure that every shard has applied on some replica, or the floor if that is higher.
+   * One shard at the floor settles it, so the search begins where it last stopped: most reports
+   * cost one look, and all those of an exposure about two rounds of the shards.
+   */
+  long appliedSomewhere(ClusterMap map, long floor) {
+    int shards = map.replicas().size();
+    long least = Long.MAX_VALUE;
+    for (int left = shards; left > 0; left--, laggard = (laggard + 1) % shards) {
+      least = Math.min(least, positions(map, laggard, Report.Replica::applied).max().orElse(0));
+      if (least <= floor) {
+        return floor;
+      }
+    }
+    return least;
   }
 
   /** The last exposure that every assigned replica has freshly reported as synced. */
