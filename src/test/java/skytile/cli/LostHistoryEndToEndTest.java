@@ -26,6 +26,7 @@ import skytile.store.SegmentStore;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
+import skytile.world.Folders;
 
 /** Tiles that hold exposures which the log has lost, as real processes. */
 class LostHistoryEndToEndTest {
@@ -41,7 +42,7 @@ class LostHistoryEndToEndTest {
       Path log = cluster.dataDir(0).resolve("log");
       save(cluster, 0, 1, 10);
       cluster.kill(0);
-      PathUtils.copyDirectory(log, aside.resolve("older"));
+      Folders.copy(log, aside.resolve("older"));
       cluster.restart(0);
       save(cluster, 0, 2, 20);
       awaitFlushOf(2, cluster, 0);

@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.node.TestCluster;
+import skytile.world.Folders;
 
 /** Deals a fault to a cluster of three under load, mends it, and waits until all are well again. */
 final class Mishaps {
@@ -55,7 +56,7 @@ final class Mishaps {
     awaitExposures(3);
     for (int node = 0; node < NODES; node++) {
       cluster.pause(node);
-      copy(cluster.dataDir(node), older.resolve("node-" + node));
+      Folders.copy(cluster.dataDir(node), older.resolve("node-" + node));
       cluster.resume(node);
     }
   }
@@ -77,7 +78,7 @@ final class Mishaps {
       }
       case OLDER_DISK -> {
         cluster.wipe(node);
-        copy(older.resolve("node-" + node), cluster.dataDir(node));
+        Folders.copy(older.resolve("node-" + node), cluster.dataDir(node));
       }
       case ROT_WHILE_RUNNING -> rotWhileRunning(node);
       case ROT_WHILE_DOWN -> {
@@ -192,14 +193,6 @@ final class Mishaps {
           .as("time left for %s, in %s, after %s", what, cluster.local().dir(), dealt)
           .isPositive();
       Thread.sleep(20);
-    }
-  }
-
-  private static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> all = Files.walk(from)) {
-      for (Path each : all.toList()) {
-        Files.copy(each, to.resolve(from.relativize(each)));
-      }
     }
   }
 }

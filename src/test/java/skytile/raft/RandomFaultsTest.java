@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skytile.raft.Voters.Node;
+import skytile.world.Folders;
 
 /** Entries flow while voters fail. The seed picks the faults; threads pick the timing. */
 class RandomFaultsTest {
@@ -95,9 +96,9 @@ class RandomFaultsTest {
       case 2 -> Files.delete(file);
       default -> {
         if (Files.exists(older)) {
-          Voters.copy(older, voters.folder(victim));
+          Folders.copy(older, voters.folder(victim));
         } else {
-          Voters.copy(voters.folder(victim), older);
+          Folders.copy(voters.folder(victim), older);
         }
       }
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skytile.raft.Voters.Node;
 import skytile.world.BadInput;
+import skytile.world.Folders;
 
 class RejoinTest {
   enum Forgetting {
@@ -33,12 +34,12 @@ class RejoinTest {
       int knows = voters.leader().id();
       int forgets = voters.others(knows)[0];
       int away = voters.others(knows)[1];
-      Voters.copy(voters.folder(forgets), root.resolve("older"));
+      Folders.copy(voters.folder(forgets), root.resolve("older"));
       voters.stop(away);
       voters.save("held by two", 10);
       voters.stop(knows, forgets);
       if (how == Forgetting.OLDER_IN_PLACE) {
-        Voters.copy(root.resolve("older"), voters.folder(forgets));
+        Folders.copy(root.resolve("older"), voters.folder(forgets));
       } else {
         voters.wipe(forgets);
         voters.reboot(forgets);

@@ -119,20 +119,6 @@ final class Voters implements AutoCloseable {
     io(() -> FileUtils.deleteFully(folder(id)));
   }
 
-  /** Writes over the files that are there, which so keep their identity. */
-  static void copy(Path from, Path to) throws IOException {
-    for (Path file : files(to)) {
-      if (!Files.exists(from.resolve(to.relativize(file)))) {
-        Files.delete(file);
-      }
-    }
-    for (Path file : files(from)) {
-      Path target = to.resolve(from.relativize(file));
-      Files.createDirectories(target.getParent());
-      Files.write(target, Files.readAllBytes(file));
-    }
-  }
-
   static void flip(Path path, long position) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
       file.seek(position);

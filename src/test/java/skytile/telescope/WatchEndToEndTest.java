@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +25,7 @@ import skytile.cli.Main;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
 import skytile.node.TestCluster;
+import skytile.world.Folders;
 
 /** A real watcher process, beside a real node. */
 class WatchEndToEndTest {
@@ -181,26 +181,18 @@ class WatchEndToEndTest {
     writeWithoutIds(1, 1);
     awaitOutput("n1.csv: saved 1 exposure (id 1)");
     cluster.kill(0);
-    copy(cluster.dataDir(0), dir.resolve("backup"));
+    Folders.copy(cluster.dataDir(0), dir.resolve("backup"));
     cluster.restart(0);
     writeWithoutIds(2, 3);
     awaitOutput("n3.csv: saved 1 exposure (id 3)");
     cluster.wipe(0);
     cluster.reboot(0);
-    copy(dir.resolve("backup"), cluster.dataDir(0));
+    Folders.copy(dir.resolve("backup"), cluster.dataDir(0));
     cluster.restart(0);
     writeWithoutIds(4, 4);
     awaitOutput("n4.csv: saved 1 exposure");
     assertThat(client.exposures(1))
         .containsExactly(saved(1, 1), saved(2, 1), saved(3, 1), saved(4, 1));
-  }
-
-  private static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> all = Files.walk(from)) {
-      for (Path each : all.toList()) {
-        Files.copy(each, to.resolve(from.relativize(each)));
-      }
-    }
   }
 
   /** As rsync does, which keeps the time of the original. */

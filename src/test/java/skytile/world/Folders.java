@@ -1,0 +1,38 @@
+package skytile.world;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Real folders, as a backup and a restore treat them. */
+public final class Folders {
+  private Folders() {}
+
+  /**
+   * Makes one folder like another. Files that both have are written over, and keep their identity.
+   */
+  public static void copy(Path from, Path to) throws IOException {
+    for (Path old : below(Files.createDirectories(to)).reversed()) {
+      if (!Files.exists(from.resolve(to.relativize(old)))) {
+        Files.delete(old);
+      }
+    }
+    for (Path each : below(from)) {
+      Path target = to.resolve(from.relativize(each));
+      if (Files.isDirectory(each)) {
+        Files.createDirectories(target);
+      } else {
+        Files.write(target, Files.readAllBytes(each));
+      }
+    }
+  }
+
+  /** A folder comes before what it holds. */
+  private static List<Path> below(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.skip(1).toList();
+    }
+  }
+}
