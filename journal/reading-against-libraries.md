@@ -43,6 +43,19 @@ written to one file before any manifest. `Continuity` holds it against a quorum 
 For the last row of the table, `go-on` moves the term to the next thousand million, an era, and `Peers` refuses calls
 between eras. That needed no new entry in the log. A flush costs one more small synced file.
 
+That left two holes. Older folders under the voters started no era, so a node that ran on answered until it heard the leader, and
+never asked again if the term happened to repeat. And a lost map outranked the real one by its version, and spread back to the leader.
+
+| option | why not |
+| --- | --- |
+| Make every term an era | Each election would shut out every node until it had asked, and a rolled-back log repeats its terms |
+| Leap an era whenever all voters vouch | The same old copy leaps to the same era again |
+| An identity in the log | It is rolled back with the log |
+
+Chosen: the era is kept in memory alone, and has 22 random bits. A leader hands on the one that it was sure of, and draws another if it
+has none, which is so after any rollback, because a voter that kept running would have vouched for the entries. It travels in the high
+part of the announced term, so no message changed its form. A node takes its map afresh in each era, and from that era's leaders only.
+
 A voter that ran on behind a cut, with commits that were given up, was a second fault. Ratis never cuts back past its
 commit index, so it refused the new leader for ever and said nothing. It now stops, and follows after a restart.
 
@@ -78,8 +91,5 @@ None of these was provoked.
 
 - After a failed `fsync`, Linux may mark the pages clean. The log restarts, reads its last entries from the page cache
   and counts them as synced. A power cut then leaves that one voter with a damaged log, which the guard handles.
-- A running node keeps a map whose entry `go-on` gave up, and passes it on, until all nodes restart.
 - A missing or damaged `lineage` file counts as no history, so that node's shards are not checked at that start.
-- A loss without `go-on`, as when older folders are put under most voters, starts no era. A node that ran on stops only
-  once it hears the leader.
 - The hand-over from a slow disk is tested as a rule on indexes, and not on a slow disk.

@@ -31,7 +31,8 @@ Later it found two more, both real:
   another, which had no shard yet and so looked free to go. The check that enough nodes remain stood only in the request
   that drains. It now covers every change of members.
 
-With that fix, seeds 1,000 to 100,999 all passed, in seven minutes on 25 threads.
+With that fix, seeds 1,000 to 100,999 all passed, in seven minutes on 25 threads. Seed 41528 stopped drawing those steps as
+soon as a start took one more message, so `MembershipTest` now takes them outright.
 
 ## Can it fail?
 

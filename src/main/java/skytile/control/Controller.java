@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.exposure.ExposureRecord;
+import skytile.feed.Continuity;
 import skytile.feed.Heartbeat;
 import skytile.feed.Questions;
 import skytile.feed.Report;
@@ -41,6 +42,7 @@ public final class Controller {
   private final Recorder recorder;
   private final ReplicatedLog log;
   private final Heartbeat heartbeat;
+  private final Continuity continuity;
   private final Supplier<Founding> founding;
   private final Duration deadAfter;
   private final PublishTimer waits = new PublishTimer();
@@ -58,6 +60,7 @@ public final class Controller {
       Recorder recorder,
       ReplicatedLog log,
       Heartbeat heartbeat,
+      Continuity continuity,
       Admissions admissions,
       Supplier<Founding> founding,
       Duration deadAfter) {
@@ -66,6 +69,7 @@ public final class Controller {
     this.recorder = recorder;
     this.log = log;
     this.heartbeat = heartbeat;
+    this.continuity = continuity;
     this.founding = founding;
     this.deadAfter = deadAfter;
     recorder.onChange(this::changed);
@@ -124,8 +128,10 @@ public final class Controller {
   }
 
   private Report.Bulletin answer(Report report) {
+    // What a leader has only heard may be a map that its log has lost.
+    Optional<ClusterMap> heard = heartbeat.map().filter(_ -> reign.isEmpty());
     Optional<ClusterMap> newer =
-        Stream.concat(recorder.ledger().map().stream(), heartbeat.map().stream())
+        Stream.concat(recorder.ledger().map().stream(), heard.stream())
             .max(Comparator.comparingLong(ClusterMap::version))
             .filter(map -> map.version() > report.mapVersion());
     reign.ifPresent(current -> current.hear(report));
@@ -133,7 +139,10 @@ public final class Controller {
         .map(
             current ->
                 new Report.Bulletin(
-                    current.term(), newer, recorder.ledger().marks(), current.syncThrough()))
+                    continuity.announcedTerm(),
+                    newer,
+                    recorder.ledger().marks(),
+                    current.syncThrough()))
         .orElseGet(() -> new Report.Bulletin(0, newer, Marks.NONE, 0));
   }
 

@@ -10,10 +10,10 @@ import skytile.cluster.Request;
 import skytile.ledger.Ledger;
 import skytile.ledger.Lineage;
 import skytile.ledger.Recorder;
-import skytile.log.ReplicatedLog;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
+import skytile.world.World;
 
 /**
  * Stops a node that remembers exposures which the log has lost. Its tiles would propose objects
@@ -22,7 +22,11 @@ import skytile.world.Scheduler;
  * <p>A node holds what it remembers against a quorum read when it starts, and again when the term
  * changes or the marks fall back. After a start, and in a new era, it neither asks nor answers its
  * peers until it has; and a node that has not yet heard of a new era is in another than those that
- * have. The control thread owns this.
+ * have.
+ *
+ * <p>A leader carries on the {@linkplain Eras era} that it was sure of, since a voter that ran
+ * through vouches for the log. One that was sure of none, or whose log an operator has overruled,
+ * begins another. The control thread owns this, but any thread may ask for the era.
  */
 public final class Continuity {
   /** Asks the leader whether it has decided all these exposures. */
@@ -43,18 +47,15 @@ public final class Continuity {
   private final Heartbeat heartbeat;
   private final Recorder recorder;
   private final DecidedExposures decided;
+  private final int chance;
   private final Set<Integer> awaited = new HashSet<>();
   private long confirmedTerm;
   private long heardDecided;
-  private volatile int era = Peers.UNSURE;
 
   public Continuity(
-      Scheduler loop,
-      Peers peers,
-      Heartbeat heartbeat,
-      Recorder recorder,
-      DecidedExposures decided) {
-    this.loop = loop;
+      World world, Peers peers, Heartbeat heartbeat, Recorder recorder, DecidedExposures decided) {
+    this.loop = world.loop();
+    this.chance = world.random().nextInt();
     this.peers = peers;
     this.heartbeat = heartbeat;
     this.recorder = recorder;
@@ -65,17 +66,28 @@ public final class Continuity {
     heartbeat.onAnswer(this::check);
   }
 
+  /** The term that this node announces as the leader, or 0. */
+  public long announcedTerm() {
+    long term = recorder.term();
+    if (term == 0) {
+      return 0;
+    }
+    int heard = heartbeat.era();
+    boolean goesOn = heard != Peers.UNSURE && Eras.mayHold(heard, term);
+    return Eras.announced(goesOn ? heard : Eras.begun(term, chance), term);
+  }
+
   private int era() {
-    int confirmed = era;
-    long newestTerm = Math.max(heartbeat.term(), recorder.term());
-    return ReplicatedLog.era(newestTerm) > confirmed ? Peers.UNSURE : confirmed;
+    int heard = heartbeat.era();
+    long announced = announcedTerm();
+    return announced == 0 || Eras.of(announced) == heard ? heard : Peers.UNSURE;
   }
 
   private Confirmed answer(Lineage known) {
     Ledger ledger = recorder.ledger();
     return new Confirmed(
         known.exposureId() <= ledger.lastDecided() && ledger.register().continues(known),
-        recorder.term(),
+        announcedTerm(),
         ledger.register().lineage(ledger.lastDecided()));
   }
 
@@ -106,10 +118,10 @@ public final class Continuity {
                   + " move its 'shards' folder away, and it will copy them from its peers.")
               .formatted(known.exposureId()));
     }
-    int newEra = ReplicatedLog.era(reply.term());
+    int newEra = Eras.of(reply.term());
     // What the node has learnt since it asked may be from the old era, so it must ask again.
-    if (newEra == era || decided.lineage().equals(known)) {
-      era = newEra;
+    if (reply.term() != 0 && (newEra == heartbeat.era() || decided.lineage().equals(known))) {
+      heartbeat.enter(newEra);
       confirmedTerm = reply.term();
       if (!decided.isKnown()) {
         decided.begin(reply.decided());

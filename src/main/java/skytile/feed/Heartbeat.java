@@ -12,6 +12,7 @@ import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.ledger.Marks;
 import skytile.log.ReplicatedLog;
+import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 
@@ -39,6 +40,8 @@ public final class Heartbeat {
   private boolean hasNews;
   private long sentNanos;
   private volatile long term;
+  private volatile int confirmedEra = Peers.UNSURE;
+  private volatile int mapEra = Peers.UNSURE;
   private long syncThrough;
   private volatile boolean behind;
   private volatile long answeredNanos;
@@ -90,9 +93,23 @@ public final class Heartbeat {
     return leader;
   }
 
-  /** The term in which that node led. */
+  /** The term that that node announced. */
   long term() {
     return term;
+  }
+
+  /** The era that this node has entered and has its map from, unless the leader is in another. */
+  int era() {
+    int entered = confirmedEra;
+    return mapEra == entered && Eras.of(term) == entered ? entered : Peers.UNSURE;
+  }
+
+  /** The log may have lost the map that this node has, so the era's leader is asked for its own. */
+  void enter(int era) {
+    if (era != confirmedEra) {
+      confirmedEra = era;
+      reportSoon();
+    }
   }
 
   boolean answeredWithin(Duration duration) {
@@ -127,7 +144,8 @@ public final class Heartbeat {
     }
     hasNews = false;
     sentNanos = loop.nanoTime();
-    Report report = new Report(peers.self(), mapVersion(), log.waitingFor(), replicas.get());
+    long version = mapEra == confirmedEra ? mapVersion() : 0;
+    Report report = new Report(peers.self(), version, log.waitingFor(), replicas.get());
     Futures.listen(
         loop,
         peers.call(node, report, REPLY_LIMIT),
@@ -137,8 +155,9 @@ public final class Heartbeat {
 
   private void answered(int node, Report.Bulletin bulletin) {
     awaited.remove(node);
-    bulletin.map().filter(next -> next.version() > mapVersion()).ifPresent(this::adopt);
-    if (bulletin.term() != 0 && (bulletin.term() >= term || !answeredWithin(ASK_EVERYONE_AFTER))) {
+    bulletin.map().ifPresent(next -> consider(next, bulletin.term()));
+    if (bulletin.term() != 0
+        && (!Eras.isBefore(bulletin.term(), term) || !answeredWithin(ASK_EVERYONE_AFTER))) {
       term = bulletin.term();
       marks = bulletin.marks();
       syncThrough = bulletin.syncThrough();
@@ -151,9 +170,25 @@ public final class Heartbeat {
     }
   }
 
-  private void adopt(ClusterMap next) {
-    peers.learn(next.members());
-    map = Optional.of(next);
+  /** Once in an era, only its leaders are believed. Others may still tell where to look for one. */
+  private void consider(ClusterMap next, long fromTerm) {
+    boolean isFromLeader = fromTerm != 0 && Eras.of(fromTerm) == confirmedEra;
+    if (isFromLeader && mapEra != confirmedEra) {
+      // The tiles follow the map by its version, and would not notice this change.
+      if (next.version() == mapVersion() && !map.equals(Optional.of(next))) {
+        throw new BadInput(
+            "this node follows a map, version %d, that the log has lost. Start it again."
+                .formatted(next.version()));
+      }
+      peers.learn(next.members());
+      map = Optional.of(next);
+      mapEra = confirmedEra;
+    } else if (next.version() > mapVersion()) {
+      peers.learn(next.members());
+      if (isFromLeader || confirmedEra == Peers.UNSURE) {
+        map = Optional.of(next);
+      }
+    }
   }
 
   private long mapVersion() {

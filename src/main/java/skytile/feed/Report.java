@@ -30,7 +30,8 @@ public record Report(int node, long mapVersion, String logWaitingFor, List<Repli
   /**
    * The answer.
    *
-   * @param term the term in which the answering node leads, or 0, and then only the map counts
+   * @param term the term that the answering node announces as the leader, or 0, and then only the
+   *     map counts
    * @param map the map, if it is newer than the reporter's
    * @param syncThrough replicas should sync this exposure soon, because a move waits for that
    */

@@ -73,7 +73,7 @@ public final class Services {
     recorder = new Recorder(world, log, config.logSlackBytes());
     heartbeat = new Heartbeat(world.loop(), peers, log);
     survey = new Survey(world, peers, heartbeat, store.stamp());
-    new Continuity(world.loop(), peers, heartbeat, recorder, survey.decided());
+    Continuity continuity = new Continuity(world, peers, heartbeat, recorder, survey.decided());
     replicas = new Replicas(world.loop(), peers, heartbeat::map);
     new RegisterService(recorder, peers);
     Resolver resolver = new Resolver(world, recorder, replicas);
@@ -87,6 +87,7 @@ public final class Services {
             recorder,
             log,
             heartbeat,
+            continuity,
             admissions,
             config.founding(),
             config.deadAfter());

@@ -60,6 +60,18 @@ final class ModelLog {
     folders.remove(node);
   }
 
+  int length() {
+    return committed.size();
+  }
+
+  /** Gives every voter, of which none may be running, its log as it was at this length. */
+  void rollBack(int length, long toTerm) {
+    depose();
+    committed.subList(length, committed.size()).clear();
+    folders.values().forEach(folder -> folder.lastIndex = Math.min(folder.lastIndex, length));
+    term = toTerm;
+  }
+
   int voterCount() {
     return voters.size();
   }

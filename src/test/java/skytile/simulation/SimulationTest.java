@@ -29,12 +29,6 @@ class SimulationTest {
     }
   }
 
-  /** This seed drains one of four nodes, and at once drops the one that has no shard yet. */
-  @Test
-  void droppingAnEmptyNodeNeverLeavesTooFewForTheReplicas() {
-    assertThat(Simulation.run(41_528).mapVersion()).isGreaterThan(2);
-  }
-
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 0; seed < 10; seed++) {
