@@ -39,6 +39,7 @@ public final class Heartbeat {
   private Supplier<List<Report.Replica>> replicas = List::of;
   private boolean hasNews;
   private long sentNanos;
+  private long askedEveryoneNanos;
   private volatile long term;
   private volatile int confirmedEra = Peers.UNSURE;
   private volatile int mapEra = Peers.UNSURE;
@@ -54,6 +55,7 @@ public final class Heartbeat {
     this.peers = peers;
     this.log = log;
     this.sentNanos = loop.nanoTime() - PERIOD.toNanos();
+    this.askedEveryoneNanos = sentNanos;
   }
 
   public void start(Supplier<List<Report.Replica>> localReplicas) {
@@ -126,14 +128,15 @@ public final class Heartbeat {
 
   private void tick() {
     behind = pace.isBehind(loop.nanoTime(), marks.lastPublished(), replicas.get());
-    boolean due = loop.hasPassed(PERIOD, sentNanos);
     if (answeredWithin(ASK_VOTERS_AFTER)) {
-      if (due) {
+      if (loop.hasPassed(PERIOD, sentNanos)) {
         send(leader);
       }
     } else if (answeredWithin(ASK_EVERYONE_AFTER) && map.isPresent()) {
       map.get().voters().forEach(this::send);
-    } else if (due) {
+    } else if (loop.hasPassed(PERIOD, askedEveryoneNanos)) {
+      // This has its own clock, or a stream of news for the old leader would put it off for ever.
+      askedEveryoneNanos = loop.nanoTime();
       peers.known().stream().map(Member::id).forEach(this::send);
     }
   }
