@@ -56,6 +56,10 @@ Chosen: the era is kept in memory alone, and has 22 random bits. A leader hands 
 has none, which is so after any rollback, because a voter that kept running would have vouched for the entries. It travels in the high
 part of the announced term, so no message changed its form. A node takes its map afresh in each era, and from that era's leaders only.
 
+While we tested this, a node once stayed without a leader after its disk healed. Four clusters that repeated the fault showed it three times
+in 15 rounds. The cause was older: every report to the former leader put off the search for a new one, and tiles that went on following
+reported several times a second. With a clock of its own for the search, 56 rounds passed.
+
 A voter that ran on behind a cut, with commits that were given up, was a second fault. Ratis never cuts back past its
 commit index, so it refused the new leader for ever and said nothing. It now stops, and follows after a restart.
 

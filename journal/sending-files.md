@@ -71,7 +71,9 @@ A file that was written and renamed in one tick has the same times as one that w
 backlog and is proof. We ask for the habit, noted before the gap, and with it the times or, for a writer whose renames have been seen
 to leave no trace, a later rename; and for 20 s of quiet, so that no file passes which the old rule held. To pass wrongly, a writer in
 place must first appear during the downtime, pause, and be followed by another's rename. The price is that the backlog of a writer
-that leaves no trace waits for its next exposure.
+that leaves no trace waits for its next exposure. Such writers are common: of 9,648 files that Python closed and at once renamed, on
+ext4, one had a trace. In that run the watcher was killed for 40 exposures and stopped for 70, which overflowed the kernel's queue, and a
+last file paused for 30 s. All 144 exposures were saved whole.
 
 The watcher's log was first checked against the cluster only at the start and after an outage. A cluster restored from a backup
 while the watcher sat idle would then have been sent the next exposure, overtaking those that it had lost. The log is now checked
