@@ -23,11 +23,7 @@ public final class Subscription {
    * On a node that holds every tile, fetching all alerts is cheaper once this share is wanted.
    * Choosing costs a node as much as building its own tiles' alerts, so fewer tiles raise it.
    */
-  private static final double NARROW_BELOW = 0.25;
-
-  /** For timing the ways against each other: exposures take turns at those that are named. */
-  private static final List<String> TRIAL =
-      List.of(System.getProperty("skytile.ways", "auto").split(",", -1));
+  private static final double NARROW_BELOW = 0.5;
 
   /** About how many of the latest alerts the estimate of a filter's share rests on. */
   private static final double MEMORY_ALERTS = 20_000;
@@ -112,10 +108,6 @@ public final class Subscription {
     place.reach(span);
     if (selection.filter().isEmpty() || !selection.history()) {
       return Way.WHOLE;
-    }
-    String trial = TRIAL.get((int) (span.first() % TRIAL.size()));
-    if (!trial.equals("auto") && isLive()) {
-      return Way.valueOf(trial);
     }
     double wanted = isLive() ? streams.places().demand(selection.share()) : place.wanted();
     if (wanted >= 1 || wanted * streams.localShare() >= NARROW_BELOW) {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.alert.Recipe;
 import skytile.client.StreamEvent;
 import skytile.exposure.Ids;
+import skytile.filter.Filter;
 import skytile.lookup.Lookups;
 import skytile.node.Services;
 import skytile.stream.Selection;
+import skytile.stream.Share;
 import skytile.stream.Subscriber;
 import skytile.stream.Subscription;
 import skytile.stream.Window;
@@ -24,6 +27,7 @@ final class Listener {
   final Verifier.Subscriber checked;
   private final Site site;
   private final Map<Long, byte[]> firstBytes;
+  private final Optional<Filter> filter;
   private long lastAlert;
   private long completeThrough;
 
@@ -32,7 +36,12 @@ final class Listener {
    *
    * @param firstBytes each alert as any subscriber first got it
    */
-  Listener(Site site, Verifier.Subscriber checked, Map<Long, byte[]> firstBytes) {
+  Listener(
+      Site site,
+      Verifier.Subscriber checked,
+      Map<Long, byte[]> firstBytes,
+      Optional<Filter> filter) {
+    this.filter = filter;
     this.site = site;
     this.checked = checked;
     this.firstBytes = firstBytes;
@@ -44,10 +53,11 @@ final class Listener {
   }
 
   private void connect() {
-    Selection selection =
+    Selection.Bounds bounds =
         Ids.exposureOf(lastAlert) > completeThrough
-            ? Selection.all(Selection.Bounds.after(lastAlert))
-            : Selection.from(completeThrough + 1);
+            ? Selection.Bounds.after(lastAlert)
+            : Selection.Bounds.between(completeThrough + 1, Long.MAX_VALUE);
+    Selection selection = new Selection(bounds, Share.WHOLE, filter, true);
     Site.Machine machine = site.any();
     Life life = machine.life;
     site.ask(

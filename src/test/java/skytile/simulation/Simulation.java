@@ -12,10 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import skytile.bench.ForVerifier;
 import skytile.cluster.ClusterMap;
 import skytile.exposure.Exposure;
 import skytile.feed.Status;
+import skytile.filter.Filter;
+import skytile.filter.Where;
 import skytile.ledger.Marks;
 import skytile.store.ShardStore;
 import skytile.verify.Verifier;
@@ -38,12 +41,17 @@ final class Simulation {
   private final Telescope telescope;
   private final Verifier verifier;
   private final Map<Long, byte[]> firstBytes = new HashMap<>();
-  private final List<Listener> listeners = new ArrayList<>();
+  private final List<Optional<Filter>> filters;
+
+  /** Each group has a listener for each filter. */
+  private final List<List<Listener>> groups = new ArrayList<>();
+
   private final long lastId;
   private Optional<Status> status = Optional.empty();
   private Marks seen = Marks.NONE;
 
-  private Simulation(Timeline timeline) {
+  private Simulation(Timeline timeline, List<Optional<Filter>> filters) {
+    this.filters = filters;
     this.timeline = timeline;
     site = new Site(timeline);
     telescope = new Telescope(site, UNDER_FAULTS + AFTERWARDS);
@@ -55,9 +63,19 @@ final class Simulation {
   }
 
   static Outcome run(long seed) {
+    return run(seed, List.of(Optional.empty()));
+  }
+
+  /** The same with filtered streams in place of each whole one. Each alert must pass just one. */
+  static Outcome runFiltered(long seed, String... conditions) {
+    return run(
+        seed, Stream.of(conditions).map(text -> Optional.<Filter>of(Where.parse(text))).toList());
+  }
+
+  private static Outcome run(long seed, List<Optional<Filter>> filters) {
     Timeline timeline = new Timeline(seed);
     try {
-      return NodeLogs.heard(timeline, () -> new Simulation(timeline).run());
+      return NodeLogs.heard(timeline, () -> new Simulation(timeline, filters).run());
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed " + seed + " failed: " + e.getMessage() + "\n" + timeline.story(), e);
@@ -80,7 +98,10 @@ final class Simulation {
     faults.heal();
     listen();
     demand("a replay gives everything", this::allHaveEverything);
-    listeners.forEach(listener -> verifier.expectAll(List.of(listener.checked), 1, lastId));
+    groups.forEach(
+        group ->
+            verifier.expectAll(
+                group.stream().map(listener -> listener.checked).toList(), 1, lastId));
     status = Optional.empty();
     demand(
         "every node is whole again",
@@ -98,12 +119,17 @@ final class Simulation {
   }
 
   private void listen() {
-    listeners.add(
-        new Listener(site, verifier.subscriber("listener " + listeners.size(), false), firstBytes));
+    String name = "listener " + groups.size();
+    groups.add(
+        filters.stream()
+            .map(filter -> new Listener(site, verifier.subscriber(name, false), firstBytes, filter))
+            .toList());
   }
 
   private boolean allHaveEverything() {
-    return listeners.stream().allMatch(listener -> listener.completeThrough() == lastId);
+    return groups.stream()
+        .flatMap(List::stream)
+        .allMatch(listener -> listener.completeThrough() == lastId);
   }
 
   private void demand(String what, BooleanSupplier condition) {

@@ -29,6 +29,19 @@ class SimulationTest {
     }
   }
 
+  /** The last condition is costly, so it is picked where the others are sifted. */
+  @Test
+  void filteredStreamsAddUpToTheWholeUnderFaults() {
+    String[] conditions = {
+      "flux > 400", "flux < 0 OR flux IS NULL", "flux >= 0 AND flux % 1000.5 <= 400"
+    };
+    assertThat(
+            LongStream.range(0, 200)
+                .parallel()
+                .mapToObj(seed -> Simulation.runFiltered(seed, conditions)))
+        .allMatch(outcome -> outcome.alerts() > 0);
+  }
+
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 0; seed < 10; seed++) {

@@ -156,6 +156,24 @@ class AlertStreamTest {
   }
 
   @Test
+  void filtersThatShareANodeEachGetTheSameBytesByEveryWay() throws Exception {
+    String range = "from=12&until=12&where=";
+    try (InputStream _ = open(request(1, "from=12&where=flux>990")).body();
+        InputStream _ = open(request(1, "where=flux>900")).body()) {
+      for (String condition : List.of("flux > 990", "flux < 30", "flux > 950 AND nHistory > 3")) {
+        String query = range + URLEncoder.encode(condition, UTF_8);
+        byte[] sifted = bytes(request(1, query));
+        assertThat(decode(sifted)).isNotEmpty();
+        String tooLongToTravel = query + "+".repeat(1024) + "AND+TRUE";
+        assertThat(bytes(request(1, tooLongToTravel))).isEqualTo(sifted);
+        try (InputStream _ = open(request(0, "")).body()) {
+          assertThat(bytes(request(0, query))).isEqualTo(sifted);
+        }
+      }
+    }
+  }
+
+  @Test
   void aWatchlistNarrowsTheStream() throws Exception {
     GenericRecord watched = (GenericRecord) all.getFirst().get("detection");
     String body =
