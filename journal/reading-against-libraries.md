@@ -97,3 +97,80 @@ None of these was provoked.
   and counts them as synced. A power cut then leaves that one voter with a damaged log, which the guard handles.
 - A missing or damaged `lineage` file counts as no history, so that node's shards are not checked at that start.
 - The hand-over from a slow disk is tested as a rule on indexes, and not on a slow disk.
+
+## A second reading, with the libraries open
+
+| library | read as | classes |
+| --- | --- | --- |
+| Ratis 3.3.0 | source | `RaftServerImpl`, `LeaderStateImpl`, `LeaderElection`, `TransferLeadership`, `ServerState`, `VoteContext`, `FollowerState`, `FollowerInfoImpl`, `ConfigurationManager`, `StateMachineUpdater`, `SegmentedRaftLog` with its worker and output stream, `LogAppenderDaemon`, `AwaitToRun`, and parts of `RaftConfigurationImpl` |
+| Avro 1.12.2 | source | `DataFileStream`, and parts of `BinaryDecoder`, `DeflateCodec` and `ZstandardCodec` |
+| Kafka's client 4.4.0 | decompiled | the sending and transactional paths of `KafkaProducer`, `TransactionManager` and `Sender`; `RecordAccumulator`'s splitting |
+| Netty 4.2.21 | decompiled | `HttpServerCodec`, `HttpObjectDecoder`, `QueryStringDecoder`'s parameters, `IdleStateHandler`'s reader, `SslHandler`'s closing |
+| Mime4J 0.8.15 | decompiled | `MimeEntity` |
+
+No source jar could be had for the last three, so the jars that we ship were decompiled with Vineflower 1.11.1. Kafka's
+broker, consumer and admin client were not read, nor were the compression libraries. The code for HEALPix, MOC, cone search
+and the file system was read again and showed nothing, but their standards were not opened.
+
+### Replacing a voter could lose acknowledged entries
+
+We took Ratis to do joint consensus. But a new leader's first entry (`StartupLogEntry`) names only the new voters, whether
+or not the joint entry was committed. So with A, B, C going to A, B, D, a re-elected A commits with D alone, while B and C,
+who never heard of the change, elect one of themselves. `VoterChangeTest` lost acknowledged entries in this way.
+
+Voters now change one at a time, so that any two majorities meet. The order matters: with two of five dead, removing a
+live voter first would leave no majority. The price is a moment with four voters.
+
+`ServerState.updateConfiguration` also drops every change of the voters from a call's first index on, even when the call only
+repeats entries and the log keeps the later change. Such a call is now given to Ratis as a probe.
+
+### A slow disk left the log without a leader
+
+A vote waits for two syncs. Ratis drops a vote that misses the election's timeout of 0.6 to 0.9 s, and asks again in a new
+term, which costs two more. The slow voter can win by itself, but not once its log is behind, and a leader with a slow disk
+hands over. Three real nodes took 20,000 detections an exposure, one follower's syncs were each delayed by 500 ms, and the
+leader was killed.
+
+| code | traffic | outcome |
+| --- | --- | --- |
+| before | an exposure a second | The slow node led for a moment. Then there was no leader, until the run was ended four minutes later |
+| after | the same, twice | Every promise was kept. The worst waits were 9.7 and 6.9 s |
+| after | 150 exposures, as fast as they were taken | Every promise was kept. A leader came after 23 s, and the worst wait was 51.5 s |
+
+Longer timeouts for all would slow every failover, and Ratis fixes them when it starts. So a voter that has called six
+elections in vain restarts its log with timeouts of up to 6 s (`Candidacy`). Ratis starts each follower's silence at the
+longest timeout, which would have made such a leader step down at once, so the replicator now starts it at zero.
+
+### A hand-over that failed fast never ended
+
+If the call to the successor has failed by the time that `TransferLeadership` looks, it answers the request, sets no timer,
+and leaves the hand-over pending. The leader then keeps its lead and refuses every entry. It is a race, which 2,000
+hand-overs to a dead voter met. The failure now reaches Ratis as a refusal, so the timer is always set.
+
+### The Java client took some cuts for the end
+
+`DataFileStream.hasNext` swallows an `EOFException` inside a block. If the bytes stop within a block's size, it says that there
+is a block, and still holds the one before. A node's own cut is an HTTP error and never got that far, but a proxy may end its
+answer properly. The client now walks the blocks itself. A stream with an end is over only after the last exposure's mark,
+or when a second connection ends in the same place. The Python package believes any clean end of such a stream.
+
+From JDK 26 on, a request's timeout also bounds its body ([the change](https://github.com/openjdk/jdk/pull/27469)), which
+would cut every stream after 15 s. The client now times only the head. That was not run on JDK 26.
+
+### Kafka, and deflate
+
+Each was reproduced, and its remedy tried on a copy.
+
+| fault | reproduction | remedy |
+| --- | --- | --- |
+| A broker that has lost its link to the controller still tells an old end of `skytile-positions`, so a new publisher repeats alerts | Three brokers, with that partition's leader cut off. The 24th new publisher went back an exposure, and committed that | Commit a record there first, and read to its offset. None of 121 went back |
+| Brokers refuse a record whose time is over an hour ahead, so a leader's wrong clock stops Kafka | A record two hours ahead, sent to a topic that the publisher made | Make topics with `LogAppendTime` |
+| `DeflateCodec` never frees its deflater, and a stream made one for each block | Progress blocks in a loop, with a heap of 1 GiB: 3,931 MiB resident | Close a deflater of our own: 697 MiB |
+
+### Read, and left
+
+- Mime4J was given 150,000 bodies full of near-boundaries, split anywhere and a third of them cut short. No part came out
+  wrong, and no cut body gave any parts.
+- `SegmentedRaftLog.close` waits for the evicting thread while it holds the lock that this thread may want. The watchdog
+  would stop that node after a minute. It was not provoked.
+- A candidate answers no call that makes it a follower until its own round has ended, which a silent peer can draw out.
