@@ -2,14 +2,14 @@ package skytile.deployment;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import skytile.kafka.Broker;
+import skytile.kafka.EmbeddedKafka;
 import skytile.node.HeldFile;
 import skytile.node.NodeMain;
 import skytile.settings.Address;
 import skytile.settings.Setting;
 import skytile.settings.Settings;
 
-/** The embedded broker's process. Its arguments are its folder and any node's settings file. */
+/** The embedded brokers' process. Its arguments are their folder and any node's settings file. */
 public final class BrokerMain {
   private BrokerMain() {}
 
@@ -19,8 +19,9 @@ public final class BrokerMain {
     Settings settings = Settings.read(Path.of(args[1]));
     Address address = settings.brokerAddress();
     try (var _ = HeldFile.holdPid(LocalBroker.pidFile(folder), "the broker is already running")) {
-      Broker.run(folder, settings.get(Setting.CLUSTER_ID), address.host(), address.port());
-    } catch (RuntimeException | IOException failure) {
+      new EmbeddedKafka(address.host(), address.port())
+          .run(folder, settings.get(Setting.CLUSTER_ID));
+    } catch (Exception failure) {
       NodeMain.halt(failure); // the broker's threads would keep the process alive
     }
   }

@@ -29,7 +29,7 @@ import skytile.world.BadInput;
  * <pre>
  * cluster.json            for clients: the nodes' URLs and the tokens
  * secrets/                the certificate authority and the tokens
- * kafka/                  the embedded broker's data and log
+ * kafka/                  the embedded brokers' data and log
  * node-N/node.properties  with node-N/secrets/, all that one node needs
  * </pre>
  */

@@ -7,12 +7,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import skytile.kafka.Broker;
+import skytile.kafka.EmbeddedKafka;
 import skytile.node.Ports;
 import skytile.settings.Address;
 import skytile.settings.Settings;
 
-/** The process of a local cluster's embedded Kafka broker, seen from outside. */
+/** The process of a local cluster's embedded Kafka brokers, seen from outside. */
 public final class LocalBroker extends LocalProcess {
   private static final String NAME = "the Kafka broker";
   private static final List<String> JAVA_OPTIONS =
@@ -41,7 +41,7 @@ public final class LocalBroker extends LocalProcess {
       return false;
     }
     Address address = settings.brokerAddress();
-    for (int port : List.of(address.port(), Broker.controllerPort(address.port()))) {
+    for (int port : new EmbeddedKafka(address.host(), address.port()).ports()) {
       Ports.requireFree(NAME, new InetSocketAddress(address.host(), port));
     }
     Files.createDirectories(folder);

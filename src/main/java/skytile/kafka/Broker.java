@@ -4,41 +4,42 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.UUID;
-import kafka.Kafka;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Time;
 
-/** A real Apache Kafka broker that is its own controller, for one machine. */
+/** A real Apache Kafka broker in this process. */
 public final class Broker {
-  private Broker() {}
+  private final KafkaRaftServer server;
 
-  /** Its controller takes the port below the one for clients. */
-  public static int controllerPort(int port) {
-    return port - 1;
+  private Broker(KafkaRaftServer server) {
+    this.server = server;
   }
 
-  /** Serves from this folder, which is formatted if it is new, until the process is stopped. */
-  public static void run(Path folder, UUID cluster, String host, int port) throws IOException {
-    Properties properties = new Properties();
-    try (var usual = Broker.class.getResourceAsStream("broker.properties")) {
-      properties.load(Objects.requireNonNull(usual));
-    }
-    String controller = host + ":" + controllerPort(port);
-    properties.setProperty(
-        "listeners", "PLAINTEXT://%s:%d,CONTROLLER://%s".formatted(host, port, controller));
-    properties.setProperty("controller.quorum.voters", "0@" + controller);
-    run(folder, cluster, properties);
-  }
-
-  /** The same for any broker, whose properties lack only its folder. */
-  public static void run(Path folder, UUID cluster, Properties properties) throws IOException {
+  /**
+   * Returns once it serves from this folder, which is formatted if it is new.
+   *
+   * @param properties all but its folder
+   */
+  public static Broker start(Path folder, UUID cluster, Properties properties) throws IOException {
     properties.setProperty("log.dirs", folder.resolve("data").toString());
-    Path file = folder.resolve("server.properties");
-    format(file, properties, cluster);
-    Kafka.main(new String[] {file.toString()});
+    format(Files.createDirectories(folder).resolve("server.properties"), properties, cluster);
+    KafkaRaftServer server =
+        new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
+    server.startup();
+    return new Broker(server);
+  }
+
+  void stop() {
+    server.shutdown();
+  }
+
+  public void awaitStop() {
+    server.awaitShutdown();
   }
 
   private static void format(Path file, Properties properties, UUID cluster) throws IOException {

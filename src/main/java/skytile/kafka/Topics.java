@@ -1,6 +1,7 @@
 package skytile.kafka;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -38,7 +40,9 @@ final class Topics implements AutoCloseable {
   Map<String, TopicDescription> provide() throws ExecutionException, InterruptedException {
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     Set<String> existing = admin.listTopics().names().get();
-    int replicas = Math.min(REPLICAS, brokers());
+    Collection<Node> brokers = brokers();
+    boolean isEmbedded = brokers.stream().anyMatch(EmbeddedKafka::includes);
+    int replicas = isEmbedded ? 1 : Math.min(REPLICAS, brokers.size());
     List<NewTopic> missing =
         Stream.concat(names.stream(), Stream.of(Positions.TOPIC))
             .filter(name -> !existing.contains(name))
@@ -69,13 +73,13 @@ final class Topics implements AutoCloseable {
   }
 
   /** Those that are down count too, or a topic made in an outage would stay short of replicas. */
-  private int brokers() throws ExecutionException, InterruptedException {
+  private Collection<Node> brokers() throws ExecutionException, InterruptedException {
     try {
       DescribeClusterOptions all = new DescribeClusterOptions().includeFencedBrokers(true);
-      return admin.describeCluster(all).nodes().get().size();
+      return admin.describeCluster(all).nodes().get();
     } catch (ExecutionException failure) {
       if (failure.getCause() instanceof UnsupportedVersionException) {
-        return admin.describeCluster().nodes().get().size(); // all that Kafka 3 tells
+        return admin.describeCluster().nodes().get(); // all that Kafka 3 tells
       }
       throw failure;
     }

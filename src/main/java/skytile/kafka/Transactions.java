@@ -8,8 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Utils;
 
@@ -22,8 +25,14 @@ import org.apache.kafka.common.utils.Utils;
  * outcome is never guessed at: the next producer reads what became of it.
  */
 final class Transactions implements AutoCloseable {
-  /** A consumer reads one transaction while the next is written. It also bounds memory. */
-  private static final int MAX_BYTES = 32 << 20;
+  /** A consumer reads one transaction while the next is written, but brokers idle at a commit. */
+  private static final int MAX_BYTES = 128 << 20;
+
+  /**
+   * Half the producer's buffer, so that no send waits for room there and times out. Slow brokers
+   * get an early commit instead, which is patient and shows in the status.
+   */
+  private static final int MAX_UNANSWERED_BYTES = KafkaSettings.MAX_RECORD_BYTES / 2;
 
   private static final Duration MAX_AGE = Duration.ofSeconds(1);
 
@@ -33,6 +42,7 @@ final class Transactions implements AutoCloseable {
   private final Map<String, TopicPosition> positions = new HashMap<>();
   private final Map<String, Long> lastAlerts = new HashMap<>();
   private final Set<String> moved = new HashSet<>();
+  private final Semaphore room = new Semaphore(MAX_UNANSWERED_BYTES);
   private boolean isOpen;
   private boolean endsAnExposure;
   private long openedNanos;
@@ -67,6 +77,7 @@ final class Transactions implements AutoCloseable {
     if (isOpen && (alone || bytes + alert.value().length > MAX_BYTES)) {
       commit();
     }
+    int taken = takeRoom(alert.value().length);
     open();
     // What Kafka's Java client does with a key, but over the partitions that there were at first.
     int partition =
@@ -77,6 +88,7 @@ final class Transactions implements AutoCloseable {
         producer.send(
             new ProducerRecord<>(topic, partition, alert.key(), alert.value()),
             (_, failure) -> {
+              room.release(taken);
               if (failure != null) {
                 progress.sendFailed(topic, alertId, failure);
               }
@@ -110,6 +122,18 @@ final class Transactions implements AutoCloseable {
   @Override
   public void close() {
     producer.close(Duration.ZERO);
+  }
+
+  private int takeRoom(int length) {
+    int wanted = Math.min(length, MAX_UNANSWERED_BYTES);
+    try {
+      while (!room.tryAcquire(wanted, MAX_AGE.toNanos(), TimeUnit.NANOSECONDS)) {
+        commit();
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+    return wanted;
   }
 
   private void open() {

@@ -158,7 +158,7 @@ public final class Settings {
         : find(Setting.KAFKA).filter(brokers -> !brokers.isBlank());
   }
 
-  /** Where an embedded broker listens: the last of the founders' ports. */
+  /** Where clients find embedded Kafka: the last of the founders' ports. */
   public Address brokerAddress() {
     return new Address(Address.LOOPBACK, founders().getLast().port() + Address.PORTS_APART - 1);
   }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import picocli.CommandLine;
 import skytile.bench.Bench;
 import skytile.bench.BenchOptions;
 import skytile.bench.Case;
@@ -30,9 +33,11 @@ final class KafkaBenchmark {
 
   private KafkaBenchmark() {}
 
-  /** The arguments are a cluster's folder, its brokers, and the case that it was loaded for. */
+  /** The arguments are a cluster's folder, its brokers, and the case and options of its load. */
   public static void main(String[] args) throws Exception {
-    Bench.Past past = Bench.past(Case.named(args[2]), new BenchOptions(), 0, 0);
+    BenchOptions options =
+        CommandLine.populateCommand(new BenchOptions(), Arrays.copyOfRange(args, 3, args.length));
+    Bench.Past past = Bench.past(Case.named(args[2]), options, 0, 0);
     try (Client client = new Client(Endpoints.ofDirectory(Path.of(args[0])));
         var consumer = TopicReader.consumer(Map.of("bootstrap.servers", args[1]), "alerts")) {
       consumer.endOffsets(consumer.assignment()).forEach(consumer::seek);
@@ -51,9 +56,14 @@ final class KafkaBenchmark {
     long heldNanos = savedNanos;
     long sum = 0;
     long bytes = 0;
+    Map<Integer, Long> lastObjects = new HashMap<>();
     int due = exposure.keys().length;
     for (int got = 0; got < due; ) {
       for (ConsumerRecord<Long, byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
+        if (record.key() < lastObjects.getOrDefault(record.partition(), 0L)) {
+          throw new AssertionError("out of the stream's order: " + record);
+        }
+        lastObjects.put(record.partition(), record.key());
         sum += checksum(record.value(), 5);
         bytes += record.value().length;
         heldNanos = ++got == Math.ceilDiv(99 * due, 100) ? System.nanoTime() : heldNanos;

@@ -90,7 +90,7 @@ final class Brokers implements AutoCloseable {
             .mapToObj(each -> each + "@" + HOST + ":" + controller.applyAsInt(each))
             .collect(joining(",")));
     Path folder = Files.createDirectory(Path.of("broker-" + id).toAbsolutePath());
-    Broker.run(folder, UUID.fromString(args[0]), properties);
+    Broker.start(folder, UUID.fromString(args[0]), properties).awaitStop();
   }
 
   int port(int broker) {
