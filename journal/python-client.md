@@ -34,3 +34,37 @@ that were shared at a load average of about 30. Times for parts include starting
 
 Nearly all the time goes to making a dictionary of each earlier detection. At that rate a crowded exposure takes one process
 about 36 s, which is longer than the cadence, so a reader of everything in the galactic plane needs parts.
+
+## Faster histories
+
+That last paragraph blamed the dictionaries, and was half wrong. The same dictionaries can be had in half the time; the rest was
+fastavro reading eight fields, a call at a time. These prototypes decoded 39,686 alerts with 48 earlier detections each, from
+memory, three times:
+
+| how | alerts a second | |
+| --- | --- | --- |
+| fastavro | 22,000-23,000 | |
+| fastavro, with a reader's schema that lacks `history` | 33,000-34,000 | skipping is nearly as dear as reading |
+| a regular expression finds detections, `struct` reads them | 26,000-28,000 | varints are slow in Python |
+| it finds them, NumPy reads a block's columns, then dictionaries for the block | 38,000-41,000 | |
+| the same, with dictionaries for one alert at a time | 43,000-45,000 | the default |
+| the same, with NumPy arrays and no dictionaries | 91,000-92,000 | not kept: programs must be rewritten for it |
+| it only finds each history's end | 230,000-233,000 | `history="lazy"` |
+
+The last is ten times as fast, and I wanted it as the default. But an alert is documented as a dictionary, and programs hand it to
+libraries written in C. A lazy sequence makes `json.dumps` fail. A subclass of `dict` that fills itself in satisfies `json.dumps`,
+but `orjson.dumps` left the history out without a word. So the default makes real lists of real dictionaries, and laziness is asked for.
+A compiled extension was not tried: it would need a wheel for each platform, and would still have to make the dictionaries.
+
+fastavro still reads the container and each alert's other fields, by the stream's own schema. If a later recipe changes a detection,
+or puts a field after the history, fastavro reads everything. The tests hold both paths against it, on ids and flags of every length.
+
+From three nodes, old and new in turn on three exposures of another seed: 40,000 alerts each, with about 51 earlier detections, on
+8 cores at a load of 5 to 7. The last exposure's alerts hashed the same all three ways.
+
+| alerts a second | before | default | `history="lazy"` |
+| --- | --- | --- | --- |
+| histories not looked into | 20,500, 20,900, 19,600 | 33,400, 37,200, 35,800 | 138,000, 141,000, 140,000 |
+| every flux of every history summed | 20,600, 19,600, 19,600 | 35,500, 33,000, 32,800 | 16,600, 16,100, 16,400 |
+
+With `history=False` the new reader gave 155,000 to 173,000 against fastavro's 140,000 to 259,000, so that is left to fastavro.

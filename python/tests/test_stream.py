@@ -42,6 +42,16 @@ def cutting_proxy(cluster):
         listener.shutdown(socket.SHUT_RDWR)
 
 
+def test_a_lazy_stream_holds_the_same_alerts(cluster, client):
+    for _ in range(3):
+        cluster.save(field(6, 40))
+    got = list(
+        client.alerts(from_exposure=cluster.last, until_exposure=cluster.last, history="lazy")
+    )
+    assert {(isinstance(a["history"], list), len(a["history"])) for a in got} == {(False, 2)}
+    assert text(got) == text(cluster.streamed(cluster.last))
+
+
 def test_cuts_at_any_byte_lose_and_repeat_nothing(cluster, cutting_proxy):
     url, cuts = cutting_proxy
     first, mjd = cluster.last + 1, cluster.mjd + 0.0005

@@ -1,12 +1,14 @@
 """What the cluster sends, as plain dictionaries. docs/alerts.md defines each field."""
 
-from typing import Literal, TypedDict
+from typing import Literal, TypeAlias, TypedDict
+
+Band: TypeAlias = Literal["u", "g", "r", "i", "z", "y"]
 
 
 class Detection(TypedDict):
     detectionId: int
     mjd: float
-    band: Literal["u", "g", "r", "i", "z", "y"]
+    band: Band
     ra: float
     dec: float
     flux: float

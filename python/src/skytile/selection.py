@@ -5,7 +5,7 @@ import io
 import os
 from collections.abc import Iterable
 from pathlib import Path
-from typing import TypeAlias, TypedDict
+from typing import Literal, TypeAlias, TypedDict
 
 AnyPath: TypeAlias = str | os.PathLike[str]
 Cones: TypeAlias = Iterable[tuple[float, float, float]]
@@ -26,8 +26,8 @@ class Selection(TypedDict, total=False):
     """A CSV or Avro file, its bytes, or (ra, dec, radius in arcsec) for each cone."""
     region: AnyPath | bytes | None
     """A MOC's file, or its bytes."""
-    history: bool
-    """False leaves each alert's history empty, which is many times faster to read."""
+    history: bool | Literal["lazy"]
+    """False leaves each history empty, and "lazy" decodes one only when it is used."""
 
 
 STARTS = ("from", "fromMjd", "after")

@@ -8,6 +8,7 @@ from typing import IO, Any, NamedTuple, Self, cast
 import fastavro
 import urllib3
 
+from .container import read_records
 from .nodes import CUTS, Nodes
 from .position import Position, PositionFile
 from .records import Alert
@@ -22,12 +23,6 @@ class _Connection(NamedTuple):
     response: urllib3.BaseHTTPResponse
     records: Iterator[Any]
     start: int
-
-
-def _begin(response: urllib3.BaseHTTPResponse) -> _Connection:
-    """The first record is word of progress, which names the exposure before the start."""
-    records: Iterator[Any] = fastavro.reader(cast(IO[bytes], response))
-    return _Connection(response, records, next(records)["completeThrough"] + 1)
 
 
 class Stream(Iterator[Alert]):
@@ -46,6 +41,7 @@ class Stream(Iterator[Alert]):
         self._nodes = nodes
         self._outage = outage
         self._query = query_of(selection) | {"part": part, "progress": "true"}
+        self._history = selection.get("history", True)
         self._files = files_of(selection)
         self._file = None if position_file is None else PositionFile(position_file, part)
         self._position = self._file.found if self._file else None
@@ -88,11 +84,21 @@ class Stream(Iterator[Alert]):
         query = self._query
         if self._position:
             query = query | dict.fromkeys(STARTS) | {self._position.name: self._position.value}
-        connection = self._nodes.request("/v1/alerts", query, _begin, patience, self._files)
+        connection = self._nodes.request("/v1/alerts", query, self._begin, patience, self._files)
         if not any(name in query for name in STARTS):
             self._reach(Position("from", connection.start))
             self._sync()
         return connection
+
+    def _begin(self, response: urllib3.BaseHTTPResponse) -> _Connection:
+        """The first record is word of progress, which names the exposure before the start."""
+        body = cast(IO[bytes], response)
+        records: Iterator[Any] = (
+            read_records(body, lazy=self._history == "lazy")
+            if self._history
+            else fastavro.reader(body)
+        )
+        return _Connection(response, records, next(records)["completeThrough"] + 1)
 
     def _follow(self, connection: _Connection) -> Iterator[Alert]:
         # Word of an earlier exposure than this is a mere heartbeat, and must not move us back.

@@ -1,0 +1,67 @@
+"""Reads the stream's Avro container as fastavro would, but leaves histories to a faster reader."""
+
+import io
+import json
+from collections.abc import Iterator
+from itertools import islice
+from typing import IO, Any
+
+import fastavro
+from fastavro.schema import to_parsing_canonical_form
+
+from . import history
+from .errors import SkytileError
+
+
+def read_records(container: IO[bytes], *, lazy: bool) -> Iterator[Any]:
+    """Each alert and each word of progress."""
+    blocks = fastavro.block_reader(container)
+    heads = _schema_of_heads(json.loads(blocks.metadata["avro.schema"]))
+    for block in blocks:
+        if heads is None:
+            yield from block
+            continue
+        encoded_block = block.bytes_  # type: ignore[attr-defined]  # its stubs lack it
+        records, histories = _split(encoded_block, block.num_records, heads)
+        eager = None if lazy or not any(histories) else history.detections(b"".join(histories))
+        # A block's records stay bare, so that each history is freed as soon as its user is done.
+        for record, encoded in zip(records, histories, strict=True):
+            if "history" not in record:
+                yield record
+            elif not encoded:
+                yield record | {"history": []}
+            elif eager is None:
+                yield record | {"history": history.LazyHistory(record["history"], encoded)}
+            else:
+                yield record | {"history": list(islice(eager, record["history"]))}
+
+
+def _schema_of_heads(union: list[Any]) -> Any:
+    """One that reads a history's count and stops there; or None, if histories have a new layout."""
+    fields = union[0]["fields"]
+    detection = next(field["type"] for field in fields if field["name"] == "detection")
+    known = to_parsing_canonical_form(history.DETECTION)
+    if fields[-1]["name"] != "history" or known != to_parsing_canonical_form(
+        {"namespace": union[0]["namespace"]} | detection
+    ):
+        return None
+    fields[-1]["type"] = "long"
+    # fastavro parses a bare union again at every call.
+    field = {"name": "record", "type": union}
+    return fastavro.parse_schema({"type": "record", "name": "Head", "fields": [field]})
+
+
+def _split(block: io.BytesIO, count: int, heads: Any) -> tuple[list[Any], list[bytes]]:
+    data = block.getvalue()
+    records, histories = [], []
+    for _ in range(count):
+        head: Any = fastavro.schemaless_reader(block, heads, None)
+        records.append(head["record"])
+        if not head["record"].get("history"):
+            histories.append(b"")
+        elif items := history.ITEMS.match(data, block.tell()):
+            histories.append(items[1])
+            block.seek(items.end())
+        else:
+            raise SkytileError(f"alert {records[-1]['alertId']} has a malformed history")
+    return records, histories
