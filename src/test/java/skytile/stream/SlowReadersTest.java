@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Client;
@@ -43,7 +42,9 @@ class SlowReadersTest {
   private static TestCluster cluster;
   private final List<HttpURLConnection> open = new ArrayList<>();
 
-  @Parameter private boolean https;
+  SlowReadersTest(boolean https) {
+    assertThat(cluster.endpoints().nodes().getFirst()).hasScheme(https ? "https" : "http");
+  }
 
   @BeforeParameterizedClassInvocation
   static void pileUp(boolean https, @TempDir Path dir) throws Exception {
