@@ -16,7 +16,13 @@ with a link to the previous row of its exposure. Each exposure is then assembled
 
 20 million rows of 500 exposures, shuffled, which is the worst order, went through `--dry-run` with a 256 MiB heap in 52 s from
 1.4 GB of CSV and 51 s from Parquet. The two being equal shows that parsing is not the cost; a profile put the links first, each a cache
-miss. The pass is on one thread, which is the next thing to change if archives need more.
+miss.
+
+I guessed that more threads were the cure, but each would hold an exposure. A second profile put about 70% of the time in
+fetching rows back, twice each. So 65,536 rows are now held, and written exposure by exposure, which turns a miss for each row into a
+miss for each run. On another 20 million shuffled rows of 500 exposures (1.06 GB of CSV, the same heap, 8 cores at a load of 2), old
+and new in turn took 32.2, 26.0 and 31.1 s against 13.7, 13.0 and 13.3 s, and printed the same content hashes. Runs shorten as more
+exposures are shuffled together, so the gain must shrink there; that was not measured. The pass is still on one thread.
 
 ## Many requests, in order
 

@@ -10,8 +10,7 @@ final class Group {
   /** The table in which the exposure was first met. */
   final int firstTable;
 
-  long lastEntry = Spool.NONE;
-  int rows;
+  final Spool.Chain rows = new Spool.Chain();
   boolean spansTables;
 
   /** The valid rows; known once the group has been checked. */
@@ -22,9 +21,9 @@ final class Group {
     this.firstTable = firstTable;
   }
 
-  void add(int table, long entry) {
-    Assembly.checkSize(++rows);
-    lastEntry = entry;
-    spansTables |= table != firstTable;
+  void add(Spool.Entry entry, Spool spool) {
+    Assembly.checkSize(rows.length() + 1);
+    spool.append(rows, entry);
+    spansTables |= entry.table() != firstTable;
   }
 }

@@ -1,9 +1,9 @@
 package skytile.telescope;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ final class Reading {
   final Map<Object, Group> groups = new LinkedHashMap<>();
 
   /** The first bad rows that belong to an exposure, by their entries. */
-  final Map<Long, BadRow> faults = new Long2ObjectOpenHashMap<>();
+  final Map<Spool.Entry, BadRow> faults = new HashMap<>();
 
   private final Spool spool;
   private final Intake intake;
@@ -104,9 +104,10 @@ final class Reading {
       detection = reader.read(row);
     } catch (BadInput e) {
       BadRow fault = fault(row, reader, e);
-      append(group, row, true, new Detection(reader.failedChip(), 0, 0, 0, 0, 0, 0));
+      Spool.Entry entry =
+          append(group, row, true, new Detection(reader.failedChip(), 0, 0, 0, 0, 0, 0));
       if (faults.size() < Checked.MAX_LISTED) {
-        faults.put(group.lastEntry, fault);
+        faults.put(entry, fault);
       }
       return;
     }
@@ -127,11 +128,12 @@ final class Reading {
     return groups.computeIfAbsent(key, _ -> new Group(stamp, sources.size() - 1));
   }
 
-  private void append(Group group, Row row, boolean bad, Detection detection) {
+  private Spool.Entry append(Group group, Row row, boolean bad, Detection detection) {
     int table = sources.size() - 1;
     int number = Math.toIntExact(row.number());
     int line = Math.toIntExact(row.line());
-    group.add(
-        table, spool.append(new Spool.Entry(group.lastEntry, table, number, line, bad, detection)));
+    Spool.Entry entry = new Spool.Entry(table, number, line, bad, detection);
+    group.add(entry, spool);
+    return entry;
   }
 }

@@ -11,6 +11,10 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import skytile.exposure.Detection;
 
 /**
@@ -19,18 +23,34 @@ import skytile.exposure.Detection;
  * All entries are appended before any is read. For one thread.
  */
 final class Spool implements Closeable {
-  static final long NONE = -1;
+  private static final long NONE = -1;
   private static final int ENTRY_BYTES = 56;
+
+  /** These many are held and then written chain by chain, so that shuffled rows read back fast. */
+  private static final int MAX_HELD = 1 << 16;
+
   private static final ValueLayout.OfLong PREVIOUS =
       ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
   /** For a bad row, only the detection's chip means anything. */
-  record Entry(long previous, int table, int row, int line, boolean bad, Detection detection) {}
+  record Entry(int table, int row, int line, boolean bad, Detection detection) {}
+
+  /** The entries of one exposure. */
+  static final class Chain {
+    private long last = NONE;
+    private int length;
+
+    int length() {
+      return length;
+    }
+  }
 
   private final FileChannel file;
   private final ByteBuffer pending = ByteBuffer.allocate(1024 * ENTRY_BYTES);
   private final Arena arena = Arena.ofShared();
   private MemorySegment entries = MemorySegment.NULL;
+  private final Map<Chain, List<Entry>> held = new LinkedHashMap<>();
+  private int heldCount;
   private long size;
 
   Spool() throws IOException {
@@ -42,39 +62,56 @@ final class Spool implements Closeable {
             StandardOpenOption.DELETE_ON_CLOSE);
   }
 
-  /** Returns the entry's index. */
-  long append(Entry entry) {
+  void append(Chain chain, Entry entry) {
+    held.computeIfAbsent(chain, _ -> new ArrayList<>()).add(entry);
+    chain.length++;
+    if (++heldCount == MAX_HELD) {
+      writeHeld();
+    }
+  }
+
+  private void writeHeld() {
+    held.forEach((chain, run) -> run.forEach(entry -> write(chain, entry)));
+    held.clear();
+    heldCount = 0;
+  }
+
+  private void write(Chain chain, Entry entry) {
     if (!pending.hasRemaining()) {
       flush();
     }
     Detection row = entry.detection();
-    pending
-        .putLong(entry.previous())
-        .putInt(entry.table())
-        .putInt(entry.row())
-        .putInt(entry.line());
+    pending.putLong(chain.last).putInt(entry.table()).putInt(entry.row()).putInt(entry.line());
     pending
         .putShort((short) (entry.bad() ? 1 : 0))
         .putShort((short) row.chip())
         .putInt(row.source());
     pending.putDouble(row.ra()).putDouble(row.dec());
     pending.putFloat(row.flux()).putFloat(row.fluxErr()).putInt(row.flags());
-    return size++;
+    chain.last = size++;
   }
 
   void endAppending() throws IOException {
+    writeHeld();
     flush();
     entries = file.map(FileChannel.MapMode.READ_ONLY, 0, size * ENTRY_BYTES, arena);
   }
 
-  long previous(long index) {
-    return entries.get(PREVIOUS, index * ENTRY_BYTES);
+  /** A chain's entries, in the order in which they were appended. */
+  long[] indexes(Chain chain) {
+    long[] indexes = new long[chain.length];
+    long index = chain.last;
+    for (int at = indexes.length - 1; at >= 0; at--) {
+      indexes[at] = index;
+      index = entries.get(PREVIOUS, index * ENTRY_BYTES);
+    }
+    return indexes;
   }
 
   Entry get(long index) {
     ByteBuffer in = entries.asSlice(index * ENTRY_BYTES, ENTRY_BYTES).asByteBuffer();
+    in.position(Long.BYTES);
     return new Entry(
-        in.getLong(),
         in.getInt(),
         in.getInt(),
         in.getInt(),

@@ -96,12 +96,7 @@ final class Staged implements Closeable {
   }
 
   private Checked check(Group group, long id) {
-    long[] entries = new long[group.rows];
-    long entry = group.lastEntry;
-    for (int at = entries.length - 1; at >= 0; at--) {
-      entries[at] = entry;
-      entry = spool.previous(entry);
-    }
+    long[] entries = spool.indexes(group.rows);
     List<RowBatch> batches = new ArrayList<>();
     Map<Detection, String> firstRows = new HashMap<>();
     for (int from = 0; from < entries.length; from += batches.getLast().size()) {
@@ -132,8 +127,7 @@ final class Staged implements Closeable {
       }
       Detection row = entry.detection().onChip(fileChip.orElse(entry.detection().chip()));
       if (entry.bad()) {
-        BadRow fault =
-            reading.faults.getOrDefault(entries[at], new BadRow("", 0, 0, "", "a bad value"));
+        BadRow fault = reading.faults.getOrDefault(entry, new BadRow("", 0, 0, "", "a bad value"));
         batch.reject(entry.row(), entry.line(), row.chip(), fault.column(), fault.problem());
       } else {
         batch.add(entry.row(), entry.line(), row);
