@@ -22,8 +22,8 @@ Three alternating runs at a load of about 25, in seconds to acknowledgment / fro
 | no warm-up | 5.8 to 7.1 | 1.21-1.26 / 2.49-2.67 | 0.81-0.84 / 2.40-2.58 | 0.39-0.45 / 0.92-1.00 |
 | rehearsal of 8 exposures of 25,000 | 7.9 to 8.5 | 0.44-0.52 / 0.70-0.75 | 0.19-0.25 / 0.30-0.35 | 0.16-0.18 / 0.25-0.29 |
 
-The rehearsal runs beside the real start and holds back only `/readyz`, so a restarted voter votes as early as before. It
-does not reach HTTP, TLS or Raft, which may be part of why the first exposure is still twice as slow as later ones. A node
+The rehearsal runs beside the real start and holds back only `/readyz`, so a restarted voter votes as early as before. The
+first exposure was still twice as slow as later ones; [that has its own entry](first-exposures.md). A node
 spends about 30 core-seconds before it is ready, so a hundred nodes on one machine want `warm-up=false`.
 
 ## The AOT cache

@@ -15,7 +15,7 @@ public enum Case {
   CROWDED(1, 0, 5),
   DEEP(1, 0, 5),
   YEAR_TEN(1, 0, 5),
-  /** Crowded, to 300 full subscribers, beside plain sockets that send as many bytes. */
+  /** Crowded, to 300 full subscribers. */
   FAN_OUT(300, 0, 3),
   /** Ordinary exposures that waited at the telescope, all sent at once, and new ones behind. */
   BACKLOG(1, 0, 40),

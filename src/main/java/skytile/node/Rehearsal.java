@@ -96,6 +96,9 @@ final class Rehearsal {
       await(node.survey().save(read, id - 1, false));
       List<CompletableFuture<Void>> ends = new ArrayList<>();
       ends.add(listen(node, id, Optional.empty(), new Drain(world.loop(), stream)));
+      if (id % 2 == 0) {
+        await(ends.getFirst()); // with no whole stream open, the tile owners run the filters
+      }
       for (Filter filter : filters) {
         ends.add(listen(node, id, Optional.of(filter), new Drain(world.loop(), _ -> {})));
       }
