@@ -39,6 +39,10 @@ final class Gate {
     return result;
   }
 
+  synchronized int waiting() {
+    return waiting.size();
+  }
+
   private void admit(int freed) {
     List<Waiter> admitted = new ArrayList<>();
     synchronized (this) {

@@ -2,6 +2,7 @@ package skytile.stream;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,6 +19,12 @@ final class Lane {
   /** Names a block of an unfiltered stream, whose alerts follow from its first and their count. */
   record BlockKey(Format format, Share share, boolean history, long firstAlertId, int count) {}
 
+  /** Live subscribers come to a span together, so only latecomers need more than one sieve. */
+  private static final int LIVE_SIEVES_A_SPAN = 4;
+
+  /** A listing goes on when its subscriber leaves, so the limit on streams does not bound them. */
+  private static final int MAX_WAITING_TO_SIFT = 64;
+
   private final Owners owners;
   private final Places places;
   private final Executor executor;
@@ -27,6 +34,7 @@ final class Lane {
   private final SharedCache<PlanKey, Plan> plans;
   private final SharedCache<Batch, Window> windows;
   private final SharedCache<BlockKey, byte[]> blocks;
+  private final Sieves sieves;
   private final Gate listings;
   private final Gate fetches;
   private final Gate renders;
@@ -57,6 +65,7 @@ final class Lane {
             Window::weight,
             Window::free);
     blocks = new SharedCache<>(budget::heapCacheBytes, block -> 256L + block.length, _ -> {});
+    sieves = new Sieves(faster == null ? LIVE_SIEVES_A_SPAN : Integer.MAX_VALUE);
     listings = new Gate(Math.max(1, budget.fetches() / 4), executor);
     fetches = new Gate(budget.fetches(), executor);
     fetchedBytes =
@@ -67,6 +76,18 @@ final class Lane {
   /** How many windows one subscriber may ask for ahead of itself. */
   int maxReadAhead() {
     return budget.fetches();
+  }
+
+  /** A sieve that holds the condition, unless this lane asks enough of the tile owners already. */
+  Optional<Sieve> sieve(String condition, Span span, Share share) {
+    if (listings.waiting() >= MAX_WAITING_TO_SIFT) {
+      return Optional.empty();
+    }
+    return sieves.holding(
+        condition,
+        span,
+        share,
+        () -> faster == null ? places.conditionsComingTo(span, share) : List.of());
   }
 
   CompletableFuture<Plan> plan(Span span, Share share, Sieve sieve, boolean history) {

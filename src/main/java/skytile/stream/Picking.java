@@ -8,7 +8,7 @@ import skytile.filter.Filter;
 /**
  * Runs a filter over a span's light alerts, which all of the node's subscribers share, and plans
  * just the alerts that pass. The histories of the others are then never sent to this node. It is
- * for filters that are too large or too costly for a {@link Sieve}.
+ * for filters that are too large or too costly for a {@link Sieve}, or that get none.
  */
 final class Picking {
   /** A subscriber holds its own plan even while stalled, so past this it reads the shared one. */

@@ -19,8 +19,10 @@ final class Sending {
   private final Span span;
   private final Runnable whenSent;
   private Optional<Span> following;
-  private boolean isPicking;
-  private Sieve sieve = Sieve.NONE;
+
+  /** A position counts the alerts that a sieve keeps, so this is settled before there is one. */
+  private Way way = Way.WHOLE;
+
   private int passed;
   private Optional<Plan> picked = Optional.empty();
   private int position = -1;
@@ -47,11 +49,9 @@ final class Sending {
 
   void begin() {
     reader.restart();
-    Subscription.Way way = subscription.enter(span);
-    isPicking = way == Subscription.Way.PICKED;
-    // A position counts the alerts that the sieve keeps, so a span must stay with one sieve.
-    sieve = way == Subscription.Way.SIFTED ? subscription.sieveFor(span) : Sieve.NONE;
-    if (isPicking) {
+    subscription.reach(span);
+    way = subscription.wayTo(span);
+    if (way.isPicked()) {
       steps.await(subscriber.room(), _ -> steps.await(planOf(span), this::pick));
     } else {
       resume();
@@ -68,7 +68,7 @@ final class Sending {
             subscription.lane().planBuilder(span, true),
             plan -> {
               picked = plan;
-              isPicking = plan.isPresent();
+              way = plan.isPresent() ? Way.PICKED : Way.WHOLE;
               reader.restart();
               resume();
             })
@@ -83,11 +83,11 @@ final class Sending {
 
   private CompletableFuture<Plan> planOf(Span wanted) {
     Selection selection = subscription.selection();
-    Sieve through =
-        wanted.equals(span) || sieve.equals(Sieve.NONE) ? sieve : subscription.sieveFor(wanted);
+    boolean isAlike = wanted.equals(span) || way.sieve().equals(Sieve.NONE);
+    Way its = isAlike ? way : subscription.wayTo(wanted);
     return subscription
         .lane()
-        .plan(wanted, selection.share(), through, selection.history() && !isPicking);
+        .plan(wanted, selection.share(), its.sieve(), selection.history() && !its.isPicked());
   }
 
   private void planAhead() {
@@ -136,7 +136,7 @@ final class Sending {
   /** Offers a window's rows while there is room, and returns the row that it got to. */
   private int offer(Batch batch, Window window, int firstRow) {
     Rows rows = batch.rows();
-    Optional<Filter> filter = isPicking ? Optional.empty() : subscription.selection().filter();
+    Optional<Filter> filter = way.isPicked() ? Optional.empty() : subscription.selection().filter();
     if (!batch.equals(filtered)) {
       filtered = batch;
       passing = filter.map(f -> f.passing(window.columns())).orElseGet(() -> all(rows.size()));

@@ -1,52 +1,76 @@
 package skytile.stream;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * Gives the subscribers who come to a span the same sieve, so that they share one plan, and an
  * alert that several want is fetched once. A latecomer gets a new sieve, without the conditions of
- * the earlier ones. Any thread may use it.
+ * the earlier ones.
+ *
+ * <p>A sieve costs the tile owners a pass over the span's light curves, and a subscriber next to
+ * nothing, so each span has an allowance of sieves and of conditions. Any thread may use it.
  */
 final class Sieves {
-  private record Ticket(long first, long last, Share share, String condition) {}
+  static final int MAX_CONDITIONS_A_SPAN = 256;
 
-  private final int maxTickets;
-  private final LinkedHashMap<Ticket, Sieve> issued = new LinkedHashMap<>();
-  private long serial;
+  /** Past so many conditions over all spans, it forgets the oldest span. */
+  static final int MAX_REMEMBERED = 16 * MAX_CONDITIONS_A_SPAN;
 
-  /** Past so many pairs of a span and a condition, it forgets the oldest. */
-  Sieves(int maxTickets) {
-    this.maxTickets = maxTickets;
+  /** One for all lanes, because a subscriber that changes lane takes its sieve along. */
+  private static final AtomicLong SERIALS = new AtomicLong(Sieve.NONE.serial());
+
+  private record SpanKey(long first, long last) {}
+
+  private record Ticket(Share share, String condition) {}
+
+  private static final class Issued {
+    final Map<Ticket, Sieve> sieves = new HashMap<>();
+    double passes;
+  }
+
+  private final int maxPasses;
+  private final LinkedHashMap<SpanKey, Issued> spans = new LinkedHashMap<>();
+  private int remembered;
+
+  /** A span gets so many sieves, of which one for a part counts as that fraction. */
+  Sieves(int maxPasses) {
+    this.maxPasses = maxPasses;
   }
 
   /**
-   * A sieve that holds the condition.
+   * A sieve that holds the condition, unless that takes a new one and the allowance is spent.
    *
    * @param others the conditions of those who are expected to come to this span too
    */
-  synchronized Sieve holding(
+  synchronized Optional<Sieve> holding(
       String condition, Span span, Share share, Supplier<List<String>> others) {
-    Sieve known = issued.get(ticket(span, share, condition));
-    if (known != null) {
-      return known;
+    Issued issued =
+        spans.computeIfAbsent(new SpanKey(span.first(), span.last()), _ -> new Issued());
+    Sieve known = issued.sieves.get(new Ticket(share, condition));
+    int room = MAX_CONDITIONS_A_SPAN - issued.sieves.size();
+    if (known != null || room == 0 || issued.passes >= maxPasses) {
+      return Optional.ofNullable(known);
     }
     List<String> conditions =
         Stream.concat(Stream.of(condition), others.get().stream())
             .distinct()
-            .filter(each -> !issued.containsKey(ticket(span, share, each)))
+            .filter(each -> !issued.sieves.containsKey(new Ticket(share, each)))
+            .limit(room)
             .toList();
-    Sieve sieve = new Sieve(++serial, conditions);
-    conditions.forEach(each -> issued.put(ticket(span, share, each), sieve));
-    while (issued.size() > maxTickets) {
-      issued.pollFirstEntry();
+    Sieve sieve = new Sieve(SERIALS.incrementAndGet(), conditions);
+    conditions.forEach(each -> issued.sieves.put(new Ticket(share, each), sieve));
+    issued.passes += 1.0 / share.count();
+    remembered += conditions.size();
+    while (remembered > MAX_REMEMBERED) {
+      remembered -= spans.pollFirstEntry().getValue().sieves.size();
     }
-    return sieve;
-  }
-
-  private static Ticket ticket(Span span, Share share, String condition) {
-    return new Ticket(span.first(), span.last(), share, condition);
+    return Optional.of(sieve);
   }
 }

@@ -17,7 +17,6 @@ public final class Streams implements AutoCloseable {
   private final Survey survey;
   private final Owners owners;
   private final Places places;
-  private final Sieves sieves;
   private final Lane live;
   private final Lane replay;
 
@@ -30,7 +29,6 @@ public final class Streams implements AutoCloseable {
             survey::map,
             new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes()));
     places = new Places(limits);
-    sieves = new Sieves(4 * limits.streams());
     live = new Lane(owners, places, world.workers(), limits.live(), limits.windowBytes(), null);
     replay =
         new Lane(owners, places, world.background(), limits.replay(), limits.windowBytes(), live);
@@ -89,10 +87,6 @@ public final class Streams implements AutoCloseable {
 
   Places places() {
     return places;
-  }
-
-  Sieves sieves() {
-    return sieves;
   }
 
   Lane lane(boolean isLive) {

@@ -1,7 +1,6 @@
 package skytile.stream;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -91,21 +90,15 @@ public final class Subscription {
         });
   }
 
-  /** How a span's alerts get to this node. It changes nothing that the subscriber receives. */
-  enum Way {
-    WHOLE,
-    /** The tile owners leave out what nobody here wants. */
-    SIFTED,
-    /** For a filter that cannot go to them: see {@link Picking}. */
-    PICKED
+  void reach(Span span) {
+    place.reach(span);
   }
 
   /**
-   * Notes that the stream has come to a span, and chooses its way. Fetching only what is wanted
-   * pays unless the subscribers that would share this one's windows want much of it between them.
+   * Chooses how a span's alerts get to this node. Fetching only what is wanted pays unless the
+   * subscribers that would share this one's windows want much of it between them.
    */
-  Way enter(Span span) {
-    place.reach(span);
+  Way wayTo(Span span) {
     if (selection.filter().isEmpty() || !selection.history()) {
       return Way.WHOLE;
     }
@@ -113,21 +106,12 @@ public final class Subscription {
     if (wanted >= 1 || wanted * streams.localShare() >= NARROW_BELOW) {
       return Way.WHOLE;
     }
-    return selection.filter().get().portable().isPresent() ? Way.SIFTED : Way.PICKED;
-  }
-
-  /** For a stream whose way is {@link Way#SIFTED}. */
-  Sieve sieveFor(Span span) {
-    return streams
-        .sieves()
-        .holding(
-            selection.filter().flatMap(Filter::portable).orElseThrow(),
-            span,
-            selection.share(),
-            () ->
-                isLive()
-                    ? streams.places().conditionsComingTo(span, selection.share())
-                    : List.of());
+    return selection
+        .filter()
+        .flatMap(Filter::portable)
+        .flatMap(condition -> lane().sieve(condition, span, selection.share()))
+        .map(Way::sifted)
+        .orElse(Way.PICKED);
   }
 
   /** Notes how many of a span's alerts passed the filter. */

@@ -3,10 +3,15 @@ package skytile.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SievesTest {
-  private final Sieves sieves = new Sieves(4);
+  private static final String[] CROWD =
+      IntStream.range(0, 1000).mapToObj(String::valueOf).toArray(String[]::new);
+
+  private final Sieves sieves = new Sieves(2);
 
   @Test
   void thoseWhoComeToASpanShareASieveAndALatecomerGetsItsOwn() {
@@ -22,15 +27,52 @@ class SievesTest {
   @Test
   void aSieveThatIsForgottenIsMadeAgainUnderAnotherSerial() {
     Sieve first = sieve("a", 1, "b");
-    assertThat(sieve("a", 2, "b", "c", "d").conditions()).containsExactly("a", "b", "c", "d");
+    for (int more = 0; more < Sieves.MAX_REMEMBERED / Sieves.MAX_CONDITIONS_A_SPAN; more++) {
+      assertThat(sieve("a", 2 + more, CROWD).conditions()).startsWith("a", "0", "1");
+    }
 
     Sieve again = sieve("a", 1);
     assertThat(again.conditions()).containsExactly("a");
     assertThat(again.serial()).isNotEqualTo(first.serial());
   }
 
+  @Test
+  void twoLanesNeverGiveTheSameSerial() {
+    assertThat(new Sieves(1).holding("b", span(1), Share.WHOLE, List::of).orElseThrow().serial())
+        .isNotEqualTo(sieve("a", 1).serial());
+  }
+
+  @Test
+  void aSpanGetsFewSievesOfWhichAPartTakesItsFraction() {
+    Sieve first = sieve("a", 1);
+    for (int part = 0; part < 4; part++) {
+      assertThat(alone("b", 1, new Share(part, 4))).isPresent();
+    }
+    assertThat(alone("c", 1, Share.WHOLE)).isEmpty();
+    assertThat(alone("c", 1, new Share(0, 1024))).isEmpty();
+    assertThat(alone("a", 1, Share.WHOLE)).containsSame(first);
+    assertThat(alone("c", 2, Share.WHOLE)).isPresent();
+  }
+
+  @Test
+  void aSpanGetsOnlySoManyConditions() {
+    Sieve first = sieve("a", 1, CROWD);
+    assertThat(first.conditions()).hasSize(Sieves.MAX_CONDITIONS_A_SPAN).startsWith("a");
+    assertThat(alone("0", 1, Share.WHOLE)).containsSame(first);
+    assertThat(alone("999", 1, Share.WHOLE)).isEmpty();
+  }
+
   private Sieve sieve(String condition, long exposureId, String... others) {
-    Span span = new Span(List.of(exposureId), exposureId, exposureId, 1, 0);
-    return sieves.holding(condition, span, Share.WHOLE, () -> List.of(others));
+    return sieves
+        .holding(condition, span(exposureId), Share.WHOLE, () -> List.of(others))
+        .orElseThrow();
+  }
+
+  private Optional<Sieve> alone(String condition, long exposureId, Share share) {
+    return sieves.holding(condition, span(exposureId), share, List::of);
+  }
+
+  private static Span span(long exposureId) {
+    return new Span(List.of(exposureId), exposureId, exposureId, 1, 0);
   }
 }

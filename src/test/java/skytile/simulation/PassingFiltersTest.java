@@ -1,0 +1,132 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import skytile.cluster.Peers;
+import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
+import skytile.filter.Where;
+import skytile.stream.AlertSource.SiftAlerts;
+import skytile.stream.Selection;
+import skytile.stream.Share;
+import skytile.stream.Subscriber;
+import skytile.stream.Window;
+
+/** Subscribers come with new conditions, and leave faster than the tile owners can sift. */
+class PassingFiltersTest {
+  private static final int SUBSCRIBERS = 200;
+  private static final long STAY = 20 * Timeline.MILLI;
+
+  private final Site site =
+      LongStream.iterate(1, seed -> seed + 1)
+          .mapToObj(seed -> new Site(new Timeline(seed)))
+          .filter(each -> each.machines.size() == 1)
+          .findFirst()
+          .orElseThrow();
+  private final Site.Machine machine = site.machines.getFirst();
+  private final Telescope telescope = new Telescope(site, 8);
+  private int sifts;
+
+  @BeforeEach
+  void observe() {
+    telescope.observeUpTo(8, Timeline.SECOND);
+    site.timeline.runUntil(() -> false, Duration.ofMinutes(1));
+    Peers peers = machine.services.peers();
+    peers.handle(
+        SiftAlerts.class,
+        request -> {
+          sifts++;
+          CompletableFuture<Boolean> slowly = new CompletableFuture<>();
+          machine.life.schedule(Duration.ofSeconds(1), () -> slowly.complete(true));
+          return slowly.thenCompose(_ -> peers.call(peers.self(), request.among()));
+        });
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @Test
+  void theNewestExposureIsSiftedAFewTimesAndALatecomerStillGetsItsAlerts() {
+    Exposure newest = telescope.exposures.getLast();
+    comeAndGo(newest.id());
+    List<Long> got = subscribe(newest.id(), "flux > 0", 60 * Timeline.SECOND);
+
+    assertThat(sifts).isEqualTo(4);
+    assertThat(got)
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, newest.size())
+                .filter(row -> newest.flux()[(int) row] > 0)
+                .mapToObj(row -> Ids.alertId(newest.id(), newest.keys()[(int) row]))
+                .toList());
+  }
+
+  @Test
+  void replaysThatHaveLeftDoNotPileUpWork() {
+    comeAndGo(telescope.exposures.getFirst().id());
+    site.timeline.runUntil(() -> false, Duration.ofMinutes(5));
+    assertThat(sifts).isBetween(64, 70);
+  }
+
+  private void comeAndGo(long exposureId) {
+    for (int each = 0; each < SUBSCRIBERS; each++) {
+      subscribe(exposureId, "flux > " + (1000 + each), STAY);
+    }
+  }
+
+  /** The ids of the alerts that came in that time. */
+  private List<Long> subscribe(long exposureId, String condition, long stayNanos) {
+    Selection selection =
+        new Selection(
+            Selection.Bounds.between(exposureId, exposureId),
+            Share.WHOLE,
+            Optional.of(Where.parse(condition)),
+            true);
+    Taker taker = new Taker(new ArrayList<>());
+    site.ask(
+        machine,
+        node -> node.streams().open(selection),
+        subscription -> {
+          subscription.deliverTo(taker, machine.life);
+          site.timeline.after(stayNanos, subscription::close);
+        },
+        taker::failed);
+    site.timeline.runUntil(() -> false, Duration.ofNanos(stayNanos));
+    return taker.alertIds();
+  }
+
+  private record Taker(List<Long> alertIds) implements Subscriber {
+    @Override
+    public CompletableFuture<?> room() {
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public int take(Window window, int from, int to) {
+      alertIds.add(window.alertId(from));
+      return from + 1;
+    }
+
+    @Override
+    public void completed(long exposureId) {}
+
+    @Override
+    public void ended() {}
+
+    @Override
+    public void failed(Throwable why) {
+      throw new AssertionError(why);
+    }
+  }
+}
