@@ -60,6 +60,7 @@ class ReadinessTest {
     Files.writeString(renameIn("extended.csv"), ROW, APPEND);
     Files.createLink(dir.resolve("linked.csv"), write(elsewhere, "a.csv", HEADER + ROW));
     renameIn("renamed.csv");
+    assertThat(readyAfter(Duration.ofSeconds(1))).containsExactly("marked.csv", "renamed.csv");
     assertThat(readyAfter(YEAR)).containsExactly("marked.csv", "renamed.csv");
 
     settle = Optional.of(Duration.ofHours(1));
