@@ -1,17 +1,16 @@
 package skytile.security;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import skytile.world.BadInput;
+import skytile.world.FolderDisk;
 
 /** Small files that their owner alone may read. */
 public final class PrivateFiles {
@@ -29,9 +28,7 @@ public final class PrivateFiles {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(draft, text, WRITE, SYNC);
     Files.move(draft, file, ATOMIC_MOVE);
-    try (FileChannel entries = FileChannel.open(folder, READ)) {
-      entries.force(true);
-    }
+    FolderDisk.sync(folder);
   }
 
   /** Refuses a secret that is missing, or that other users could read or replace. */

@@ -17,8 +17,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import skytile.world.FolderDisk;
 
 /**
  * How each entry of a watched folder came there, and what that says of its writer. It is kept in a
@@ -77,10 +79,14 @@ final class Sightings {
   private static final String ENTRY = "entry \\S+ -?[0-9]{1,19} (RENAMED|TRACED|UNTRACED|DOUBTED)";
   private static final String HABIT = "habit [0-9]{1,4} [0-9]{1,19} (true|false)";
 
+  /** A watcher runs for months, so the file is written anew once so many lines are outdated. */
+  static final int MAX_OUTDATED_LINES = 10_000;
+
   private final Path file;
   private final Map<String, Sighting> entries = new HashMap<>();
   private final StringBuilder unsaved = new StringBuilder();
   private Habit habit = Habit.UNKNOWN;
+  private int lines;
 
   Sightings(Path file) throws IOException {
     this.file = file;
@@ -122,13 +128,13 @@ final class Sightings {
   void note(Habit now) {
     if (!now.equals(habit)) {
       habit = now;
-      unsaved.append(line(now));
+      append(line(now));
     }
   }
 
   void note(String name, Sighting sighting) {
     if (!sighting.equals(entries.put(name, sighting))) {
-      unsaved.append(line(name, sighting));
+      append(line(name, sighting));
     }
   }
 
@@ -138,7 +144,9 @@ final class Sightings {
 
   /** Synced, since a doubt that a power cut dropped could let a half-written file pass. */
   void save() throws IOException {
-    if (!unsaved.isEmpty()) {
+    if (lines > entries.size() + MAX_OUTDATED_LINES) {
+      rewrite();
+    } else if (!unsaved.isEmpty()) {
       Files.writeString(file, unsaved, CREATE, APPEND, DSYNC);
       unsaved.setLength(0);
     }
@@ -147,12 +155,24 @@ final class Sightings {
   /** Writes the file anew, with these entries alone. */
   void saveOnly(Set<String> names) throws IOException {
     entries.keySet().retainAll(names);
+    rewrite();
+  }
+
+  private void append(String line) {
+    unsaved.append(line);
+    lines++;
+  }
+
+  private void rewrite() throws IOException {
     StringBuilder all = new StringBuilder(line(habit));
     entries.forEach((name, sighting) -> all.append(line(name, sighting)));
     Path next = file.resolveSibling("." + FileNames.nameOf(file) + ".next");
     Files.writeString(next, all, CREATE, WRITE, TRUNCATE_EXISTING, DSYNC);
     Files.move(next, file, ATOMIC_MOVE);
+    // Or a power cut could bring back the old file, without the doubts that were synced since.
+    FolderDisk.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
     unsaved.setLength(0);
+    lines = entries.size();
   }
 
   private static String line(Habit habit) {

@@ -37,7 +37,8 @@ public final class FolderDisk implements Disk {
     }
   }
 
-  private static void sync(Path folder) throws IOException {
+  /** Makes the names in a folder durable. */
+  public static void sync(Path folder) throws IOException {
     try (FileChannel channel = FileChannel.open(folder)) {
       channel.force(true);
     }
