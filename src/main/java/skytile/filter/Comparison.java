@@ -9,6 +9,9 @@ import skytile.filter.Term.Whole;
  * Compares numbers, 64 rows to a word and with no branch on their values. Every comparison follows
  * from two sets: the rows where the left side is at most the right, and those where it is at least
  * the right. A null is in neither.
+ *
+ * <p>Each pair of types has its own loop. The JIT cannot inline a call that three kinds share, and
+ * one loop for all took twice as long.
  */
 enum Comparison {
   AT_MOST,
