@@ -42,6 +42,10 @@ public record KafkaSettings(
 
   private static final int SIZED_BY_THE_KERNEL = -1;
 
+  String transactionalId() {
+    return "skytile-" + cluster;
+  }
+
   Producer<byte[], byte[]> producer() {
     return new KafkaProducer<>(
         properties(
@@ -55,7 +59,7 @@ public record KafkaSettings(
                 ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS),
             Map.of(
                 ProducerConfig.TRANSACTIONAL_ID_CONFIG,
-                "skytile-" + cluster,
+                transactionalId(),
                 ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG,
                 true,
                 ProducerConfig.ACKS_CONFIG,

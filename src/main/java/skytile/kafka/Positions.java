@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,18 +35,29 @@ final class Positions {
 
   private Positions() {}
 
-  static ProducerRecord<byte[], byte[]> record(String topic, TopicPosition position) {
+  static ProducerRecord<byte[], byte[]> record(String topic, TopicPosition position, long millis) {
     byte[] json = JSON.valueToTree(position).toString().getBytes(UTF_8);
-    return new ProducerRecord<>(TOPIC, PARTITION.partition(), topic.getBytes(UTF_8), json);
+    return new ProducerRecord<>(TOPIC, PARTITION.partition(), millis, topic.getBytes(UTF_8), json);
   }
 
-  /** Where each topic goes on. Valid only if the earlier publishers have been fenced. */
-  static Map<String, TopicPosition> recover(KafkaSettings settings, Topics topics)
+  /** A record that says nothing, under a key that no topic may have. */
+  static ProducerRecord<byte[], byte[]> mark(long millis) {
+    return new ProducerRecord<>(
+        TOPIC, PARTITION.partition(), millis, "_mark".getBytes(UTF_8), "{}".getBytes(UTF_8));
+  }
+
+  /**
+   * Where each topic goes on.
+   *
+   * @param end the offset of a {@link #mark} that was written after the earlier publishers were
+   *     fenced
+   */
+  static Map<String, TopicPosition> recover(
+      KafkaSettings settings, Topics topics, Collection<TopicDescription> described, long end)
       throws ExecutionException, InterruptedException, IOException {
-    Map<String, TopicDescription> described = topics.provide();
-    Map<String, byte[]> stored = read(settings, topics.end(PARTITION));
+    Map<String, byte[]> stored = read(settings, end);
     Map<String, TopicPosition> positions = new HashMap<>();
-    for (TopicDescription topic : described.values()) {
+    for (TopicDescription topic : described) {
       byte[] json = stored.get(topic.name());
       TopicPosition last = json == null ? null : JSON.readValue(json, TopicPosition.class);
       positions.put(topic.name(), choose(settings, topics, topic, last));
@@ -72,7 +84,7 @@ final class Positions {
   }
 
   /**
-   * Reads to the very end of the log. Its stable end could lie before our last commit, behind an
+   * Reads all before this offset. The log's stable end could lie before our last commit, behind an
    * open transaction of someone else's.
    */
   private static Map<String, byte[]> read(KafkaSettings settings, long end) {

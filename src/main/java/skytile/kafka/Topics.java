@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
@@ -13,6 +14,8 @@ import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
@@ -37,7 +40,7 @@ final class Topics implements AutoCloseable {
   }
 
   /** Makes the topics that are missing, and describes those for alerts. */
-  Map<String, TopicDescription> provide() throws ExecutionException, InterruptedException {
+  Collection<TopicDescription> provide() throws ExecutionException, InterruptedException {
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     Set<String> existing = admin.listTopics().names().get();
     Collection<Node> brokers = brokers();
@@ -50,21 +53,33 @@ final class Topics implements AutoCloseable {
             .toList();
     admin.createTopics(missing).all().get();
     missing.forEach(made -> LOG.info("made Kafka topic {}, replicas: {}", made.name(), replicas));
-    return admin.describeTopics(names).allTopicNames().get();
+    return admin.describeTopics(names).allTopicNames().get().values();
   }
 
-  /** The offset after a partition's last record, committed or not. */
-  long end(TopicPartition partition) throws ExecutionException, InterruptedException {
-    return ends(Stream.of(partition)).getFirst();
+  /** When the publisher's open transaction began, by the brokers' clock. */
+  OptionalLong transactionStartMillis() throws ExecutionException, InterruptedException {
+    String id = settings.transactionalId();
+    try {
+      TransactionDescription told = admin.describeTransactions(List.of(id)).description(id).get();
+      return told.state() == TransactionState.ONGOING
+          ? told.transactionStartTimeMs()
+          : OptionalLong.empty();
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof UnsupportedVersionException) {
+        return OptionalLong.empty(); // before Kafka 3
+      }
+      throw failure;
+    }
   }
 
   /** Whether nothing has ever been written to it. */
   boolean isEmpty(TopicDescription topic) throws ExecutionException, InterruptedException {
-    return ends(
-            topic.partitions().stream()
-                .map(each -> new TopicPartition(topic.name(), each.partition())))
-        .stream()
-        .allMatch(end -> end == 0);
+    Map<TopicPartition, OffsetSpec> asked =
+        topic.partitions().stream()
+            .map(each -> new TopicPartition(topic.name(), each.partition()))
+            .collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest()));
+    return admin.listOffsets(asked).all().get().values().stream()
+        .allMatch(end -> end.offset() == 0);
   }
 
   @Override
@@ -83,13 +98,6 @@ final class Topics implements AutoCloseable {
       }
       throw failure;
     }
-  }
-
-  private List<Long> ends(Stream<TopicPartition> partitions)
-      throws ExecutionException, InterruptedException {
-    Map<TopicPartition, OffsetSpec> asked =
-        partitions.collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest()));
-    return admin.listOffsets(asked).all().get().values().stream().map(end -> end.offset()).toList();
   }
 
   private NewTopic draft(String name, int replicas) {

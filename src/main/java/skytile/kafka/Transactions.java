@@ -2,17 +2,23 @@ package skytile.kafka;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Utils;
 
@@ -38,6 +44,7 @@ final class Transactions implements AutoCloseable {
 
   private final KafkaSettings settings;
   private final Progress progress;
+  private final BrokerTime time;
   private final Producer<byte[], byte[]> producer;
   private final Map<String, TopicPosition> positions = new HashMap<>();
   private final Map<String, Long> lastAlerts = new HashMap<>();
@@ -50,8 +57,13 @@ final class Transactions implements AutoCloseable {
   private int alerts;
 
   Transactions(KafkaSettings settings, Progress progress) {
+    this(settings, progress, InstantSource.system());
+  }
+
+  Transactions(KafkaSettings settings, Progress progress, InstantSource ownClock) {
     this.settings = settings;
     this.progress = progress;
+    time = new BrokerTime(ownClock);
     producer = settings.producer();
   }
 
@@ -59,7 +71,8 @@ final class Transactions implements AutoCloseable {
   void begin() throws ExecutionException, InterruptedException, IOException {
     producer.initTransactions();
     try (Topics topics = new Topics(settings)) {
-      positions.putAll(Positions.recover(settings, topics));
+      Collection<TopicDescription> described = topics.provide();
+      positions.putAll(Positions.recover(settings, topics, described, endOfPositions(topics)));
     }
     // A new topic's position is committed before any alert, even an aborted one, is written there.
     moved.addAll(positions.keySet());
@@ -86,7 +99,7 @@ final class Transactions implements AutoCloseable {
     long alertId = alert.alertId();
     var _ =
         producer.send(
-            new ProducerRecord<>(topic, partition, alert.key(), alert.value()),
+            new ProducerRecord<>(topic, partition, time.millis(), alert.key(), alert.value()),
             (_, failure) -> {
               room.release(taken);
               if (failure != null) {
@@ -124,6 +137,33 @@ final class Transactions implements AutoCloseable {
     producer.close(Duration.ZERO);
   }
 
+  /**
+   * Finds it by writing there. A broker that has lost its partition without knowing it still tells
+   * an old end, but cannot take a record.
+   */
+  private long endOfPositions(Topics topics) throws ExecutionException, InterruptedException {
+    try {
+      return commitMark(topics);
+    } catch (ExecutionException failure) {
+      if (!(failure.getCause() instanceof InvalidTimestampException)) {
+        throw failure;
+      }
+      producer.abortTransaction();
+      return commitMark(topics);
+    }
+  }
+
+  /** Also learns the brokers' time, since even a mark that they refuse opens a transaction. */
+  private long commitMark(Topics topics) throws ExecutionException, InterruptedException {
+    producer.beginTransaction();
+    Future<RecordMetadata> written = producer.send(Positions.mark(time.millis()));
+    producer.flush();
+    topics.transactionStartMillis().ifPresent(time::set);
+    long offset = written.get().offset();
+    awaitCommit();
+    return offset;
+  }
+
   private int takeRoom(int length) {
     int wanted = Math.min(length, MAX_UNANSWERED_BYTES);
     try {
@@ -148,7 +188,7 @@ final class Transactions implements AutoCloseable {
     lastAlerts.forEach((topic, alertId) -> positions.put(topic, position(topic).after(alertId)));
     moved.addAll(lastAlerts.keySet());
     for (String topic : moved) {
-      var _ = producer.send(Positions.record(topic, position(topic)));
+      var _ = producer.send(Positions.record(topic, position(topic), time.millis()));
     }
     awaitCommit();
     progress.committed(positions, alerts);
