@@ -8,11 +8,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.file.DeflateCodec;
 import org.apache.avro.file.ZstandardCodec;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryData;
@@ -114,10 +115,20 @@ public record AvroContainer(String codec, boolean hasProgress) implements Format
     return SYNC.clone();
   }
 
+  /** Avro's own codec leaves its native memory for the collector to free, which is far too late. */
+  private static ByteBuffer deflate(ByteBuffer raw) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (Deflater deflater = new Deflater(1, true);
+        DeflaterOutputStream out = new DeflaterOutputStream(packed, deflater, 8192)) {
+      out.write(raw.array(), raw.arrayOffset() + raw.position(), raw.remaining());
+    }
+    return ByteBuffer.wrap(packed.toByteArray());
+  }
+
   private ByteBuffer compress(ByteBuffer raw) {
     try {
       return switch (codec) {
-        case "deflate" -> new DeflateCodec(1).compress(raw);
+        case "deflate" -> deflate(raw);
         case "zstandard" -> new ZstandardCodec(1, false, true).compress(raw);
         default -> raw;
       };
