@@ -1,11 +1,14 @@
 import itertools
 import random
+import re
 import socket
 import threading
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
 import pytest
+import requests
 
 import skytile
 from cluster import field, text
@@ -40,6 +43,65 @@ def cutting_proxy(cluster):
         threading.Thread(target=serve, daemon=True).start()
         yield f"http://127.0.0.1:{listener.getsockname()[1]}", cuts
         listener.shutdown(socket.SHUT_RDWR)
+
+
+@contextmanager
+def tidy_proxy(cluster, changes):
+    """Passes each answer through the next change that is left in the list, and ends it properly."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = requests.get(cluster.urls[0] + self.path).content
+            body = changes.pop(0)(body) if changes else body
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def block_ends(container):
+    """The first is the header's end."""
+    return [marker.end() for marker in re.finditer(rb"skytile\.alerts\.1", container)]
+
+
+def cut_after(blocks, bytes_more=0):
+    return lambda container: container[: block_ends(container)[blocks] + bytes_more]
+
+
+def only_a_heartbeat(container):
+    header, opening = block_ends(container)[:2]
+    return container[:opening] + container[header:opening]
+
+
+@pytest.mark.parametrize("history", [True, False])
+@pytest.mark.parametrize("end", ["until_exposure", "until_mjd"])
+def test_a_cut_that_a_proxy_makes_look_like_an_end_is_not_one(cluster, end, history):
+    first = cluster.last + 1
+    for _ in range(6):
+        cluster.save(field(7, 100))
+    until = {end: cluster.last if end == "until_exposure" else cluster.mjd}
+    inside_blocks = [cut_after(0, -30), cut_after(2, -3), cut_after(1, 1), cut_after(1, 40)]
+    changes = [cut_after(0), *inside_blocks, cut_after(2), cut_after(3), *[only_a_heartbeat] * 3]
+    with tidy_proxy(cluster, changes) as url:
+        got = list(skytile.Client(url).alerts(from_exposure=first, history=history, **until))
+    assert changes == []
+    assert text(got) == text(cluster.streamed(first, history=str(history).lower()))
+
+
+def test_a_range_that_holds_no_exposure_ends(cluster, client):
+    cluster.save(field(8, 1))
+    between = cluster.mjd + 0.0005
+    cluster.save(field(8, 1))
+    assert list(client.alerts(from_mjd=between, until_mjd=between)) == []
+    assert list(client.alerts(from_exposure=cluster.last, until_mjd=between)) == []
+    assert list(client.alerts(from_exposure=cluster.last, until_exposure=cluster.last - 1)) == []
 
 
 def test_a_lazy_stream_holds_the_same_alerts(cluster, client):

@@ -17,12 +17,27 @@ from .selection import STARTS, AnyPath, Selection, files_of, query_of
 _EXPOSURE_SHIFT = 28
 _PAUSE_AFTER_CUT_SECONDS = 0.1
 _SYNC_SECONDS = 1.0
+_ENDED_EARLY = "the stream ended too early, as it may behind a proxy"
 
 
 class _Connection(NamedTuple):
     response: urllib3.BaseHTTPResponse
     records: Iterator[Any]
     start: int
+
+
+class _Body:
+    """Makes every short read an `EOFError`. For some, fastavro raises other errors."""
+
+    def __init__(self, response: urllib3.BaseHTTPResponse) -> None:
+        self._read = response.read
+        self.tell = response.tell
+
+    def read(self, size: int) -> bytes:
+        data = self._read(size)
+        if len(data) < size:
+            raise EOFError(_ENDED_EARLY)
+        return data
 
 
 class Stream(Iterator[Alert]):
@@ -45,6 +60,7 @@ class Stream(Iterator[Alert]):
         self._files = files_of(selection)
         self._file = None if position_file is None else PositionFile(position_file, part)
         self._position = self._file.found if self._file else None
+        self._ends_before: list[Position | None] = []
         self._synced = float("-inf")
         self._alerts = self._read(patience)
         next(self._alerts)  # connects, so that a mistake shows here and a live start is now
@@ -70,15 +86,29 @@ class Stream(Iterator[Alert]):
             yield None
             while True:
                 try:
-                    yield from self._follow(connection)
-                    if "until" in self._query or "untilMjd" in self._query:
+                    was_empty = yield from self._follow(connection)
+                    if self._is_over(was_empty):
                         return
-                    self._nodes.pass_over("an endless stream ended")
                 except CUTS as cut:
                     self._nodes.pass_over(cut)
+                    time.sleep(_PAUSE_AFTER_CUT_SECONDS)
                 connection.response.close()
-                time.sleep(_PAUSE_AFTER_CUT_SECONDS)
                 connection = self._connect(self._outage)
+
+    def _is_over(self, was_empty: bool) -> bool:
+        """A proxy may pass on a cut as an end.
+
+        So an end is believed only after the mark of the last exposure, or once a second connection
+        has ended in the same place without even a heartbeat.
+        """
+        if "until" not in self._query and "untilMjd" not in self._query:
+            raise EOFError(_ENDED_EARLY)
+        position, until = self._position, self._query.get("until")
+        if position and position.name == "from" and until and position.value > int(str(until)):
+            return True
+        is_second = position in self._ends_before
+        self._ends_before = [position]
+        return is_second and was_empty
 
     def _connect(self, patience: float) -> _Connection:
         query = self._query
@@ -92,18 +122,24 @@ class Stream(Iterator[Alert]):
 
     def _begin(self, response: urllib3.BaseHTTPResponse) -> _Connection:
         """The first record is word of progress, which names the exposure before the start."""
-        body = cast(IO[bytes], response)
+        body = cast(IO[bytes], _Body(response))
         records: Iterator[Any] = (
             read_records(body, lazy=self._history == "lazy")
             if self._history
             else fastavro.reader(body)
         )
-        return _Connection(response, records, next(records)["completeThrough"] + 1)
+        first = next(records, None)
+        if first is None:
+            raise EOFError(_ENDED_EARLY)
+        return _Connection(response, records, first["completeThrough"] + 1)
 
-    def _follow(self, connection: _Connection) -> Iterator[Alert]:
+    def _follow(self, connection: _Connection) -> Generator[Alert, None, bool]:
+        """Returns whether nothing came after the first record."""
+        is_empty = True
         # Word of an earlier exposure than this is a mere heartbeat, and must not move us back.
         unfinished = connection.start
         for record in connection.records:
+            is_empty = False
             if "alertId" in record:
                 alert_id = record["alertId"]
                 yield record
@@ -114,6 +150,7 @@ class Stream(Iterator[Alert]):
                     unfinished = record["completeThrough"] + 1
                     self._reach(Position("from", unfinished))
                 self._sync()
+        return is_empty
 
     def _reach(self, position: Position) -> None:
         self._position = position

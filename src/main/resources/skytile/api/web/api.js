@@ -30,20 +30,28 @@ export async function firstAlerts(exposureId, where, limit, signal) {
     from: exposureId,
     until: exposureId,
     history: false,
+    progress: true,
     ...(where ? { where } : {}),
   };
   const response = await request("/v1/alerts", query, "application/x-ndjson", signal);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   const alerts = [];
   let partial = "";
-  while (alerts.length < limit) {
+  let complete = false;
+  while (!complete && alerts.length < limit) {
     const { done, value } = await reader.read();
     if (done) {
-      return alerts;
+      throw new Error("the alerts were cut short, as they may be behind a proxy");
     }
     const lines = (partial + value).split("\n");
     partial = lines.pop();
-    alerts.push(...lines.slice(0, limit - alerts.length).map((line) => JSON.parse(line)));
+    for (const line of lines) {
+      const record = alerts.length < limit ? JSON.parse(line) : {};
+      if ("alertId" in record) {
+        alerts.push(record);
+      }
+      complete ||= record.completeThrough >= exposureId;
+    }
   }
   await reader.cancel();
   return alerts;
