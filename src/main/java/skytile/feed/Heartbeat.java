@@ -12,7 +12,6 @@ import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.ledger.Marks;
 import skytile.log.ReplicatedLog;
-import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 
@@ -177,12 +176,6 @@ public final class Heartbeat {
   private void consider(ClusterMap next, long fromTerm) {
     boolean isFromLeader = fromTerm != 0 && Eras.of(fromTerm) == confirmedEra;
     if (isFromLeader && mapEra != confirmedEra) {
-      // The tiles follow the map by its version, and would not notice this change.
-      if (next.version() == mapVersion() && !map.equals(Optional.of(next))) {
-        throw new BadInput(
-            "this node follows a map, version %d, that the log has lost. Start it again."
-                .formatted(next.version()));
-      }
       peers.learn(next.members());
       map = Optional.of(next);
       mapEra = confirmedEra;

@@ -24,7 +24,7 @@ final class Assignments {
   private final Store store;
   private final Shards shards;
   private List<Integer> assigned = List.of();
-  private long mapVersion;
+  private Optional<ClusterMap> followed = Optional.empty();
   private boolean sweeping;
 
   Assignments(int self, World world, Survey survey, Store store, Shards shards) {
@@ -41,9 +41,10 @@ final class Assignments {
     world.loop().every(SWEEP_PERIOD, this::reopen);
   }
 
+  /** Versions do not tell maps apart: a log that has lost a map gives its version to another. */
   void follow(ClusterMap map) {
-    if (map.version() != mapVersion) {
-      mapVersion = map.version();
+    if (!followed.equals(Optional.of(map))) {
+      followed = Optional.of(map);
       assigned = map.shardsOf(self);
       openMissing();
     }
@@ -88,7 +89,7 @@ final class Assignments {
   /** This node's map may be an old one, so only a quorum read can condemn its data. */
   private void sweep() {
     if (sweeping
-        || mapVersion == 0
+        || followed.isEmpty()
         || shards.all().stream().allMatch(replica -> assigned.contains(replica.shard))) {
       return;
     }
@@ -98,7 +99,7 @@ final class Assignments {
         survey.freshMap(),
         fresh -> {
           sweeping = false;
-          if (fresh.version() == mapVersion) {
+          if (followed.equals(Optional.of(fresh))) {
             shards.all().stream()
                 .filter(
                     replica ->

@@ -2,12 +2,12 @@ package skytile.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Request;
+import skytile.feed.Report;
 import skytile.log.ReplicatedLog;
-import skytile.world.BadInput;
 import skytile.world.Futures;
 
 /** A node that is no voter runs on while the voters' log loses entries. */
@@ -26,14 +26,8 @@ public class LostEntriesTest {
   /** Stands for any request that a node answers from what it remembers. */
   public record Recall() implements Request<Boolean> {}
 
-  private final Site site =
-      LongStream.iterate(1, seed -> seed + 1)
-          .mapToObj(seed -> new Site(new Timeline(seed)))
-          .filter(each -> each.first.members().size() > each.first.voters().size())
-          .findFirst()
-          .orElseThrow();
-  private final Site.Machine survivor =
-      site.machines.stream().filter(machine -> !isVoter(machine)).findFirst().orElseThrow();
+  private Site site = siteWhere(map -> map.members().size() > map.voters().size());
+  private Site.Machine survivor = firstNonVoter();
 
   @AfterEach
   void close() {
@@ -56,18 +50,29 @@ public class LostEntriesTest {
   }
 
   @Test
-  void aNodeWhoseLostMapHasTheVersionOfThePresentOneStops() {
+  void aNodeWhoseLostMapHasTheVersionOfThePresentOneTakesItsShardsBack() {
+    site.close();
+    site = siteWhere(map -> map.members().size() == 4 && !map.shardsOf(3).isEmpty());
+    survivor = firstNonVoter();
     run();
     int length = site.log.length();
-    addGateway(90);
+    Member old = survivor.member;
+    put(new Member(old.id(), old.host(), old.port(), old.zone(), false));
+    site.timeline.runUntil(() -> false, Duration.ofMinutes(1));
+    assertThat(survivorsShards()).isEmpty();
+    long lost = mapOf(survivor).version();
     site.machines.stream().filter(each -> !isVoter(each)).forEach(each -> each.life.pause(true));
     rollBack(length, ReplicatedLog.TERMS_AN_ERA);
-    addGateway(91);
+    for (int step = 0; step < lost - site.first.version(); step++) {
+      put(gateway(90 + step)); // quickly, before the survivor is taken for dead
+    }
 
     survivor.life.pause(false);
-    assertThatThrownBy(this::run)
-        .isInstanceOf(BadInput.class)
-        .hasMessageContaining("a map, version 2, that the log has lost");
+    run();
+    ClusterMap present = mapOf(leader());
+    assertThat(present.version()).isEqualTo(lost);
+    assertThat(mapOf(survivor)).isEqualTo(present);
+    assertThat(survivorsShards()).isNotEmpty().isEqualTo(present.shardsOf(old.id()));
   }
 
   @Test
@@ -112,15 +117,43 @@ public class LostEntriesTest {
   }
 
   private void addGateway(int id) {
-    List<Boolean> added = new ArrayList<>();
-    Member gateway = new Member(id, "0", 8000 + id, "", false);
-    site.ask(leader(), node -> node.survey().putMember(gateway), added::add, _ -> {});
+    put(gateway(id));
     run();
+  }
+
+  private static Member gateway(int id) {
+    return new Member(id, "0", 8000 + id, "", false);
+  }
+
+  private void put(Member member) {
+    List<Boolean> added = new ArrayList<>();
+    site.ask(leader(), node -> node.survey().putMember(member), added::add, _ -> {});
+    site.timeline.runUntil(() -> !added.isEmpty(), Duration.ofSeconds(5));
     assertThat(added).containsExactly(true);
   }
 
   private List<Optional<ClusterMap>> maps() {
     return site.machines.stream().map(machine -> machine.services.survey().map()).toList();
+  }
+
+  private static Site siteWhere(Predicate<ClusterMap> founded) {
+    return LongStream.iterate(1, seed -> seed + 1)
+        .mapToObj(seed -> new Site(new Timeline(seed)))
+        .filter(each -> founded.test(each.first))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Site.Machine firstNonVoter() {
+    return site.machines.stream().filter(machine -> !isVoter(machine)).findFirst().orElseThrow();
+  }
+
+  private static ClusterMap mapOf(Site.Machine machine) {
+    return machine.services.survey().map().orElseThrow();
+  }
+
+  private List<Integer> survivorsShards() {
+    return survivor.services.shards().reports().stream().map(Report.Replica::shard).toList();
   }
 
   private Site.Machine leader() {

@@ -68,7 +68,13 @@ final class ModelLog {
   void rollBack(int length, long toTerm) {
     depose();
     committed.subList(length, committed.size()).clear();
-    folders.values().forEach(folder -> folder.lastIndex = Math.min(folder.lastIndex, length));
+    for (Folder folder : folders.values()) {
+      folder.lastIndex = Math.min(folder.lastIndex, length);
+      if (folder.snapshotIndex > length) {
+        folder.snapshotIndex = 0;
+        folder.snapshot = new byte[0];
+      }
+    }
     term = toTerm;
   }
 
