@@ -55,6 +55,7 @@ never asked again if the term happened to repeat. And a lost map outranked the r
 Chosen: the era is kept in memory alone, and has 22 random bits. A leader hands on the one that it was sure of, and draws another if it
 has none, which is so after any rollback, because a voter that kept running would have vouched for the entries. It travels in the high
 part of the announced term, so no message changed its form. A node takes its map afresh in each era, and from that era's leaders only.
+Its tiles compare whole maps, since the new one may have the very version of the lost one.
 
 While we tested this, a node once stayed without a leader after its disk healed. Four clusters that repeated the fault showed it three times
 in 15 rounds. The cause was older: every report to the former leader put off the search for a new one, and tiles that went on following
@@ -152,20 +153,37 @@ hand-overs to a dead voter met. The failure now reaches Ratis as a refusal, so t
 `DataFileStream.hasNext` swallows an `EOFException` inside a block. If the bytes stop within a block's size, it says that there
 is a block, and still holds the one before. A node's own cut is an HTTP error and never got that far, but a proxy may end its
 answer properly. The client now walks the blocks itself. A stream with an end is over only after the last exposure's mark,
-or when a second connection ends in the same place. The Python package believes any clean end of such a stream.
+or when a second connection ends in the same place.
+
+The Python package now does the same, and the web page waits for its exposure's mark. Python also raised errors that it did
+not take for cuts, when the bytes stopped after the header or inside a block's marker. And "the same place" is too weak by
+itself: a proxy that ends idle answers ends two there while the range's last exposure is yet to come. So in Python the second
+connection must not have held even a heartbeat. The Java client does not ask that.
 
 From JDK 26 on, a request's timeout also bounds its body ([the change](https://github.com/openjdk/jdk/pull/27469)), which
 would cut every stream after 15 s. The client now times only the head. That was not run on JDK 26.
 
 ### Kafka, and deflate
 
-Each was reproduced, and its remedy tried on a copy.
+Each was reproduced first.
 
 | fault | reproduction | remedy |
 | --- | --- | --- |
-| A broker that has lost its link to the controller still tells an old end of `skytile-positions`, so a new publisher repeats alerts | Three brokers, with that partition's leader cut off. The 24th new publisher went back an exposure, and committed that | Commit a record there first, and read to its offset. None of 121 went back |
-| Brokers refuse a record whose time is over an hour ahead, so a leader's wrong clock stops Kafka | A record two hours ahead, sent to a topic that the publisher made | Make topics with `LogAppendTime` |
-| `DeflateCodec` never frees its deflater, and a stream made one for each block | Progress blocks in a loop, with a heap of 1 GiB: 3,931 MiB resident | Close a deflater of our own: 697 MiB |
+| A broker that has lost its link to the controller still tells an old end of `skytile-positions`, so a new publisher repeats alerts | Three brokers, with that partition's leader cut off. The 24th new publisher went back an exposure, and committed that | Commit a record there first, and read to its offset. None of 81 went back. Another 45 had not begun within the 3 s that they were given |
+| Brokers refuse a record whose time is over an hour ahead, so a leader's wrong clock stops Kafka | A record two hours ahead, sent to a topic that the publisher made | Stamp records by the brokers' clock |
+| `DeflateCodec` never frees its deflater, and a stream made one for each block | Progress blocks in a loop, with a heap of 1 GiB: 3,931 MiB resident | Close a deflater of our own: 781 MiB. The other users of that codec make one for a whole connection or file |
+
+| way to a time that brokers take | why not |
+| --- | --- |
+| Make topics with `LogAppendTime` | It does nothing for an operator's topics, or for those that 1.0.0 made |
+| Alter the topics | They are the operator's, and it needs another permission |
+| Send no time, or 0 | `ProducerRecord` refuses none, an operator may bound the past too, and consumers use the time |
+
+Chosen: the coordinator tells when the open transaction began, and even a record that is refused opens one. So the first
+record is tried with the node's clock, and all later ones count on from the brokers'.
+
+The cut-off broker needs several processes and chance, so `TakeOverTest` uses a relay that turns every end offset to 0. The
+leak has no test, since only resident memory shows it; `AvroContainerTest` holds the bytes to those of Avro's codec.
 
 ### Read, and left
 
@@ -174,3 +192,22 @@ Each was reproduced, and its remedy tried on a copy.
 - `SegmentedRaftLog.close` waits for the evicting thread while it holds the lock that this thread may want. The watchdog
   would stop that node after a minute. It was not provoked.
 - A candidate answers no call that makes it a follower until its own round has ended, which a silent peer can draw out.
+
+## A third reading, of what those remedies and the four brokers changed
+
+| library | read as | parts |
+| --- | --- | --- |
+| Kafka 4.4.0 | decompiled | `ClassicKafkaConsumer`'s `poll` and `position`, `FetchCollector`, `CompletedFetch`, `KafkaAdminClient.describeCluster`, and the broker's check of times in `LogValidator` |
+| Ratis 3.3.0 | source | appending and `setConfigurationAsync` in `RaftServerImpl`, `TransferLeadership`, the checks of leadership and staging in `LeaderStateImpl`, and counting votes |
+| fastavro 1.12.1 | its Python source, not the compiled twin | the readers of blocks and records |
+
+It found only the Python errors above. What held:
+
+- A consumer's position never passes a record that it has not handed out, and does pass markers and aborted batches. So
+  reading the positions to an offset is sound.
+- Ratis answers a probe with the end of the follower's whole log. The replicator takes its match from what it sent and not
+  from that, so giving a repeated call as a probe claims nothing false.
+- The silence that now starts at zero is not what confirms a read, and a newcomer must still match to count as caught up.
+
+Left: whether a topic without a position is empty is still asked of its brokers, and a cut-off one could say so wrongly. That
+needs the position to be lost as well. The embedded brokers' syncing was not read.
