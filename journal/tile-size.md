@@ -36,8 +36,21 @@ them in one Plummer profile with a radius of 3′, which is meant to be harsh.
 | 11 | 12,000 | 1.3 | 2.7 | 2.4 | 12 |
 | 12 | 47,000 | 1.15 | 1.7 | 1.5 | 4.7 |
 
+## Time, on twelve machines
+
+Crowded exposures to 300 filters and a stream in 40 parts, on the same 4-core machines, with one run of each order and two
+exposures for each [way of filtering](filters-where.md). Waits in seconds:
+
+| order | whole | picked | sifted |
+| --- | --- | --- | --- |
+| 10 | 2.63, 3.38 | 1.87, 2.09 | 1.40, 1.52 |
+| 11 | 2.48, 2.79 | 1.85, 1.89 | 1.63, 1.69 |
+
+The differences go both ways, and are within those between runs of order 10. We had hoped for a gain, but twelve nodes hold
+five shards each as first choice, which evens out most of the imbalance, and the wait there is set by the clients' links.
+
 ## The choice
 
-Orders 8 and 9 are less even and not measurably faster. The default stays at 10, at which everything else was tested. But
-the counts favour 11: it halves the imbalance of a large cluster, at no cost that three nodes showed. Whether that shortens
-the wait on many machines was not timed, and is the test that would justify a new default.
+Orders 8 and 9 are less even and not measurably faster. The counts favour 11, which halves the imbalance of a large
+cluster, but neither 3 nor 12 nodes showed a gain. So the default stays at 10. Order 11 was not timed on 100 machines, where
+at order 10 the busiest node outside the log spent under twice the median's processor time.
