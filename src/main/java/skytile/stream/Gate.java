@@ -39,10 +39,6 @@ final class Gate {
     return result;
   }
 
-  synchronized int waiting() {
-    return waiting.size();
-  }
-
   private void admit(int freed) {
     List<Waiter> admitted = new ArrayList<>();
     synchronized (this) {

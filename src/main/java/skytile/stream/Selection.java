@@ -11,15 +11,6 @@ import skytile.filter.Filter;
  */
 public record Selection(Bounds bounds, Share share, Optional<Filter> filter, boolean history) {
 
-  /** Every alert from an exposure on, for ever. */
-  public static Selection from(long exposureId) {
-    return all(Bounds.between(exposureId, Long.MAX_VALUE));
-  }
-
-  public static Selection all(Bounds bounds) {
-    return new Selection(bounds, Share.WHOLE, Optional.empty(), true);
-  }
-
   /**
    * Where a stream starts and ends. It starts at the latest start that is given, or with none after
    * the last published exposure, and ends at the earliest end.
