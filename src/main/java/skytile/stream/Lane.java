@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import skytile.world.Futures;
 
 /**
  * The caches and threads that one class of subscribers shares. Live subscribers have one lane and
@@ -19,11 +21,12 @@ final class Lane {
   /** Names a block of an unfiltered stream, whose alerts follow from its first and their count. */
   record BlockKey(Format format, Share share, boolean history, long firstAlertId, int count) {}
 
+  private static final class Dropped extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   /** Live subscribers come to a span together, so only latecomers need more than one sieve. */
   private static final int LIVE_SIEVES_A_SPAN = 4;
-
-  /** A listing goes on when its subscriber leaves, so the limit on streams does not bound them. */
-  private static final int MAX_WAITING_TO_SIFT = 64;
 
   private final Owners owners;
   private final Places places;
@@ -78,11 +81,8 @@ final class Lane {
     return budget.fetches();
   }
 
-  /** A sieve that holds the condition, unless this lane asks enough of the tile owners already. */
+  /** A sieve that holds the condition, unless the span has had its allowance. */
   Optional<Sieve> sieve(String condition, Span span, Share share) {
-    if (listings.waiting() >= MAX_WAITING_TO_SIFT) {
-      return Optional.empty();
-    }
     return sieves.holding(
         condition,
         span,
@@ -90,17 +90,29 @@ final class Lane {
         () -> faster == null ? places.conditionsComingTo(span, share) : List.of());
   }
 
-  CompletableFuture<Plan> plan(Span span, Share share, Sieve sieve, boolean history) {
-    return plans.get(
-        new PlanKey(span.first(), span.last(), share, sieve.serial(), history),
+  /**
+   * A listing is dropped at its turn if the subscriber who asked for it has left, and any others
+   * ask again. So the limit on streams bounds this work too.
+   */
+  CompletableFuture<Plan> plan(
+      Span span, Share share, Sieve sieve, boolean history, BooleanSupplier hasLeft) {
+    Supplier<CompletableFuture<Plan>> job =
         () ->
-            listings.run(
-                1,
-                () ->
-                    owners
-                        .list(span, share, sieve, faster == null)
-                        .thenApplyAsync(
-                            lists -> Plan.merge(lists, planBuilder(span, history)), executor)));
+            hasLeft.getAsBoolean()
+                ? CompletableFuture.failedFuture(new Dropped())
+                : owners
+                    .list(span, share, sieve, faster == null)
+                    .thenApplyAsync(
+                        lists -> Plan.merge(lists, planBuilder(span, history)), executor);
+    return plans
+        .get(
+            new PlanKey(span.first(), span.last(), share, sieve.serial(), history),
+            () -> listings.run(1, job))
+        .exceptionallyCompose(
+            failure ->
+                Futures.cause(failure) instanceof Dropped && !hasLeft.getAsBoolean()
+                    ? plan(span, share, sieve, history, hasLeft)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   Plan.Builder planBuilder(Span span, boolean history) {

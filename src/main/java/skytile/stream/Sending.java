@@ -87,7 +87,12 @@ final class Sending {
     Way its = isAlike ? way : subscription.wayTo(wanted);
     return subscription
         .lane()
-        .plan(wanted, selection.share(), its.sieve(), selection.history() && !its.isPicked());
+        .plan(
+            wanted,
+            selection.share(),
+            its.sieve(),
+            selection.history() && !its.isPicked(),
+            subscription::isClosed);
   }
 
   private void planAhead() {

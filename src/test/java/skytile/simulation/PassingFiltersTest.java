@@ -21,7 +21,7 @@ import skytile.stream.Share;
 import skytile.stream.Subscriber;
 import skytile.stream.Window;
 
-/** Subscribers come with new conditions, and leave faster than the tile owners can sift. */
+/** Subscribers come with new conditions, and leave at once. */
 class PassingFiltersTest {
   private static final int SUBSCRIBERS = 200;
   private static final long STAY = 20 * Timeline.MILLI;
@@ -34,6 +34,7 @@ class PassingFiltersTest {
           .orElseThrow();
   private final Site.Machine machine = site.machines.getFirst();
   private final Telescope telescope = new Telescope(site, 8);
+  private Duration siftingTakes = Duration.ZERO;
   private int sifts;
 
   @BeforeEach
@@ -46,7 +47,7 @@ class PassingFiltersTest {
         request -> {
           sifts++;
           CompletableFuture<Boolean> slowly = new CompletableFuture<>();
-          machine.life.schedule(Duration.ofSeconds(1), () -> slowly.complete(true));
+          machine.life.schedule(siftingTakes, () -> slowly.complete(true));
           return slowly.thenCompose(_ -> peers.call(peers.self(), request.among()));
         });
   }
@@ -63,20 +64,36 @@ class PassingFiltersTest {
     List<Long> got = subscribe(newest.id(), "flux > 0", 60 * Timeline.SECOND);
 
     assertThat(sifts).isEqualTo(4);
-    assertThat(got)
-        .isNotEmpty()
-        .containsExactlyInAnyOrderElementsOf(
-            LongStream.range(0, newest.size())
-                .filter(row -> newest.flux()[(int) row] > 0)
-                .mapToObj(row -> Ids.alertId(newest.id(), newest.keys()[(int) row]))
-                .toList());
+    assertHoldsThePositive(got, newest);
   }
 
   @Test
   void replaysThatHaveLeftDoNotPileUpWork() {
+    siftingTakes = Duration.ofSeconds(1);
     comeAndGo(telescope.exposures.getFirst().id());
     site.timeline.runUntil(() -> false, Duration.ofMinutes(5));
-    assertThat(sifts).isBetween(64, 70);
+    assertThat(sifts).isBetween(1, 5); // one at a time, in the four seconds that they took
+  }
+
+  @Test
+  void aSubscriberGetsTheListingThatAnotherAskedForAndLeft() {
+    siftingTakes = Duration.ofSeconds(1);
+    Exposure newest = telescope.exposures.getLast();
+    subscribe(newest.id(), "flux > 1000", STAY);
+    subscribe(newest.id(), "flux > 0", STAY);
+
+    assertHoldsThePositive(subscribe(newest.id(), "flux > 0", 60 * Timeline.SECOND), newest);
+    assertThat(sifts).isEqualTo(2);
+  }
+
+  private static void assertHoldsThePositive(List<Long> got, Exposure exposure) {
+    assertThat(got)
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, exposure.size())
+                .filter(row -> exposure.flux()[(int) row] > 0)
+                .mapToObj(row -> Ids.alertId(exposure.id(), exposure.keys()[(int) row]))
+                .toList());
   }
 
   private void comeAndGo(long exposureId) {
