@@ -158,7 +158,7 @@ or when a second connection ends in the same place.
 The Python package now does the same, and the web page waits for its exposure's mark. Python also raised errors that it did
 not take for cuts, when the bytes stopped after the header or inside a block's marker. And "the same place" is too weak by
 itself: a proxy that ends idle answers ends two there while the range's last exposure is yet to come. So in Python the second
-connection must not have held even a heartbeat. The Java client does not ask that.
+connection must not have held even a heartbeat. The Java client now asks that too.
 
 From JDK 26 on, a request's timeout also bounds its body ([the change](https://github.com/openjdk/jdk/pull/27469)), which
 would cut every stream after 15 s. The client now times only the head. That was not run on JDK 26.

@@ -38,8 +38,8 @@ public final class AlertStream implements AutoCloseable {
   private final Queue<StreamEvent> ready = new ArrayDeque<>();
   private final Subscription subscription;
   private final Bookmark position;
+  private final Ends ends = new Ends();
   private int failures;
-  private String endedBefore = "";
   private @Nullable Container container;
   private volatile @Nullable WatchedInput body;
   private volatile boolean closed;
@@ -63,6 +63,7 @@ public final class AlertStream implements AutoCloseable {
       try {
         if (container == null) {
           container = connect();
+          ends.connected();
         }
         if (!ready.addAll(container.nextBlock())) {
           judgeEnd(container);
@@ -82,6 +83,7 @@ public final class AlertStream implements AutoCloseable {
     }
     StreamEvent event = ready.remove();
     position.pass(event);
+    ends.pass(event);
     return Optional.of(event);
   }
 
@@ -107,20 +109,16 @@ public final class AlertStream implements AutoCloseable {
     return failures;
   }
 
-  /**
-   * A proxy may pass on a cut as an end. So an end is believed only after the mark of the last
-   * exposure, or once a second connection has ended in the same place.
-   */
+  /** A proxy may pass on a cut as an end, so an end needs the last mark, or {@link Ends}. */
   private void judgeEnd(Container ended) throws IOException {
     if (ended.isCutShort()
         || subscription.parameters().keySet().stream()
             .noneMatch(name -> name.startsWith("until"))) {
       throw new IOException("it ended too early, as it may behind a proxy");
     }
-    if (position.isPastUntil() || position.target().equals(endedBefore)) {
+    if (position.isPastUntil() || ends.isFinal(position.target())) {
       close();
     } else {
-      endedBefore = position.target();
       disconnect();
       container = null;
     }

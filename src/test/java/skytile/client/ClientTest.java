@@ -149,6 +149,21 @@ class ClientTest {
   }
 
   @Test
+  void aStreamThatAProxyEndsWhileItWaitsGoesOnWaiting() throws Exception {
+    AtomicInteger turn = new AtomicInteger();
+    byte[] waiting = stream(progress(6), progress(6));
+    List<byte[]> turns =
+        List.of(waiting, waiting, waiting, stream(progress(6), alert(FIRST), progress(7)));
+    cluster(
+        exchange ->
+            FakeNode.answering(200, Map.of(), turns.get(turn.getAndIncrement())).handle(exchange));
+
+    try (AlertStream stream = client.alerts(Subscription.range(7, 7))) {
+      assertThat(stream.nextAlerts()).hasSize(1);
+    }
+  }
+
+  @Test
   void aStreamGetsPastANodeThatNeverAnswers() throws Exception {
     cluster(SILENT, FakeNode.answering(200, Map.of(), stream(alert(FIRST), progress(7))));
     Subscription hasty =
