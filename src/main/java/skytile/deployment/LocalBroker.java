@@ -2,6 +2,8 @@ package skytile.deployment;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import skytile.kafka.EmbeddedKafka;
 import skytile.node.Ports;
 import skytile.settings.Address;
 import skytile.settings.Settings;
+import skytile.world.Unavailable;
 
 /** The process of a local cluster's embedded Kafka brokers, seen from outside. */
 public final class LocalBroker extends LocalProcess {
@@ -20,6 +23,9 @@ public final class LocalBroker extends LocalProcess {
 
   /** One that was just killed takes a moment to end. */
   private static final Duration TIME_TO_LET_GO = Duration.ofSeconds(1);
+
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final int CONNECT_MILLIS = 3000;
 
   private final Path folder;
   private final Settings settings;
@@ -49,5 +55,33 @@ public final class LocalBroker extends LocalProcess {
     options.addAll(javaOptions);
     spawn(NodeJvm.command(options, BrokerMain.class, folder, settings.file()));
     return true;
+  }
+
+  /**
+   * Returns once all the brokers serve. The nodes cannot tell: a publisher with nothing to send has
+   * not noticed that they were away.
+   */
+  void awaitListening(Duration patience) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!listens()) {
+      requireAlive();
+      if (System.nanoTime() - deadline > 0) {
+        throw new Unavailable(
+            "%s does not listen after %d s; see %s"
+                .formatted(NAME, patience.toSeconds(), logFile()));
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  /** The broker at this address starts last, and opens its port once the controller lets it in. */
+  private boolean listens() {
+    Address address = settings.brokerAddress();
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS);
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
   }
 }

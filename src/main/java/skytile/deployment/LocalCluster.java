@@ -92,6 +92,7 @@ public final class LocalCluster implements AutoCloseable {
                 .formatted(Polling.PATIENCE.toSeconds(), late, dir()));
       }
       if (nodes.getFirst().settings().embedsKafka()) {
+        broker.awaitListening(Polling.PATIENCE);
         polling.poll(nodes, Health.KAFKA, WAIT_FOR_THE_REST, left -> left < nodes.size());
       }
       return polling.poll(nodes, Health.READY, WAIT_FOR_THE_REST, left -> left == 0);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,8 +22,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.deployment.LocalCluster;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
+import skytile.settings.Address;
 
 class EmbeddedKafkaEndToEndTest {
   private static final String TOPIC = "stalled";
@@ -91,6 +94,19 @@ class EmbeddedKafkaEndToEndTest {
     }
     try (TopicReader reader = new TopicReader(kafka.access(), TOPIC)) {
       assertThat(reader.read().values()).hasSize(201).allMatch(copies -> copies.size() == 1);
+    }
+  }
+
+  @Test
+  void afterAKillTheStartReturnsOnlyOnceAllBrokersListen() throws Exception {
+    LocalCluster local = kafka.cluster().local();
+    local.broker().kill();
+    local.start();
+    Address address = local.node(0).settings().brokerAddress();
+    for (int port : new EmbeddedKafka(address.host(), address.port()).ports()) {
+      try (Socket socket = new Socket(address.host(), port)) {
+        assertThat(socket.isConnected()).isTrue();
+      }
     }
   }
 
