@@ -21,6 +21,10 @@ public final class NodeJvm {
   }
 
   static List<String> command(Settings settings, List<String> options) {
+    return command(settings, options, FreeMemory.bytes());
+  }
+
+  static List<String> command(Settings settings, List<String> options, long freeBytes) {
     int memoryMib = settings.get(Setting.MEMORY_MIB);
     List<String> all =
         new ArrayList<>(
@@ -43,12 +47,23 @@ public final class NodeJvm {
                 "-XX:Tier3MinInvocationThreshold=10",
                 "-XX:Tier4MinInvocationThreshold=30",
                 "-XX:+UseTransparentHugePages"));
-    if (settings.get(Setting.WARM_UP)) {
-      all.add("-XX:+AlwaysPreTouch");
+    if (claimsMemory(settings, freeBytes)) {
+      all.addAll(List.of("-XX:+AlwaysPreTouch", "-D" + NodeMain.CLAIM_MEMORY + "=true"));
     }
     all.addAll(options);
     all.addAll(settings.get(Setting.JAVA_OPTIONS));
     return command(all, NodeMain.class, settings.file());
+  }
+
+  /**
+   * Taking all memory at the start only saves time, so it is done only where every node of this
+   * machine could, with a quarter to spare. Elsewhere the kernel would end a process for it.
+   */
+  private static boolean claimsMemory(Settings settings, long freeBytes) {
+    String host = settings.self().host();
+    long nodesHere = settings.members().stream().filter(each -> each.host().equals(host)).count();
+    long wantedBytes = (nodesHere * settings.get(Setting.MEMORY_MIB)) << 20;
+    return settings.get(Setting.WARM_UP) && wantedBytes <= freeBytes / 4 * 3;
   }
 
   /** A JVM that runs one of this program's classes. */

@@ -119,7 +119,9 @@ final class Node {
 
   /** A node that cannot rehearse, as on a full disk, is only slower at first. */
   private static void warmUp(DataFolder data, Streams streams) {
-    streams.claimMemory();
+    if (Boolean.getBoolean(NodeMain.CLAIM_MEMORY)) {
+      streams.claimMemory();
+    }
     try {
       Rehearsal.play(data.rehearsal(), _ -> {});
       LOG.info("warmed up");

@@ -21,6 +21,9 @@ public final class NodeMain {
   /** The system property with the pid of a process that this node must not outlive. */
   public static final String OWNER = "skytile.owner";
 
+  /** The system property that says that there is room to take all of the node's memory at once. */
+  public static final String CLAIM_MEMORY = "skytile.claim-memory";
+
   private static final int EXIT_BUG = 70;
   private static final int EXIT_BAD_SETTINGS = 78;
 
