@@ -81,6 +81,11 @@ that leaves no trace waits for its next exposure. Such writers are common: of 9,
 ext4, one had a trace. In that run the watcher was killed for 40 exposures and stopped for 70, which overflowed the kernel's queue, and a
 last file paused for 30 s. All 144 exposures were saved whole.
 
+That rule was the default at first, with a warning in the README. A check from outside then followed the warning's own recipe:
+with the watcher down, one row was written in place and given `chmod`, and the next file was renamed in. After the restart the
+exposure was saved with one of its two rows, for good. A fault may cost time but no data, so the last row of the table is now the
+default, and the inference takes `--trust-renames`. A writer that creates markers needs neither an operator nor trust.
+
 The watcher's log was first checked against the cluster only at the start and after an outage. A cluster restored from a backup
 while the watcher sat idle would then have been sent the next exposure, overtaking those that it had lost. The log is now checked
 before each send.

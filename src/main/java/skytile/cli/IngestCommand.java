@@ -78,6 +78,13 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
   private boolean markers;
 
   @Option(
+      names = "--trust-renames",
+      description =
+          "With --watch: nothing is ever written in place in the folder, so also take what seems to"
+              + " have been renamed in while the watcher was down. Default: that needs NAME.done.")
+  private boolean trustRenames;
+
+  @Option(
       names = "--sent-log",
       paramLabel = "FILE",
       description =
@@ -92,6 +99,9 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
     }
     if (settleSeconds != null && !(settleSeconds >= 0 && settleSeconds <= 1e9)) {
       throw new BadInput("--settle takes a number of seconds, from 0, not " + settleSeconds);
+    }
+    if (markers && trustRenames) {
+      throw new BadInput("with --markers no rename counts, so leave out it or --trust-renames");
     }
     if (dryRun && !cluster.isGiven()) {
       Ingest.dryRun(paths, options.intake(), Optional.empty(), narrator);
@@ -109,6 +119,13 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
     return 0;
   }
 
+  private Readiness.Trust trust() {
+    if (markers) {
+      return Readiness.Trust.MARKERS;
+    }
+    return trustRenames ? Readiness.Trust.INFERRED_RENAMES : Readiness.Trust.SEEN_RENAMES;
+  }
+
   private void watch(Path folder, Client client, Narrator narrator)
       throws IOException, InterruptedException {
     Optional<Duration> settle =
@@ -117,7 +134,7 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
     Path log = Objects.requireNonNullElse(sentLog, folder.resolve(".skytile-sent"));
     try (Renames renames = new Renames(folder, Path.of(log + ".seen"))) {
       Readiness readiness =
-          new Readiness(settle, Chips.parse(chips), markers, renames, System::nanoTime);
+          new Readiness(settle, Chips.parse(chips), trust(), renames, System::nanoTime);
       new Watcher(folder, log, options.intake(), readiness, client, narrator).run();
     }
   }

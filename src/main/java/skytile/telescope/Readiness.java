@@ -21,6 +21,15 @@ import skytile.table.TableFile;
  * only where the operator has said how long. For one thread.
  */
 public final class Readiness {
+  /** Which renames count. */
+  public enum Trust {
+    /** None: everything needs its marker. */
+    MARKERS,
+    SEEN_RENAMES,
+    /** Also those that nobody saw. They leave no proof, so this takes the operator's word. */
+    INFERRED_RENAMES
+  }
+
   /** Time for a marker to follow its file, and for a writer to show that it goes on. */
   private static final Duration BRIEFLY = Duration.ofSeconds(1);
 
@@ -32,7 +41,7 @@ public final class Readiness {
 
   private final Optional<Duration> settle;
   private final BitSet chips;
-  private final boolean needsMarker;
+  private final Trust trust;
   private final Renames renames;
   private final LongSupplier nanoTime;
   private final Map<String, Look> looks = new HashMap<>();
@@ -46,13 +55,13 @@ public final class Readiness {
   public Readiness(
       Optional<Duration> settle,
       BitSet chips,
-      boolean needsMarker,
+      Trust trust,
       Renames renames,
       LongSupplier nanoTime) {
     this.renames = renames;
     this.settle = settle;
     this.chips = chips;
-    this.needsMarker = needsMarker;
+    this.trust = trust;
     this.nanoTime = nanoTime;
   }
 
@@ -90,7 +99,7 @@ public final class Readiness {
 
   /** What an arrival that has stopped changing is still waiting for. */
   Optional<String> lacks(Arrival arrival) throws IOException {
-    if (needsMarker && !arrival.done()) {
+    if (trust == Trust.MARKERS && !arrival.done()) {
       return Optional.of(
           arrival.paths().stream()
               .filter(entry -> !isMarked(entry))
@@ -137,7 +146,14 @@ public final class Readiness {
     }
     String name = FileNames.nameOf(entry);
     String remedy = "If it is finished, create " + Arrival.markerOf(entry);
-    return switch (renames.of(entry)) {
+    Renames.Evidence evidence = renames.of(entry);
+    if (evidence.isGuess() && trust != Trust.INFERRED_RENAMES) {
+      return Optional.of(
+          ("%s came while nobody watched, so nothing proves that it was renamed in. %s%nIf nothing"
+                  + " is ever written in place in this folder, run with --trust-renames.")
+              .formatted(name, remedy));
+    }
+    return switch (evidence) {
       case SEEN -> Optional.empty();
       case INFERRED ->
           isStillFor(WARILY, arrival)

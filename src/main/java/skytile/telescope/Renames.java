@@ -34,7 +34,11 @@ public final class Renames implements Closeable {
     INFERRED,
     /** It will be inferred once the writer renames another. */
     AWAITED,
-    NONE
+    NONE;
+
+    boolean isGuess() {
+      return this == INFERRED || this == AWAITED;
+    }
   }
 
   /** An entry as it is now. For a subfolder, the last write is that of anything in it. */

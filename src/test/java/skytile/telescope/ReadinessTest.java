@@ -34,6 +34,7 @@ class ReadinessTest {
   @TempDir Path elsewhere;
   private Renames renames;
   private Optional<Duration> settle = Optional.empty();
+  private Readiness.Trust trust = Readiness.Trust.INFERRED_RENAMES;
   private long nanos;
 
   @BeforeEach
@@ -123,6 +124,19 @@ class ReadinessTest {
   }
 
   @Test
+  void withoutTheOperatorsWordOnlyARenameThatWasSeenCounts() throws IOException {
+    renameIn("e1.csv");
+    stop();
+    changeMode(write(dir, "e2.csv", HEADER + ROW));
+    renameIn("e3.csv");
+    start();
+    renameIn("e4.csv");
+    assertThat(readyAfter(YEAR)).containsExactly("e1.csv", "e2.csv", "e3.csv", "e4.csv");
+    trust = Readiness.Trust.SEEN_RENAMES;
+    assertThat(readyAfter(YEAR)).containsExactly("e1.csv", "e4.csv");
+  }
+
+  @Test
   void theBacklogOfAWriterThatRenamesGoesButNotAFileWrittenAmongIt() throws IOException {
     renameIn("e1.csv");
     stop();
@@ -202,7 +216,7 @@ class ReadinessTest {
   }
 
   private List<String> readyAfter(Duration quiet) throws IOException {
-    Readiness readiness = new Readiness(settle, new BitSet(), false, renames, () -> nanos);
+    Readiness readiness = new Readiness(settle, new BitSet(), trust, renames, () -> nanos);
     List<String> names = new ArrayList<>();
     for (Arrival arrival : Arrival.list(dir)) {
       readiness.isStill(arrival);

@@ -131,8 +131,29 @@ class WatchEndToEndTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void byDefaultWhatWasRenamedInWhileTheWatcherWasDownIsSent() throws Exception {
+  void byDefaultAFileThatOnlyLooksRenamedIsWaitedFor() throws Exception {
     startWatcher();
+    awaitOutput("watching");
+    renameIn(1);
+    awaitOutput("e1.csv: saved");
+    watcher.destroyForcibly().waitFor();
+    Path paused = write(inbox, "e2.csv", HEADER + row(2, 1));
+    Files.setLastModifiedTime(paused, FileTime.from(Instant.now().minusSeconds(5)));
+    renameIn(3);
+    startWatcher();
+    awaitOutput("waiting at e2.csv: e2.csv came while nobody watched, so nothing proves");
+    assertThat(Files.readString(output)).contains("e2.csv.done", "--trust-renames");
+    Files.writeString(paused, row(2, 2), StandardOpenOption.APPEND);
+    write(inbox, "e2.csv.done", "");
+    write(inbox, "e3.csv.done", "");
+    awaitOutput("e3.csv: saved");
+    assertThat(client.exposures(1)).containsExactly(saved(1, 1), saved(2, 2), saved(3, 1));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onTrustWhatWasRenamedInWhileTheWatcherWasDownIsSent() throws Exception {
+    startWatcher("--trust-renames");
     awaitOutput("watching");
     renameIn(1);
     awaitOutput("e1.csv: saved");
@@ -141,7 +162,7 @@ class WatchEndToEndTest {
     for (int id = 2; id <= 40; id++) {
       renameIn(id);
     }
-    startWatcher();
+    startWatcher("--trust-renames");
     awaitOutput("e40.csv: saved");
     assertThat(client.exposures(1))
         .hasSize(40)
