@@ -15,10 +15,10 @@ ordinary exposures showed 28.7 core-seconds, of which 15.4 were in one loop, `Hi
 **Compiled code was thrown away.** The JIT compiles a branch that it has never seen as a trap. The rehearsal's detections had no
 flags and short histories, so real ones sprang traps, and the loop went back to profiled code. There every call bumps a shared
 counter, and 32 threads on the same counters run about a hundred times slower. More cores make it worse. The same could happen
-in the middle of any night, at the first detection of a new kind: one exposure of twelve cost 2.6 core-seconds among others of 0.6.
+in the middle of any night, at the first detection of a new kind. That may be why one exposure of twelve cost 2.6 core-seconds among others of 0.6.
 
 **Loops over a batch were never fully compiled.** The matcher's loops take 1,024 detections a call, so the rehearsal called each
-only 200 times, under the 600 that the JIT wants. The first crowded match cost 15 core-seconds in place of 0.3.
+only 200 times, under the 600 that the JIT wants. Matching and slicing the first two crowded exposures cost 15 core-seconds in place of 1.2.
 
 **Memory was touched for the first time.** Filling the cache of windows cost 0.8 core-seconds for each ordinary exposure, and the
 pool does it under a lock. On this kind of virtual machine a new page may also have to come from the host.
