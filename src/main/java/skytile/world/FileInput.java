@@ -21,10 +21,17 @@ final class FileInput implements Disk.Input {
 
   private final FileChannel channel;
   private final long size;
+  private final ReadAhead readAhead;
 
   FileInput(Path file) throws IOException {
     channel = FileChannel.open(file);
-    size = channel.size();
+    try {
+      size = channel.size();
+      readAhead = new ReadAhead(channel, size);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
   }
 
   @Override
@@ -34,6 +41,7 @@ final class FileInput implements Disk.Input {
 
   @Override
   public void read(Extents extents, byte[] into) {
+    readAhead.fetch(extents);
     ByteBuffer buffer = BUFFER.get();
     for (int first = 0; first < extents.size(); ) {
       int last = extents.lastNear(first, READ_GAP_BYTES, BUFFER_BYTES);
@@ -66,7 +74,7 @@ final class FileInput implements Disk.Input {
 
   @Override
   public void close() {
-
+    readAhead.close();
     FolderDisk.run(channel::close);
   }
 }
