@@ -60,3 +60,51 @@ authors never spell the same idea alike. Searching for ideas (a CRC, `>>> 1`, a 
   each failed copy would have been too slow: one takes 26 s to fail, and three run at once.
 - **A twelfth node caused 70 moves, not 64.** A shard that the new node already held could pass another replica to
   an old node, which then had one too many. Replicas now go first from above their share straight to below it.
+
+## A second review, of what changed after `a072551`
+
+I am a model, and wrote none of this code. I read every change to the Java and Python product since that commit, and the
+sifting path whole. The way of an exposure is as it was, and so is the order of the packages. Of the detector's 124 pairs, 121
+share only a shape; I read the first 40 in its list, and none called for a change.
+
+### Subscribers who had left kept the tile owners busy
+
+Each new condition got a sieve of its own, which costs the owners a pass over the exposure's light curves. The request stayed
+in the lane's queue when its subscriber left, so the limit on streams bounded nothing, and every live subscriber's plan waited
+behind it. Three nodes on eight cores had 16 exposures of 400,000 detections. Thirty threads then opened 9,000 streams (6,000 for
+replays), each for 20 ms. The figure is the wait of another subscriber, for the next exposure or for an old one. Each is one run;
+with nobody else there it is 0.1 s.
+
+| streams that came and left | before | an allowance of sieves, and none while 64 listings wait | the allowance, and listings dropped with their subscribers |
+| --- | --- | --- | --- |
+| each with a new condition | 22.6 s | 0.07 s | 0.10 s |
+| the same, each for a new part | not run | 4.3 s | 0.08 s |
+| replays, each with a new condition | not run | 5.4 s | 0.02 s |
+
+My first cure treated sifting as the fault, but the queue was one too: a part that gets no sieve still needs its listing. The
+last column is what stands. The allowance stays, since subscribers who wait for their answer could otherwise keep every owner
+sifting. `PassingFiltersTest` guards both.
+
+- **Windows that were asked for ahead are still fetched** after their subscriber has left. With 434 wide parts in turn, the wait
+  was 0.9 s after 18 s of such traffic. That queue has no bound of its own either.
+- **Conditions that stay cost what they did.** With 440 of seven comparisons each on one node, the wait was 1.5 to 4.6 s.
+
+### Smaller things
+
+| found | now |
+| --- | --- |
+| The Java client took two ends in one place for the end of a range, even while the node was sending heartbeats. Behind a proxy it could lose the rest without a word | `client.Ends` |
+| The watcher's notes grew until its next start, and their new file's name was not synced | written anew after 10,000 outdated lines, and synced |
+| A stream's way stood in an enum, a flag and a sieve, and `Streams` handed the sieves through | `stream.Way`; each lane has its sieves |
+| Syncing a folder stood twice | `FolderDisk.sync` |
+| `Selection.from` and `Selection.all` had no callers | removed |
+
+### Left
+
+- **`Comparison`'s three loops, now timed.** With one shared loop, `FilterBenchmark`'s 280 conditions took as long as before. Once
+  a whole number was also compared with a real column, they took 0.99 to 1.26 s against 0.44 to 0.54 s, in three alternating runs.
+- **Picking and whole windows** are not leftovers. Watchlists, regions, costly conditions and those past the allowance pick, and a
+  node with a full subscriber fetches everything anyway.
+- **`bench.Interest.Part` repeats the server's hash**, so that the check does not ask the code that it checks.
+- **`Heartbeat` and `Continuity` each hold part of the era**: one enters it, and the other knows which era the map is from. It is
+  the hardest new code to follow, and I found no fault in it.

@@ -136,3 +136,25 @@ Four other changes to tests were read by someone who had not made them.
 | `SameStreamEndToEndTest` compares whole responses | Stricter: headers and block bounds too, in four variants |
 | `TestCluster.pause` waits until every thread has stopped | As strict, since no assertion, seed or load changed. It needs Linux's `/proc`, and has no deadline of its own |
 | The outburst example lists from 0.15, where it had 0.5 | **Weaker.** Its test passes by the lower default: the clean riser scores 0.19 at most, and the flare and the steady star 0.04. That is a miss of the score, and [the manual](../docs/alerts.md#what-it-misses) now names it. `RecipeTest` still demands 0.5 of a rise after a long past |
+
+## Tests changed after `a072551`
+
+A model that made none of these changes read each against its earlier form.
+
+| change | verdict |
+| --- | --- |
+| Seed 41528 gave way to `MembershipTest` | Stricter. With the fix taken out, `MembershipTest` fails and the seed passes, so the seed had stopped guarding it. The seed also passes with the fix in. The new test sends no exposures; the 1,000 seeds still move shards under load |
+| `ReadinessTest` has its own clock, and asks what an arrival lacks | Stricter in what it holds back, but **weaker in one limit**: a marked or renamed file was due within a minute, and was now first looked for after 59. It is now due after 1 s |
+| `WatchEndToEndTest` starts its watcher in each test | As strict. The three old cases keep `--settle=0.3`, their steps and their limits; two new ones run the default |
+| `RehearsalTest`: 24 exposures of 10,000, where it had 8 of 25,000 | Stricter. The sizes are the product's. Each stream is now decoded and counted, where one total was |
+| `SlowReadersTest` runs over HTTPS too | Stricter. The old cases keep their memory, counts and time limit, and one is new |
+| `bench.Checker` reads six parts once, and not the whole stream and then each part | As strict. The verifier holds the six to be complete and disjoint. Every timed stream must still match a checksum that depends on order, now of their merge, and a timed part must match the alerts that its hash selects. A new case swaps two parts |
+| The benchmark's floor is the best of three, and counts parts and filters | Stricter for `fan-out`, the only case that had one |
+| `Simulation` and `Listener` take filters | As strict. Without one, the selection and the draws are the same, and the thresholds stand. The 200 filtered seeds are extra |
+| `Folders.copy` stands for four ways to copy, in `RejoinTest`, `RandomFaultsTest`, `Mishaps` and two others | As strict. Files that are written over keep their identity, which the raft tests need; the others copy into an empty folder |
+| `Voters` can lose calls and delay replies | As strict: by default it does neither |
+| `LostEntriesTest` wants a node with a lost map to take its shards back, where it wanted it to stop | Stricter. The product changed, and the test now drains the node first and compares maps and shards |
+| `LeadTest`, `ClientTest`, `AlertStreamTest`, `KafkaBenchmark`, the Python stream tests | They only gained cases or checks. No old Kafka test changed |
+
+That model then changed two tests itself, which nobody else has read: the line in `ReadinessTest`, and `SievesTest`, whose case of
+a forgotten sieve now fills the product's bound where it had set a bound of four.

@@ -67,6 +67,9 @@ gain. So a node narrows the stream while its subscribers' shares add up to less 
 shards is less than a half. The half is a guess between the sizes measured. One rule serves sifting and picking, and we did
 not time watchlists near it.
 
+Sifting is rationed, since [subscribers who came and left](design-review.md#subscribers-who-had-left-kept-the-tile-owners-busy)
+could queue it without bound.
+
 The choice cannot change a stream's bytes. `AlertStreamTest` compares the three ways, and the simulation runs sifted and
 picked streams under faults.
 
