@@ -63,9 +63,9 @@ authors never spell the same idea alike. Searching for ideas (a CRC, `>>> 1`, a 
 
 ## A second review, of what changed after `a072551`
 
-I am a model, and wrote none of this code. I read every change to the Java and Python product since that commit, and the
-sifting path whole. The way of an exposure is as it was, and so is the order of the packages. Of the detector's 124 pairs, 121
-share only a shape; I read the first 40 in its list, and none called for a change.
+I am a model, and wrote none of this code. I read the Java product's changes from that commit to `404dc08`, most of the
+Python ones, and the sifting path whole. The way of an exposure is as it was, and so is the order of the packages. Of the detector's 124 pairs, 121
+share only a shape, and I did not open those.
 
 ### Subscribers who had left kept the tile owners busy
 
