@@ -5,9 +5,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.zip.CRC32C;
 import org.apache.avro.io.BinaryDecoder;
@@ -32,6 +34,7 @@ final class KafkaWitness {
   private final Digests got = new Digests();
   private final Map<Long, Long> lastMillisByExposure = new HashMap<>();
   private final FutureTask<Boolean> reading;
+  private long mostMillisAhead;
   private volatile long due = Long.MAX_VALUE;
   private volatile long deadlineMillis = Long.MAX_VALUE;
 
@@ -58,10 +61,19 @@ final class KafkaWitness {
     Digests streamed = digest(stream);
     due = streamed.alerts;
     deadlineMillis = System.currentTimeMillis() + PATIENCE.toMillis();
-    reading.get();
-    return got.alerts == streamed.alerts && got.byObject.equals(streamed.byObject)
-        ? List.of()
-        : List.of("Kafka's %d alerts are not the stream's %d".formatted(got.alerts, due));
+    List<String> mistakes = new ArrayList<>();
+    try {
+      reading.get();
+    } catch (ExecutionException e) {
+      mistakes.add("Kafka's consumer failed: " + e.getCause());
+    }
+    if (got.alerts != streamed.alerts || !got.byObject.equals(streamed.byObject)) {
+      mistakes.add("Kafka's %d alerts are not the stream's %d".formatted(got.alerts, due));
+    }
+    if (mostMillisAhead > PATIENCE.toMillis()) {
+      mistakes.add("a record was stamped %d ms ahead".formatted(mostMillisAhead));
+    }
+    return mistakes;
   }
 
   /** From acknowledgment to an exposure's last alert. Call it after {@link #mistakes}. */
@@ -86,6 +98,8 @@ final class KafkaWitness {
         }
         for (ConsumerRecord<Long, byte[]> record : records) {
           add(record.key(), record.value());
+          mostMillisAhead =
+              Math.max(mostMillisAhead, record.timestamp() - System.currentTimeMillis());
         }
       }
     }

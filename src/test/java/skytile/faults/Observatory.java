@@ -35,11 +35,16 @@ final class Observatory implements AutoCloseable {
   /** {@code broken} is empty if every promise was kept. */
   record Verdict(Audit audit, List<Receipt> receipts, long lookUps, List<String> broken) {}
 
+  /** Filtered subscribers know only the nodes of {@code filtering}; other ones, {@code whole}. */
+  record Audience(Endpoints whole, Endpoints filtering, List<Selections.Choice> choices) {}
+
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Receipt> receipts = new CopyOnWriteArrayList<>();
   private final AtomicLong acknowledged = new AtomicLong();
   private final Path record;
+  private final List<Selections.Choice> choices;
   private final Client client;
+  private final Client filtering;
   private final Recorder recorder;
   private final Readers readers;
   private final Future<?> telescope;
@@ -47,16 +52,33 @@ final class Observatory implements AutoCloseable {
 
   Observatory(Endpoints endpoints, Path record, LongFunction<Upload> uploads, Duration cadence)
       throws IOException {
+    this(
+        endpoints,
+        new Audience(endpoints, endpoints, Selections.CHOICES),
+        record,
+        uploads,
+        cadence);
+  }
+
+  Observatory(
+      Endpoints endpoints,
+      Audience audience,
+      Path record,
+      LongFunction<Upload> uploads,
+      Duration cadence)
+      throws IOException {
     this.record = record;
-    client = new Client(endpoints);
+    choices = audience.choices();
+    client = new Client(audience.whole());
+    filtering = new Client(audience.filtering());
     recorder = new Recorder(record);
     Subscription all = Subscription.live().with("from", 1);
     recorder.listen(client, Selections.FULL, all);
     recorder.listen(client, "part-0", all.with("part", "0/2").startingOn(1));
     recorder.listen(client, "part-1", all.with("part", "1/2").startingOn(2));
     int node = 3;
-    for (Selections.Choice choice : Selections.CHOICES) {
-      recorder.listen(client, choice.name(), all.with("where", choice.where()).startingOn(node++));
+    for (Selections.Choice choice : choices) {
+      recorder.listen(filtering, choice.name(), choice.narrow().apply(all).startingOn(node++));
     }
     readers = new Readers(endpoints, acknowledged::get);
     telescope = threads.submit(() -> observe(uploads, cadence));
@@ -81,7 +103,7 @@ final class Observatory implements AutoCloseable {
     telescope.get();
     recorder.finish(client, PATIENCE);
     List<String> broken = new ArrayList<>(readers.finish());
-    Future<List<String>> misfiltered = threads.submit(() -> Selections.mistakes(record));
+    Future<List<String>> misfiltered = threads.submit(() -> Selections.mistakes(record, choices));
     Audit audit = Audit.of(record, 2);
     audit.findings().broken().forEach(promise -> broken.add(promise.toString()));
     broken.addAll(misfiltered.get());
@@ -97,6 +119,7 @@ final class Observatory implements AutoCloseable {
     readers.close();
     recorder.close();
     client.close();
+    filtering.close();
   }
 
   /** A telescope that falls behind sends what it has queued as fast as it is taken. */

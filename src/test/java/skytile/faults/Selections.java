@@ -6,16 +6,26 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
+import skytile.client.Subscription;
 
 /** Holds the filtered streams of a record against its full one, which the audit does not do. */
 final class Selections {
   static final String FULL = "full";
 
   /** A filter as it is sent, and the same in plain Java. */
-  record Choice(String name, String where, Predicate<GenericRecord> passes) {}
+  record Choice(String name, UnaryOperator<Subscription> narrow, Predicate<GenericRecord> passes) {
+    Choice(String name, String where, Predicate<GenericRecord> passes) {
+      this(name, all -> all.with("where", where), passes);
+    }
+
+    Choice(String name, Wish wish) {
+      this(name, wish.narrow(), alert -> wish.passes().test(Wish.Facts.of(alert)));
+    }
+  }
 
   static final List<Choice> CHOICES =
       List.of(
@@ -31,11 +41,11 @@ final class Selections {
 
   private Selections() {}
 
-  static List<String> mistakes(Path record) throws IOException {
-    List<List<Long>> due = select(record, FULL, CHOICES.stream().map(Choice::passes).toList());
+  static List<String> mistakes(Path record, List<Choice> choices) throws IOException {
+    List<List<Long>> due = select(record, FULL, choices.stream().map(Choice::passes).toList());
     List<String> mistakes = new ArrayList<>();
-    for (int i = 0; i < CHOICES.size(); i++) {
-      String name = CHOICES.get(i).name();
+    for (int i = 0; i < choices.size(); i++) {
+      String name = choices.get(i).name();
       List<Long> got = select(record, name, List.of(_ -> true)).getFirst();
       if (got.isEmpty() || !got.equals(due.get(i))) {
         mistakes.add("%s got %d alerts, of %d due".formatted(name, got.size(), due.get(i).size()));

@@ -19,7 +19,10 @@ record Wish(UnaryOperator<Subscription> narrow, Predicate<Wish.Facts> passes) {
   /** The fields of an alert that wishes are about. */
   record Facts(long objectId, int nHistory, boolean isPrimary, double ra, double dec, double snr) {
     static Facts of(StreamEvent.Alert bytes) {
-      GenericRecord alert = bytes.decode();
+      return of(bytes.decode());
+    }
+
+    static Facts of(GenericRecord alert) {
       GenericRecord detection = (GenericRecord) alert.get("detection");
       return new Facts(
           (Long) alert.get("objectId"),
@@ -73,7 +76,7 @@ record Wish(UnaryOperator<Subscription> narrow, Predicate<Wish.Facts> passes) {
     return new Wish(all -> all.with("where", condition), passes);
   }
 
-  private static Wish watchlist(List<Facts> targets, double arcsec) {
+  static Wish watchlist(List<Facts> targets, double arcsec) {
     byte[] table =
         targets.stream()
             .map(target -> target.ra + "," + target.dec + "," + arcsec + "\n")
