@@ -101,7 +101,7 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
       throw new BadInput("--settle takes a number of seconds, from 0, not " + settleSeconds);
     }
     if (markers && trustRenames) {
-      throw new BadInput("with --markers no rename counts, so leave out it or --trust-renames");
+      throw new BadInput("give --markers or --trust-renames, not both");
     }
     if (dryRun && !cluster.isGiven()) {
       Ingest.dryRun(paths, options.intake(), Optional.empty(), narrator);
