@@ -90,27 +90,23 @@ final class Lane {
         () -> faster == null ? places.conditionsComingTo(span, share) : List.of());
   }
 
-  /**
-   * A listing is dropped at its turn if the subscriber who asked for it has left, and any others
-   * ask again. So the limit on streams bounds this work too.
-   */
   CompletableFuture<Plan> plan(
       Span span, Share share, Sieve sieve, boolean history, BooleanSupplier hasLeft) {
     Supplier<CompletableFuture<Plan>> job =
-        () ->
-            hasLeft.getAsBoolean()
-                ? CompletableFuture.failedFuture(new Dropped())
-                : owners
+        unlessLeft(
+            hasLeft,
+            () ->
+                owners
                     .list(span, share, sieve, faster == null)
                     .thenApplyAsync(
-                        lists -> Plan.merge(lists, planBuilder(span, history)), executor);
+                        lists -> Plan.merge(lists, planBuilder(span, history)), executor));
     return plans
         .get(
             new PlanKey(span.first(), span.last(), share, sieve.serial(), history),
             () -> listings.run(1, job))
         .exceptionallyCompose(
             failure ->
-                Futures.cause(failure) instanceof Dropped && !hasLeft.getAsBoolean()
+                wasDropped(failure) && !hasLeft.getAsBoolean()
                     ? plan(span, share, sieve, history, hasLeft)
                     : CompletableFuture.failedFuture(failure));
   }
@@ -119,10 +115,10 @@ final class Lane {
     return new Plan.Builder(span.recipe(), history, windowBytes);
   }
 
-  SharedCache<Batch, Window>.Lease window(Batch batch) {
+  SharedCache<Batch, Window>.Lease window(Batch batch, BooleanSupplier hasLeft) {
     return faster == null
-        ? load(batch)
-        : faster.windows.leaseIfPresent(batch).orElseGet(() -> load(batch));
+        ? load(batch, hasLeft)
+        : faster.windows.leaseIfPresent(batch).orElseGet(() -> load(batch, hasLeft));
   }
 
   /** Compresses a block or turns it into JSON, once for all who give the same key. */
@@ -136,13 +132,28 @@ final class Lane {
     windows.close();
   }
 
-  private SharedCache<Batch, Window>.Lease load(Batch batch) {
+  private SharedCache<Batch, Window>.Lease load(Batch batch, BooleanSupplier hasLeft) {
     return windows.lease(
         batch,
         () ->
             fetches.run(
                 batch.history() ? batch.rows().totalCurveBytes() / windowBytes : 1,
-                () -> owners.fetch(batch, faster == null, executor).thenApply(this::prepare)));
+                unlessLeft(
+                    hasLeft,
+                    () -> owners.fetch(batch, faster == null, executor).thenApply(this::prepare))));
+  }
+
+  /**
+   * A job is dropped at its turn if the subscriber who asked for it has left, and any others ask
+   * again. So the limit on streams bounds the work that waits, too.
+   */
+  private static <T> Supplier<CompletableFuture<T>> unlessLeft(
+      BooleanSupplier hasLeft, Supplier<CompletableFuture<T>> job) {
+    return () -> hasLeft.getAsBoolean() ? CompletableFuture.failedFuture(new Dropped()) : job.get();
+  }
+
+  static boolean wasDropped(Throwable failure) {
+    return Futures.cause(failure) instanceof Dropped;
   }
 
   /** Decodes columns while the bytes are in the processor's cache, and nobody waits for them. */

@@ -1,6 +1,8 @@
 package skytile.stream;
 
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import skytile.world.Scheduler;
 
@@ -37,7 +39,7 @@ final class Reader {
   /** Runs the step with a batch's window, which is held only for that long. */
   void read(Plan plan, int index, Consumer<Window> step) {
     Lane lane = subscription.lane();
-    SharedCache<Batch, Window>.Lease lease = lane.window(plan.batch(index));
+    SharedCache<Batch, Window>.Lease lease = lane.window(plan.batch(index), subscription::isClosed);
     boolean isNew = index != current;
     if (isNew) {
       if (loop.hasPassed(SLOW, enteredNanos)) {
@@ -51,12 +53,21 @@ final class Reader {
       asked = Math.max(asked, index + 1 + depth);
     }
     steps.await(
-        lease.value(),
+        unlessDropped(lease.value()),
         window -> {
           enteredNanos = isNew ? loop.nanoTime() : enteredNanos;
-          step.accept(window);
+          window.ifPresentOrElse(step, () -> read(plan, index, step));
         },
         lease::release);
+  }
+
+  private static CompletableFuture<Optional<Window>> unlessDropped(CompletableFuture<Window> load) {
+    return load.thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                Lane.wasDropped(failure)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Whether it has asked for all of the plan that is being read. */
@@ -72,7 +83,7 @@ final class Reader {
   private void askFor(Plan plan, int from, int to) {
     Lane lane = subscription.lane();
     for (int index = from; index < Math.min(to, plan.batchCount()); index++) {
-      lane.window(plan.batch(index)).release();
+      lane.window(plan.batch(index), subscription::isClosed).release();
     }
   }
 }

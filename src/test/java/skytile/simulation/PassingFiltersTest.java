@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,11 +16,14 @@ import skytile.cluster.Peers;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
+import skytile.stream.AlertSource;
+import skytile.stream.AlertSource.BuildAlerts;
 import skytile.stream.AlertSource.SiftAlerts;
 import skytile.stream.Selection;
 import skytile.stream.Share;
 import skytile.stream.Subscriber;
 import skytile.stream.Window;
+import skytile.world.Network;
 
 /** Subscribers come with new conditions, and leave at once. */
 class PassingFiltersTest {
@@ -84,6 +88,41 @@ class PassingFiltersTest {
 
     assertHoldsThePositive(subscribe(newest.id(), "flux > 0", 60 * Timeline.SECOND), newest);
     assertThat(sifts).isEqualTo(2);
+  }
+
+  @Test
+  void windowsThatWaitAreDroppedWithTheirSubscribersAndOneWhoStaysAsksAgain() {
+    Peers peers = machine.services.peers();
+    Peers builder = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
+    new AlertSource(machine.life.world(), builder, machine.services.shards());
+    List<BuildAlerts> builds = new ArrayList<>();
+    CompletableFuture<Boolean> unstuck = new CompletableFuture<>();
+    peers.handle(
+        BuildAlerts.class,
+        request -> {
+          builds.add(request);
+          return unstuck.thenCompose(_ -> builder.call(builder.self(), request));
+        });
+    Exposure last = telescope.exposures.getLast();
+    telescope.exposures.forEach(exposure -> subscribe(exposure.id(), "flux > 0", Timeline.SECOND));
+    int begun = builds.size();
+    site.timeline.after(Timeline.SECOND, () -> unstuck.complete(true));
+
+    assertHoldsThePositive(subscribe(last.id(), "flux > 0", 60 * Timeline.SECOND), last);
+    assertThat(builds.subList(begun, builds.size()))
+        .isNotEmpty()
+        .flatMap(BuildAlerts::orders)
+        .allMatch(order -> Ids.exposureOf(order.rows().alertIds()[0]) == last.id());
+  }
+
+  private static final class Unplugged implements Network {
+    @Override
+    public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
+      throw new AssertionError("one machine calls no other");
+    }
+
+    @Override
+    public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {}
   }
 
   private static void assertHoldsThePositive(List<Long> got, Exposure exposure) {
