@@ -103,16 +103,16 @@ class PassingFiltersTest {
           builds.add(request);
           return unstuck.thenCompose(_ -> builder.call(builder.self(), request));
         });
-    Exposure last = telescope.exposures.getLast();
+    Exposure queued = telescope.exposures.get(3); // its window waits behind those of two others
     telescope.exposures.forEach(exposure -> subscribe(exposure.id(), "flux > 0", Timeline.SECOND));
     int begun = builds.size();
     site.timeline.after(Timeline.SECOND, () -> unstuck.complete(true));
 
-    assertHoldsThePositive(subscribe(last.id(), "flux > 0", 60 * Timeline.SECOND), last);
+    assertHoldsThePositive(subscribe(queued.id(), "flux > 0", 60 * Timeline.SECOND), queued);
     assertThat(builds.subList(begun, builds.size()))
         .isNotEmpty()
         .flatMap(BuildAlerts::orders)
-        .allMatch(order -> Ids.exposureOf(order.rows().alertIds()[0]) == last.id());
+        .allMatch(order -> Ids.exposureOf(order.rows().alertIds()[0]) == queued.id());
   }
 
   private static final class Unplugged implements Network {
