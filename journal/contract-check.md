@@ -47,5 +47,16 @@ pauses for over 20 s is still taken too early. The watcher then holds the queue 
 
 ## Left as it is
 
-An infinite flux is a 400. So is a CSV row that starts with `#` in an ignored first column, which could be a comment. A Kafka topic
-that is made while brokers are down gets as many replicas as there are brokers up.
+An infinite flux is a 400. So is a CSV row that starts with `#` in an ignored first column, which could be a comment.
+## Following the manual as a new user
+
+A later check ran the manual's examples from a fresh clone on two cores, with the benchmarks scaled down. It found three faults.
+
+| fault | why the tests missed it | now |
+| --- | --- | --- |
+| After the embedded brokers were killed, `cluster up` said "ready" in 1.3 s, with none of them listening | It asked the publisher, which had nothing to send and so had noticed nothing. The fault test first waited for it to notice | It waits for the last broker's port: 9.5 s |
+| An idle node took 3.3 GiB at its start, whatever the machine had, so the README's three took 10 | Tests turn the warm-up off | Memory is taken early only where all of a host's nodes fit. With `MemAvailable` faked as 6 GB, each started with about 1 GiB |
+| The watcher could save an exposure short after its own downtime | A test demanded the very inference | See [sending files](sending-files.md#renames-that-nobody-saw) |
+
+Shrinking `memory-mib` to fit the machine was the other cure for the second. It would have made the limits on exposures depend on
+the machine, and silently.
