@@ -38,9 +38,7 @@ final class Delivery {
   private void next() {
     Optional<Span> span = itinerary.take();
     if (span.isPresent()) {
-      if (span.get().last() >= survey.lastMarks().lastPublished()) {
-        subscription.caughtUp();
-      }
+      subscription.advanceTo(span.get().last());
       new Sending(subscription, subscriber, steps, reader, span.get(), itinerary.peek(), this::next)
           .begin();
     } else if (itinerary.isClosed()) {
@@ -67,8 +65,8 @@ final class Delivery {
     steps.await(
         survey.awaitDecided(itinerary.nextId()),
         decided -> {
-          if (decided.isEmpty() && itinerary.nextId() > survey.lastMarks().lastPublished()) {
-            subscription.caughtUp();
+          if (decided.isEmpty()) {
+            subscription.advanceTo(itinerary.nextId() - 1);
           }
           itinerary.add(decided);
           next();

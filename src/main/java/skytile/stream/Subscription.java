@@ -10,12 +10,6 @@ import skytile.world.Scheduler;
 
 /** A stream that is open, and holds its place in the node's limits until it is closed. */
 public final class Subscription {
-  /** A subscriber that has not reached the newest exposure for this long changes lane. */
-  private static final Duration LIVE_FOR = Duration.ofSeconds(60);
-
-  /** A subscriber that comes over from a failed node may have missed this many exposures. */
-  private static final int NEARLY_CURRENT = 2;
-
   private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
   /**
@@ -32,15 +26,14 @@ public final class Subscription {
   private final Start start;
   private final Places.Place place;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private volatile long caughtUpNanos;
+  private final Lag lag;
 
   Subscription(Streams streams, Selection selection, Start start, Places.Place place) {
     this.streams = streams;
     this.selection = selection;
     this.start = start;
     this.place = place;
-    boolean isCurrent = start.from() >= start.lastPublished() - NEARLY_CURRENT;
-    caughtUpNanos = streams.loop().nanoTime() - (isCurrent ? 0 : LIVE_FOR.toNanos());
+    lag = new Lag(start.from(), start.lastPublished(), streams.loop().nanoTime());
     Futures.whenDone(closed, place::leave);
   }
 
@@ -120,9 +113,12 @@ public final class Subscription {
     place.want(place.wanted() + (passed - place.wanted() * seen) / (seen + MEMORY_ALERTS));
   }
 
-  void caughtUp() {
-    caughtUpNanos = streams.loop().nanoTime();
-    place.caughtUp();
+  /** Notes that nothing before this exposure is left to send. */
+  void advanceTo(long exposureId) {
+    lag.reach(exposureId, streams.survey().lastMarks().lastPublished(), streams.loop().nanoTime());
+    if (isLive()) {
+      place.caughtUp();
+    }
   }
 
   Lane lane() {
@@ -130,7 +126,7 @@ public final class Subscription {
   }
 
   private boolean isLive() {
-    return !streams.loop().hasPassed(LIVE_FOR, caughtUpNanos);
+    return lag.isLive(streams.loop().nanoTime());
   }
 
   WindowMemory memory() {
