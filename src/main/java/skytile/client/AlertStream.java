@@ -116,7 +116,7 @@ public final class AlertStream implements AutoCloseable {
             .noneMatch(name -> name.startsWith("until"))) {
       throw new IOException("it ended too early, as it may behind a proxy");
     }
-    if (position.isPastUntil() || ends.isFinal(position.target())) {
+    if (position.isPastUntil() || ends.isFinal()) {
       close();
     } else {
       disconnect();

@@ -1,38 +1,34 @@
 package skytile.client;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a stream's end from a cut that a proxy has passed on as one, where no mark vouches for it.
- * It is believed once a second connection has ended in the same place, unless that one held only
- * heartbeats: a node sends those while it waits for more.
+ * It is believed once a second connection has ended on the same mark, unless that was a heartbeat:
+ * a node repeats its last mark while it waits for more.
  */
 final class Ends {
-  private String endedBefore = "";
-  private @Nullable StreamEvent opening;
-  private int heartbeats;
-  private boolean hasMoved;
+  private @Nullable StreamEvent endedOn;
+  private boolean hasEnded;
+  private @Nullable StreamEvent last;
+  private boolean isWaiting;
 
   void connected() {
-    opening = null;
-    heartbeats = 0;
-    hasMoved = false;
+    last = null;
+    isWaiting = false;
   }
 
   void pass(StreamEvent event) {
-    if (opening == null) {
-      opening = event;
-    } else if (opening.equals(event)) {
-      heartbeats++;
-    } else {
-      hasMoved = true;
-    }
+    isWaiting = event.equals(last);
+    last = event;
   }
 
-  /** Notes that the connection has ended in this place, and says whether the stream has too. */
-  boolean isFinal(String place) {
-    boolean isSecond = place.equals(endedBefore);
-    endedBefore = place;
-    return isSecond && (hasMoved || heartbeats == 0);
+  /** Notes that the connection has ended, and says whether the stream has too. */
+  boolean isFinal() {
+    boolean isSecond = hasEnded && Objects.equals(last, endedOn);
+    hasEnded = true;
+    endedOn = last;
+    return isSecond && !isWaiting;
   }
 }

@@ -163,6 +163,39 @@ class ClientTest {
     }
   }
 
+  /** Marks do not move a start that is a time, so each connection asks for the same. */
+  @Test
+  void aStreamFromATimeGoesOnWhenAProxyEndsItBetweenRareAlerts() throws Exception {
+    AtomicInteger turn = new AtomicInteger();
+    byte[] waiting = stream(progress(4), progress(5), progress(6), progress(6));
+    List<byte[]> turns =
+        List.of(
+            stream(progress(4), progress(5)),
+            stream(progress(4), progress(5), progress(6)),
+            waiting,
+            waiting,
+            stream(progress(4), progress(5), progress(6), alert(FIRST), progress(7)));
+    cluster(
+        exchange ->
+            FakeNode.answering(200, Map.of(), turns.get(turn.getAndIncrement())).handle(exchange));
+
+    try (AlertStream stream =
+        client.alerts(Subscription.live().with("fromMjd", 61_000).with("until", 7))) {
+      assertThat(stream.nextAlerts()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aRangeOfTimeWithoutAlertsEnds() throws Exception {
+    cluster(FakeNode.answering(200, Map.of(), stream(progress(4), progress(5), progress(6))));
+
+    try (AlertStream stream =
+        client.alerts(Subscription.live().with("fromMjd", 61_000).with("untilMjd", 61_001))) {
+      assertThat(stream.nextAlerts()).isEmpty();
+    }
+    assertThat(nodes.getFirst().queries).hasSize(2);
+  }
+
   @Test
   void aStreamGetsPastANodeThatNeverAnswers() throws Exception {
     cluster(SILENT, FakeNode.answering(200, Map.of(), stream(alert(FIRST), progress(7))));
