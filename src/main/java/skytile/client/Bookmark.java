@@ -9,27 +9,35 @@ public final class Bookmark {
   private long afterAlert;
   private long fromExposure;
 
+  /** A start that is given as a time may lie past every mark, so it holds until an alert comes. */
+  private boolean awaitsTime;
+
   public Bookmark(Subscription subscription) {
     this.subscription = subscription;
     this.afterAlert = Long.parseLong(subscription.parameters().getOrDefault("after", "0"));
     this.fromExposure = Long.parseLong(subscription.parameters().getOrDefault("from", "0"));
+    awaitsTime = subscription.parameters().containsKey("fromMjd");
+    if (fromExposure > afterAlert >>> 28) {
+      afterAlert = 0; // of several starts, the latest counts
+    }
   }
 
   /** Pins a live stream's start, so that a cut before its first event loses nothing. */
   public void startsAt(long exposureId) {
-    if (afterAlert == 0 && !subscription.parameters().containsKey("fromMjd")) {
+    if (afterAlert == 0 && !awaitsTime) {
       fromExposure = Math.max(fromExposure, exposureId);
     }
   }
 
   public void pass(StreamEvent event) {
     switch (event) {
-      case StreamEvent.Alert alert -> afterAlert = alert.alertId();
+      case StreamEvent.Alert alert -> {
+        afterAlert = alert.alertId();
+        awaitsTime = false;
+      }
       case StreamEvent.Progress(long through) -> {
-        // A heartbeat inside an exposure must not take the position back to that exposure's start,
-        // nor one before a start that is given as a time lose that start.
-        boolean started = afterAlert != 0 || !subscription.parameters().containsKey("fromMjd");
-        if (started && through >= afterAlert >>> 28) {
+        // A heartbeat inside an exposure must not take the position back to that exposure's start.
+        if (!awaitsTime && through >= afterAlert >>> 28) {
           afterAlert = 0;
           fromExposure = Math.max(fromExposure, through + 1);
         }
@@ -48,7 +56,9 @@ public final class Bookmark {
     Map<String, String> query = new TreeMap<>(subscription.parameters());
     query.put("progress", "true");
     if (afterAlert != 0 || fromExposure != 0) {
-      query.keySet().removeIf(name -> name.matches("from|fromMjd|after"));
+      query
+          .keySet()
+          .removeIf(name -> name.matches(awaitsTime ? "from|after" : "from|fromMjd|after"));
       query.put(
           afterAlert != 0 ? "after" : "from", "" + (afterAlert != 0 ? afterAlert : fromExposure));
     }

@@ -228,6 +228,21 @@ class ClientTest {
   }
 
   @Test
+  void ofSeveralStartsNoneThatMayBeTheLatestIsDropped() {
+    Subscription after = Subscription.live().with("after", FIRST);
+    assertThat(new Bookmark(after.with("from", 7)).target()).contains("?after=" + FIRST + "&p");
+    assertThat(new Bookmark(after.with("from", 8)).target()).contains("?from=8&p");
+
+    Bookmark timed = new Bookmark(Subscription.live().with("from", 2).with("fromMjd", 62_000));
+    timed.pass(new StreamEvent.Progress(5));
+    assertThat(timed.target()).isEqualTo("/v1/alerts?from=2&fromMjd=62000&progress=true");
+    timed.pass(new StreamEvent.Alert(FIRST, FakeNode.ALERT, new byte[0]));
+    timed.pass(new StreamEvent.Progress(7));
+    timed.pass(new StreamEvent.Progress(8));
+    assertThat(timed.target()).isEqualTo("/v1/alerts?from=9&progress=true");
+  }
+
+  @Test
   void aMistakeEndsAStreamAtOnceAndAnOutageWhenPatienceRunsOut() throws Exception {
     cluster(json(400, "{\"error\": \"no field snrr\"}"), json(503, "{\"error\": \"no majority\"}"));
     assertThatThrownBy(client.alerts(Subscription.live())::next)
