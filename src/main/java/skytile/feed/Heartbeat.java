@@ -29,6 +29,9 @@ public final class Heartbeat {
   private static final Duration ASK_EVERYONE_AFTER = Duration.ofSeconds(3);
   private static final Duration REPLY_LIMIT = Duration.ofSeconds(5);
 
+  private static final Duration ELECTION_AFTER = Duration.ofSeconds(1);
+  private static final Duration LONGEST_ELECTION = Duration.ofMinutes(2);
+
   private final Scheduler loop;
   private final Peers peers;
   private final ReplicatedLog log;
@@ -115,6 +118,11 @@ public final class Heartbeat {
 
   boolean answeredWithin(Duration duration) {
     return leader != NOBODY && !loop.hasPassed(duration, answeredNanos);
+  }
+
+  /** Whether the leader has lately fallen silent, and no other has answered yet. */
+  public boolean awaitsNewLeader() {
+    return answeredWithin(LONGEST_ELECTION) && !answeredWithin(ELECTION_AFTER);
   }
 
   boolean isBehind() {

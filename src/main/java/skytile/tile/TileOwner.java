@@ -26,7 +26,8 @@ public final class TileOwner {
       TileSettings settings) {
     shards = new Shards(world.loop());
     assignments = new Assignments(peers.self(), world, survey, store, shards);
-    upkeep = new Upkeep(world, shards, settings, heartbeat::syncThrough);
+    upkeep =
+        new Upkeep(world, shards, settings, heartbeat::syncThrough, heartbeat::awaitsNewLeader);
     onDisk = store.shards();
     store.stampWith(survey.decided()::lineage);
     Follower follower =

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -17,7 +18,11 @@ import skytile.world.Futures;
 import skytile.world.Unavailable;
 import skytile.world.World;
 
-/** Flushes, merges and scrubs this node's replicas in the background, one shard at a time each. */
+/**
+ * Flushes, merges and scrubs this node's replicas in the background, one shard at a time each. It
+ * rests during an election: on a slow disk, a vote's syncs would wait behind its writes until the
+ * vote no longer counts.
+ */
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration TICK = Duration.ofMillis(250);
@@ -28,15 +33,22 @@ final class Upkeep {
   private final Shards shards;
   private final TileSettings settings;
   private final LongSupplier syncThrough;
+  private final BooleanSupplier isElection;
   private long flushedNanos;
   private boolean mergeMayBeDue = true;
   private int scrubTurn;
 
-  Upkeep(World world, Shards shards, TileSettings settings, LongSupplier syncThrough) {
+  Upkeep(
+      World world,
+      Shards shards,
+      TileSettings settings,
+      LongSupplier syncThrough,
+      BooleanSupplier isElection) {
     this.world = world;
     this.shards = shards;
     this.settings = settings;
     this.syncThrough = syncThrough;
+    this.isElection = isElection;
   }
 
   void start() {
@@ -115,6 +127,11 @@ final class Upkeep {
     }
 
     private void next() {
+      if (isElection.getAsBoolean()) {
+        running = true;
+        world.loop().schedule(TICK, this::next);
+        return;
+      }
       Replica replica = queue.poll();
       running = replica != null;
       if (replica == null) {

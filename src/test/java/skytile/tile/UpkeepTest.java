@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import skytile.node.RealWorld;
 import skytile.store.SegmentStore;
@@ -28,7 +29,7 @@ class UpkeepTest {
       shards.add(0).store = Optional.of(failing);
       shards.add(1).store = Optional.of(sound);
       TileSettings settings = new TileSettings(1 << 20, Duration.ZERO, 1 << 20);
-      world.loop().execute(new Upkeep(world, shards, settings, () -> 0)::start);
+      world.loop().execute(new Upkeep(world, shards, settings, () -> 0, () -> false)::start);
 
       for (long id = 1; id <= 2; id++) {
         sound.append(List.of(), id);
@@ -37,6 +38,27 @@ class UpkeepTest {
       assertThat(failing.synced()).isZero();
       full.heal();
       awaitSynced(failing, 1);
+    }
+    assertThat(bugs).isEmpty();
+  }
+
+  @Test
+  void theDiskIsLeftToTheLogUntilAnElectionIsOver() throws InterruptedException {
+    ShardStore store = new SegmentStore(new SimulatedDisk(1)).open(0);
+    store.append(List.of(), 1);
+    AtomicBoolean isElection = new AtomicBoolean(true);
+    List<Throwable> bugs = new CopyOnWriteArrayList<>();
+    try (RealWorld threads = new RealWorld("", bugs::add)) {
+      World world = threads.world();
+      Shards shards = new Shards(world.loop());
+      shards.add(0).store = Optional.of(store);
+      TileSettings settings = new TileSettings(1 << 20, Duration.ZERO, 1 << 20);
+      world.loop().execute(new Upkeep(world, shards, settings, () -> 0, isElection::get)::start);
+
+      Thread.sleep(1000);
+      assertThat(store.synced()).isZero();
+      isElection.set(false);
+      awaitSynced(store, 1);
     }
     assertThat(bugs).isEmpty();
   }
