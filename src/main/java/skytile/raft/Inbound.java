@@ -15,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -164,8 +165,20 @@ final class Inbound {
               .isBelow(session.floor())) {
             return Futures.unavailable("the candidate's log lacks " + session.floor());
           }
+          int candidate =
+              Protos.node(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
+          if (request.getPreVote() && session.candidacy().backsAnotherThan(candidate)) {
+            return Futures.unavailable("this voter's disk is slow, and it backs another");
+          }
+          long startNanos = System.nanoTime();
           RequestVoteReplyProto reply = ratis().requestVote(request);
           session.promise(reply.getTerm(), Position.NONE);
+          if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+            session
+                .candidacy()
+                .votedFor(
+                    candidate, reply.getTerm(), Duration.ofNanos(System.nanoTime() - startNanos));
+          }
           return CompletableFuture.completedFuture(reply.toByteArray());
         });
   }

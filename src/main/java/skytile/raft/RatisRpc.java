@@ -67,6 +67,10 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     if (session.lead().standsAside()) {
       throw new IOException("this voter leaves the lead to another");
     }
+    if (request.getPreVote()
+        && session.candidacy().backsAnotherThan(session.parts().settings().self().id())) {
+      throw new IOException("this voter's disk is slow, and it backs another");
+    }
     if (!request.getPreVote()) {
       session.candidacy().stoodIn(request.getCandidateTerm());
     }

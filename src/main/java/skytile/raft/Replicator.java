@@ -44,7 +44,9 @@ final class Replicator extends LogAppenderBase {
   private static final Duration BEAT_PATIENCE = Duration.ofSeconds(3);
   private static final Duration ENTRIES_PATIENCE = Duration.ofSeconds(20);
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofMinutes(10);
-  private static final int WINDOW_CALLS = 4;
+  private static final int MIN_WINDOW_CALLS = 4;
+  private static final int MAX_WINDOW_CALLS = 16;
+  private static final long PROMPT_NANOS = ENTRIES_PATIENCE.toNanos() / 4;
   private static final int MAX_CALL_BYTES = ReplicatedLog.MAX_ENTRY_BYTES;
 
   private final Session session;
@@ -57,6 +59,7 @@ final class Replicator extends LogAppenderBase {
   private long calls;
   private long round;
   private boolean probing = true;
+  private int windowCalls = MIN_WINDOW_CALLS;
   private long stepBack = 1;
   private long resumeNanos = System.nanoTime();
   private long beatNanos = System.nanoTime() - BEAT_NANOS;
@@ -118,7 +121,7 @@ final class Replicator extends LogAppenderBase {
       }
       beat();
       while (System.nanoTime() - resumeNanos >= 0
-          && open.size() < (probing ? 1 : WINDOW_CALLS)
+          && open.size() < (probing ? 1 : windowCalls)
           && (probing || nextIndex < getRaftLog().getNextIndex())) {
         sendEntries();
         beat();
@@ -168,10 +171,12 @@ final class Replicator extends LogAppenderBase {
     var reply = call(new Calls.Entries(self(), request(previous, entries)), ENTRIES_PATIENCE);
     nextIndex = last + 1;
     long sentIn = round;
+    long sentNanos = System.nanoTime();
     onReply(
         reply,
         answer -> {
           if (sentIn == round && answer.getResult() == SUCCESS) {
+            fitWindow(System.nanoTime() - sentNanos);
             matched(last);
           } else if (sentIn == round) {
             mismatch(answer);
@@ -197,6 +202,15 @@ final class Replicator extends LogAppenderBase {
       }
     }
     return entries;
+  }
+
+  /**
+   * A slow disk takes about a window for each sync, so it catches up sooner with a wide one. On a
+   * slow link, the end of a wide one would come too late.
+   */
+  private void fitWindow(long replyNanos) {
+    int wanted = replyNanos < PROMPT_NANOS ? windowCalls + 1 : windowCalls / 2;
+    windowCalls = Math.clamp(wanted, MIN_WINDOW_CALLS, MAX_WINDOW_CALLS);
   }
 
   private void matched(long index) {
@@ -304,6 +318,7 @@ final class Replicator extends LogAppenderBase {
   }
 
   private void restartRound() {
+    windowCalls = MIN_WINDOW_CALLS;
     round++;
     probing = true;
     open.values().forEach(call -> call.cancel(false));

@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -104,6 +107,93 @@ class LeadTest {
 
       voters.assertNothingLost(voters.others(old));
     }
+  }
+
+  /** Each new term would void its vote. Its lock is held here, as it is during a slow sync. */
+  @Test
+  void aVoterWhoseVoteWasSlowDoesNotStandAgainstItsCandidate() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      int old = voters.leader().id();
+      int slow = voters.others(old)[0];
+      voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
+      voters.save("not yet on the slow disk", 10);
+      Object lock = voters.node(slow).log().session().orElseThrow().division();
+      AtomicInteger votes = new AtomicInteger();
+      AtomicInteger lateCandidacies = new AtomicInteger();
+      voters.lose(
+          call -> {
+            if (call.to() == slow && isBindingVote(call)) {
+              votes.incrementAndGet();
+              hold(lock, Duration.ofMillis(1200));
+            } else if (call.from() == slow && call.kind().equals("Vote") && votes.get() > 1) {
+              lateCandidacies.incrementAndGet();
+            }
+            return call.to() == slow && call.from() == old;
+          });
+      voters.stop(old);
+
+      voters.assertNothingLost(voters.others(old));
+      assertThat(votes).hasValueGreaterThan(1);
+      assertThat(lateCandidacies).hasValue(0);
+    }
+  }
+
+  @Test
+  void aSlowVoterBacksOneCandidateAndAPromptOneGrowsPatientWithIt() {
+    Candidacy slow = new Candidacy();
+    Candidacy prompt = new Candidacy();
+    for (long term = 1; term <= 6; term++) {
+      slow.votedFor(1, term, Duration.ofSeconds(1));
+      prompt.votedFor(1, term, Duration.ofMillis(5));
+    }
+    assertThat(slow.isFruitless()).as("a restart of its log would take long").isFalse();
+    assertThat(slow.backsAnotherThan(1)).isFalse();
+    assertThat(slow.backsAnotherThan(2)).isTrue();
+    assertThat(prompt.isFruitless()).isTrue();
+    assertThat(prompt.backsAnotherThan(2)).isFalse();
+    slow.leaderElected();
+    assertThat(slow.backsAnotherThan(2)).isFalse();
+  }
+
+  @Test
+  void aFollowerWhoseSyncsAreSlowIsSentManyEntriesForEach() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      int slow = voters.others(voters.leader().id())[0];
+      voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
+      for (int i = 0; i < 48; i++) {
+        voters.save("missed-" + i, ReplicatedLog.MAX_ENTRY_BYTES);
+      }
+      Duration sync = Duration.ofSeconds(1);
+      List<Long> sentNanos = new CopyOnWriteArrayList<>();
+      voters.delayReplies(
+          call -> call.to() == slow && call.kind().equals("Entries") ? sync : Duration.ZERO);
+      voters.lose(
+          call -> {
+            if (call.to() == slow && call.bytes().length > ReplicatedLog.MAX_ENTRY_BYTES / 2) {
+              sentNanos.add(System.nanoTime());
+            }
+            return false;
+          });
+
+      voters.assertNothingLost(0, 1, 2);
+      assertThat(IntStream.range(11, sentNanos.size()))
+          .anyMatch(i -> sentNanos.get(i) - sentNanos.get(i - 11) < sync.toNanos());
+    }
+  }
+
+  private static void hold(Object lock, Duration time) {
+    CompletableFuture<Boolean> held = new CompletableFuture<>();
+    Thread.ofPlatform()
+        .start(
+            () -> {
+              synchronized (lock) {
+                held.complete(true);
+                Voters.rest(time);
+              }
+            });
+    held.join();
   }
 
   private static boolean isBindingVote(Voters.Call call) {
