@@ -46,6 +46,8 @@ public final class NodeJvm {
                 // A loop over a batch is called too seldom to leave that code by the usual rule.
                 "-XX:Tier3MinInvocationThreshold=10",
                 "-XX:Tier4MinInvocationThreshold=30",
+                // Or the C library keeps hundreds of MiB that buffers and the compiler have freed.
+                "-XX:TrimNativeHeapInterval=5000",
                 "-XX:+UseTransparentHugePages"));
     if (claimsMemory(settings, freeBytes)) {
       all.addAll(List.of("-XX:+AlwaysPreTouch", "-D" + NodeMain.CLAIM_MEMORY + "=true"));
