@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Peers;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
@@ -72,6 +74,17 @@ class PassingFiltersTest {
   }
 
   @Test
+  void aLatecomerGetsItsAlertsThoughOthersLeaveFasterThanTheOwnersSift() {
+    siftingTakes = Duration.ofSeconds(1);
+    Exposure newest = telescope.exposures.getLast();
+    comeAndGo(newest.id());
+    List<Long> got = subscribe(newest.id(), "flux > 0", 60 * Timeline.SECOND);
+
+    assertThat(sifts).isBetween(1, 4);
+    assertHoldsThePositive(got, newest);
+  }
+
+  @Test
   void replaysThatHaveLeftDoNotPileUpWork() {
     siftingTakes = Duration.ofSeconds(1);
     comeAndGo(telescope.exposures.getFirst().id());
@@ -90,8 +103,9 @@ class PassingFiltersTest {
     assertThat(sifts).isEqualTo(2);
   }
 
-  @Test
-  void windowsThatWaitAreDroppedWithTheirSubscribersAndOneWhoStaysAsksAgain() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void windowsThatWaitAreDroppedWithTheirSubscribersAndOneWhoStaysAsksAgain(int index) {
     Peers peers = machine.services.peers();
     Peers builder = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
     new AlertSource(machine.life.world(), builder, machine.services.shards());
@@ -103,7 +117,7 @@ class PassingFiltersTest {
           builds.add(request);
           return unstuck.thenCompose(_ -> builder.call(builder.self(), request));
         });
-    Exposure queued = telescope.exposures.get(3); // its window waits behind those of two others
+    Exposure queued = telescope.exposures.get(index); // its window waits behind others
     telescope.exposures.forEach(exposure -> subscribe(exposure.id(), "flux > 0", Timeline.SECOND));
     int begun = builds.size();
     site.timeline.after(Timeline.SECOND, () -> unstuck.complete(true));
