@@ -15,9 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Client;
 import skytile.client.Container;
 import skytile.client.Endpoints;
@@ -39,9 +40,14 @@ class StoredFolderTest {
   private static final String SHA_256_OF_ALERTS =
       "eda8551b118c756f16333a3a5c108d1ae19dba386cd0edf175b06137d1823130";
 
-  @Test
+  /** The fixture has no such file. A node stops if its log gives another digest. */
+  private static final String LINEAGE = "db60993d013101000000000000b18147399415647c";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(300)
-  void aFolderOfFormatOneGivesTheSameAlertsAndTakesMore(@TempDir Path dir) throws Exception {
+  void aFolderOfFormatOneGivesTheSameAlertsAndTakesMore(boolean hasLineage, @TempDir Path dir)
+      throws Exception {
     LocalSetup.create(
         dir, 1, Ports.freeBase(1), Map.of("shards", "4", "warm-up", "false", "marks-dir", "marks"));
     Path settings = dir.resolve("node-0/node.properties");
@@ -50,6 +56,9 @@ class StoredFolderTest {
         Files.readString(settings).replaceAll("cluster-id=.*", "cluster-id=" + CLUSTER_ID)
             + "data-dir=stored\n");
     unzip("format-1.zip", dir.resolve("node-0/stored"));
+    if (hasLineage) {
+      Files.write(dir.resolve("node-0/stored/shards/lineage"), HexFormat.of().parseHex(LINEAGE));
+    }
 
     try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS);
         Client client = new Client(Endpoints.ofDirectory(dir))) {
