@@ -108,3 +108,46 @@ sifting. `PassingFiltersTest` guards both.
 - **`bench.Interest.Part` repeats the server's hash**, so that the check does not ask the code that it checks.
 - **`Heartbeat` and `Continuity` each hold part of the era**: one enters it, and the other knows which era the map is from. It is
   the hardest new code to follow, and I found no fault in it.
+
+## A third review, of what changed after `0a0eb87`
+
+I am a model, and wrote none of this code. I read the product's changes from that commit to `1026b8d`. The last three commits,
+on slow disks and native memory, I read only as diffs. I found no fault in a node, and two in the Java client, which `listen` uses.
+
+| fault | shown by | now |
+| --- | --- | --- |
+| Marks do not move a start that is a time, so two connections asked for the same and seemed to end "in the same place". With a rare filter, two cuts that a proxy passed on as ends lost the rest of the range without a word | `ClientTest` got no alert, where one was due | `Ends` compares the last marks, and takes any repeated mark for a heartbeat |
+| Of several starts, `Bookmark` kept one, even on the first connection | `listen --from 28 --from-mjd` of exposure 30 printed 8,537 alerts, where HTTP gave 2,726 | the latest counts |
+
+### Left
+
+- **A run that cannot be mapped does not open,** though `ReadAhead` only gives advice. That would matter on a file system without `mmap`.
+- **The mark's `producer.flush()` has no limit of its own.** If the brokers fail just then, the status says nothing of it until
+  the producer gives up or they return. This is from reading; no alert is at stake.
+- **`NodeJvm` counts a machine's nodes by the spelling of their host,** so nodes under two names may each think that there is room.
+
+### Changed tests
+
+A mutant is a fault that I put into the product for one run.
+
+| test | verdict |
+| --- | --- |
+| `LostEntriesTest` | Stricter. It wants the shards back where it wanted a stop, and the other cases keep their seed and waits. It fails a mutant that compares maps by version |
+| `ModelLog.rollBack` | Right: a disk that is rolled back cannot keep a later snapshot. Only that test calls it |
+| `ReadinessTest` | As strict. The old cases keep their assertions under the trust that they assumed, which takes more files than the default. A mutant that always trusts fails the new case |
+| `WatchEndToEndTest` | As strict. The 40 files and their assertions moved under `--trust-renames`, and a new case holds the default to waiting |
+| `SievesTest` | As strict, at the new bound. It fails a mutant that forgets too late |
+| `PassingFiltersTest` | Two edits had lost cases: the latecomer no longer met slow owners, and the last window in the queue gave way to the fourth. Both are back beside the new ones. It fails the mutants that do not ask again for a listing or a window |
+| `Soak`, `Observatory`, `Selections`, `Wish`, `KafkaWitness` | Stricter: a watchlist and a check of timestamps are added, and no limit moved |
+| `UpkeepTest` and the rest | Only added to |
+
+### A folder from `a072551`
+
+No stored record changed its form. That build wrote 31 exposures to three nodes and two Kafka topics. Under this one, every node gave the
+same stream bytes, in three codecs, filtered and in part, and the topics were unchanged. The watcher took up its old sent log. After
+16 more exposures, the topics held the stream's 259,197 and 55,500 alerts, each once and in its object's order.
+
+New are three embedded brokers' folders, the `_mark` record among Kafka's positions, and the watcher's `.seen` file. Old topics stay on
+the first broker. No committed fixture holds Kafka's files or the watcher's. `StoredFolderTest`'s folder also lacked `shards/lineage`, so
+a changed digest would have passed it and then stopped every upgraded node. The test now also opens the folder with that file, as
+`a072551` wrote it, and fails such a mutant.
