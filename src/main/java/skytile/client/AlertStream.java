@@ -24,9 +24,9 @@ import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /**
- * The alert stream, which resumes on another node after a cut or a silence, just past the last
- * event that it handed out. It never drops a repeat, so what it yields is what the nodes sent. One
- * thread reads; any may close.
+ * The alert stream, which resumes on another node after a cut, a silence or a trickle, just past
+ * the last event that it handed out. It never drops a repeat, so what it yields is what the nodes
+ * sent. One thread reads; any may close.
  */
 public final class AlertStream implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AlertStream.class);
@@ -39,6 +39,7 @@ public final class AlertStream implements AutoCloseable {
   private final Subscription subscription;
   private final Bookmark position;
   private final Ends ends = new Ends();
+  private final Trickle trickle;
   private int failures;
   private @Nullable Container container;
   private volatile @Nullable WatchedInput body;
@@ -49,6 +50,7 @@ public final class AlertStream implements AutoCloseable {
     this.nodes = nodes;
     this.subscription = subscription;
     this.position = new Bookmark(subscription);
+    this.trickle = new Trickle(subscription.silence());
   }
 
   /**
@@ -65,7 +67,7 @@ public final class AlertStream implements AutoCloseable {
           container = connect();
           ends.connected();
         }
-        if (!ready.addAll(container.nextBlock())) {
+        if (!ready.addAll(nextBlock(container))) {
           judgeEnd(container);
         }
       } catch (IOException e) {
@@ -107,6 +109,16 @@ public final class AlertStream implements AutoCloseable {
   /** How often a connection has failed so far. */
   public int failures() {
     return failures;
+  }
+
+  private List<StreamEvent> nextBlock(Container from) throws IOException {
+    if (nodes.size() > 1 && trickle.callsForAMove()) {
+      throw new IOException("its alerts come too slowly");
+    }
+    long startNanos = System.nanoTime();
+    List<StreamEvent> block = from.nextBlock();
+    trickle.waited(System.nanoTime() - startNanos, position.isInsideAnExposure());
+    return block;
   }
 
   /** A proxy may pass on a cut as an end, so an end needs the last mark, or {@link Ends}. */

@@ -45,6 +45,10 @@ public final class Bookmark {
     }
   }
 
+  boolean isInsideAnExposure() {
+    return afterAlert != 0;
+  }
+
   /** Whether every exposure up to {@code until} is known to be complete. */
   boolean isPastUntil() {
     String until = subscription.parameters().get("until");

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.apache.avro.generic.GenericRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -210,6 +212,57 @@ class ClientTest {
     try (AlertStream stream = client.alerts(hasty)) {
       assertThat(stream.nextAlerts()).hasSize(1);
     }
+  }
+
+  @Test
+  void aStreamLeavesANodeThatTricklesAndGoesOnFromItsLastAlert() throws Exception {
+    byte[] whole =
+        FakeNode.container(
+            FakeNode.EITHER, LongStream.range(0, 100).mapToObj(i -> alert(FIRST + i)).toList(), 1);
+    HttpHandler trickling =
+        exchange -> {
+          FakeNode.begin(exchange, 200, Map.of(), new byte[0]);
+          for (int at = 0; at < whole.length; at += 20) {
+            exchange.getResponseBody().write(whole, at, Math.min(20, whole.length - at));
+            exchange.getResponseBody().flush();
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+          }
+        };
+    cluster(trickling, FakeNode.answering(200, Map.of(), stream(progress(7))));
+    Subscription hasty =
+        new Subscription(
+            Map.of("from", "7", "until", "7"),
+            Optional.empty(),
+            0,
+            Duration.ofSeconds(2),
+            PATIENCE);
+
+    try (AlertStream stream = client.alerts(hasty)) {
+      List<StreamEvent.Alert> got = stream.nextAlerts();
+      assertThat(got).hasSizeLessThan(50);
+      assertThat(nodes.get(1).queries.getFirst()).contains("after=" + got.getLast().alertId());
+    }
+  }
+
+  @Test
+  void aStreamThatKeepsUpStaysAndOneThatIsSlowEverywhereMovesEverLessOften() {
+    Trickle trickle = new Trickle(Duration.ofNanos(15));
+    for (int exposure = 0; exposure < 100; exposure++) {
+      trickle.waited(14, true);
+      assertThat(trickle.callsForAMove()).isFalse();
+      trickle.waited(16, false);
+    }
+    List<Integer> moves = new ArrayList<>();
+    for (int time = 1; time <= 120; time++) {
+      trickle.waited(1, true);
+      if (trickle.callsForAMove()) {
+        moves.add(time);
+      }
+    }
+    assertThat(moves).containsExactly(16, 47, 108);
+    trickle.waited(30, false);
+    trickle.waited(16, true);
+    assertThat(trickle.callsForAMove()).isTrue();
   }
 
   @Test
