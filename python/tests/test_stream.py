@@ -3,6 +3,7 @@ import random
 import re
 import socket
 import threading
+import time
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
@@ -93,6 +94,28 @@ def test_a_cut_that_a_proxy_makes_look_like_an_end_is_not_one(cluster, end, hist
         got = list(skytile.Client(url).alerts(from_exposure=first, history=history, **until))
     assert changes == []
     assert text(got) == text(cluster.streamed(first, history=str(history).lower()))
+
+
+def test_a_node_that_trickles_is_left(cluster, first_node_first, caplog):
+    cluster.save(field(9, 5000))
+
+    class Trickling(BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = requests.get(cluster.urls[0] + self.path).content
+            self.send_response(200)
+            self.end_headers()
+            with suppress(OSError):
+                for at in range(0, len(body), 8192):
+                    self.wfile.write(body[at : at + 8192])
+                    time.sleep(0.1)
+
+    with HTTPServer(("127.0.0.1", 0), Trickling) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        urls = [f"http://127.0.0.1:{server.server_port}", cluster.urls[0]]
+        client = skytile.Client(urls, silence=2)
+        got = list(client.alerts(from_exposure=cluster.last, until_exposure=cluster.last))
+    assert "too slowly" in caplog.text
+    assert text(got) == text(cluster.streamed(cluster.last))
 
 
 def test_a_range_that_holds_no_exposure_ends(cluster, client):

@@ -26,6 +26,7 @@ class Nodes:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"give the nodes' URLs, such as http://127.0.0.1:7400, not {urls}")
         self._urls = [url.rstrip("/") for url in urls]
+        self.trickle_allowance = silence if len(urls) > 1 else float("inf")
         self._turn = random.randrange(len(urls))
         self._pool = urllib3.PoolManager(
             ca_certs=ca,

@@ -13,6 +13,7 @@ from .nodes import CUTS, Nodes
 from .position import Position, PositionFile
 from .records import Alert
 from .selection import STARTS, AnyPath, Selection, files_of, query_of
+from .trickle import Trickle
 
 _EXPOSURE_SHIFT = 28
 _PAUSE_AFTER_CUT_SECONDS = 0.1
@@ -29,12 +30,15 @@ class _Connection(NamedTuple):
 class _Body:
     """Makes every short read an `EOFError`. For some, fastavro raises other errors."""
 
-    def __init__(self, response: urllib3.BaseHTTPResponse) -> None:
+    def __init__(self, response: urllib3.BaseHTTPResponse, trickle: Trickle) -> None:
         self._read = response.read
+        self._trickle = trickle
         self.tell = response.tell
 
     def read(self, size: int) -> bytes:
+        start = time.monotonic()
         data = self._read(size)
+        self._trickle.waited(time.monotonic() - start)
         if len(data) < size:
             raise EOFError(_ENDED_EARLY)
         return data
@@ -54,6 +58,7 @@ class Stream(Iterator[Alert]):
         outage: float,
     ) -> None:
         self._nodes = nodes
+        self._trickle = Trickle(nodes.trickle_allowance)
         self._outage = outage
         self._query = query_of(selection) | {"part": part, "progress": "true"}
         self._history = selection.get("history", True)
@@ -122,7 +127,7 @@ class Stream(Iterator[Alert]):
 
     def _begin(self, response: urllib3.BaseHTTPResponse) -> _Connection:
         """The first record is word of progress, which names the exposure before the start."""
-        body = cast(IO[bytes], _Body(response))
+        body = cast(IO[bytes], _Body(response, self._trickle))
         records: Iterator[Any] = (
             read_records(body, lazy=self._history == "lazy")
             if self._history
@@ -154,6 +159,7 @@ class Stream(Iterator[Alert]):
 
     def _reach(self, position: Position) -> None:
         self._position = position
+        self._trickle.is_inside_an_exposure = position.name == "after"
         if self._file:
             self._file.write(position)
 
