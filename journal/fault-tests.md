@@ -27,7 +27,7 @@ A slow link was 20 Mbit/s with 200 to 300 ms of delay and 5% loss; a slow disk, 
 So 116 faults were judged on the mended code, and not the 200 that we wanted. Run 3 had the long one-way and partial
 partitions, a long pause, a second destroyed machine and a power cut of all five. Ingest was seen to go on through
 these, with one gap of 9.7 s at the power cut, but nobody checked its alerts. `Soak` now stops when its telescope does.
-[Run 4](#run-4-on-the-last-code) made up the number.
+[Run 4](#run-4) made up the number.
 
 The wait is from acknowledgment until the slowest subscriber had 99% of an exposure. Faults came close together, so an
 exposure counts against every fault that it overlapped, and one figure can stand in several rows.
@@ -73,7 +73,7 @@ a link that is wide enough for a node's slices and too narrow for its subscriber
 **The warm-up leaked its cached windows**, once for each start, which Netty logged as an error minutes later. It now frees
 them.
 
-## Run 4, on the last code
+## Run 4
 
 Fixes to the log and the tiles came after run 3, and Kafka had never been in a run. A plan holds only 100 steps, so we
 put six clusters side by side and let each step hit one machine in every cluster. The load was as before. Three clusters
@@ -90,7 +90,7 @@ to hold against the stream's. Shown one repeated record, that check fails.
 | --- | --- | --- | --- |
 | `2c0853f` | 392 | 1,440 | Every promise kept, at the first try. Worst wait 36.4 s; 405,000 look-ups right; 50.4 million alerts in Kafka, the same as the stream's |
 
-[The promises](../docs/promises.md#measured-waits) have the worst wait for each kind. No time was excused as an outage,
+No time was excused as an outage,
 not even the power cut of all five. At the end every node was back and all tiles were healthy. The only errors in the
 nodes' logs were five from the Raft library: four writes to a full disk, and one closed file.
 
@@ -104,6 +104,63 @@ nodes' logs were five from the Raft library: four writes to a full disk, and one
   long histories, and a slow disk that lasts. Only three machines were destroyed. Look-ups were checked as they came,
   and Kafka by digest, so neither is in the record.
 - One change to the product came later: a node cannot be dropped if too few holders would remain. No run uses that request.
+
+## Runs 5 to 7: slow disks, voters and Kafka
+
+Elections, changes of the voters, filters and the Kafka publisher had all changed. Eight clusters ran side by side on 47
+machines, with the load as before, one timetable and the same seeds in all three runs. `Soak` gained a watchlist and a check
+of Kafka's timestamps. Each Kafka had a machine of its own, with four brokers in one process.
+
+| voters | Kafka | faults |
+| --- | --- | --- |
+| 5, and 2 nodes for the filtered subscribers alone | yes | Power, partitions, pauses, slow links and disks from outside, and every 11 s one on a drawn node or the leader. At the end, a power cut of all, and a machine destroyed |
+| 3, and 2 such nodes | yes | The same from outside; kills, a pause and clocks on the leader |
+| 3 | yes | Clocks hours ahead; empty, older, flipped and full disks, mostly the leader's |
+| 3; 5 | no | One disk at 20 operations a second for 390 s. Others are killed for over a minute, so that the majority needs it |
+| 3 | no | The same disk. 124 queued exposures are let go at once, and 10 s later the leader is killed for 90 s |
+| 3; 5 | no | Four voters each are replaced by new nodes. The leader is mostly killed 0 to 150 ms after it begins to change the voters, and once so is each successor |
+
+| run | code | exposures | result |
+| --- | --- | --- | --- |
+| 5 | `ec07519` | 1,602 | Every answer right, and the worst wait 44.7 s. But **no leader for 96 s** after the burst, until the dead one came back, and for up to 53 s without a burst. The check passed only because the exposure in flight had not been acknowledged |
+| 6 | `19dc8be` | 1,697 | Every answer right. After the burst, a wait of 47.9 s. But **a wait of 61.9 s** behind a slow link, and 1.3% of one subscriber's alerts were late |
+| 7 | `baefcda` | 1,768 | Every promise kept, under 135 faults. Worst wait 28.7 s; 609,000 look-ups right; 53.5 million alerts in Kafka, the same as the stream's |
+
+[The promises](../docs/promises.md#measured-waits) have run 7's worst wait for each kind. No time was excused as an outage, and no node
+stopped by itself. Run 5 ended before a machine was destroyed. To see the check fail, we took one alert out of a rehearsal's
+watchlist stream and changed one object's id in a part. It named both.
+
+**A slow disk is also a busy one.** The earlier cure for slow votes had been tried with each sync delayed by 500 ms. On a disk that is
+short of operations, a vote's syncs also queue behind the tiles' flushes and merges. Rounds then took 8 s, and no vote counts after 5.
+
+| cure | result |
+| --- | --- |
+| Still longer timeouts | Not built. Ratis draws the wait for votes and the wait for a dead leader from one range |
+| **Flushes, merges and scrubs rest while there is no leader, and a slow voter backs one candidate** | Elections took 2 to 8 s on seven of eight clusters, each after a burst of about 60 exposures. We did not time the two apart |
+| **A prompt voter grows patient with the candidate** | The eighth took 22 s: a hasty voter's trial votes kept resetting the patient one's timer |
+| **Up to 16 MiB on the way to a follower, where it was 4** | Once elected, the leader needed 22 to 26 s to bring the slow voter up, against 42 to 51 s; four clusters each. The window narrows again when replies take over 5 s, as on a slow link |
+
+Without a burst, the longest time with no leader fell from 53 s to 19 s in run 6, and 17 s in run 7. After the burst it was 46 s and
+30 s, but run 7's machines took only 50 exposures in those 10 s, where run 6's took 90. That time still grows with the burst, so
+the promises now name it. Slowing ingest to the slowest voter would bound it, at the price of one disk holding up a healthy majority.
+
+**A node can keep up and still starve its subscribers.** The slow link delayed and lost only what the node sent. Its tiles stayed
+within 10 s for 50 s, while a crowded exposure left it at 3,000 alerts a second. Kafka had that exposure after 1 s. This is the case that
+[the first cure](#what-they-found) does not see, and it may explain run 4's 36.4 s. We had turned down a rule in the client, because it cannot tell
+a slow node from a long replay. But a needless move costs only a reconnection, so our two clients now leave after 15 s of a trickle,
+and double that at each move. Stock readers still stay.
+
+**That rule has not yet acted on separate machines.** In run 7, and on six more clusters with a slow link aimed at the full
+subscriber's node, the node lacked the next exposure and cut its streams itself. The worst waits there were 19.9 to 21.9 s with the new
+client, and 11.4 to 22.5 s with the old. So run 7 does not show that the 61.9 s is cured. Only the tests with a trickling node
+on one machine do, and `ClientTest`'s fails without the rule.
+
+- The nodes for filters ran them both ways. After 135 s of run 6, when the full stream was 424 MB, one had fetched 22 MB. The other
+  had the watchlist, and fetched 378 MB: with short histories, a light alert is nearly a whole one.
+- After each power cut of the brokers alone, of 6 s, Kafka's consumer waited up to 31.5 s. We did not trace where that time goes.
+- **Not tried:** regions, filtered topics, brokers on several machines, long histories, `go-on`, the watcher, the Python client, a
+  lasting slow link on a node without tiles, and a burst that outlasts the minute. A power cut kept the machine's boot, so we deleted
+  the voter's marks before each restart.
 
 ## On one machine
 
