@@ -34,7 +34,7 @@ One run each, with ordinary exposures and one subscriber, as wait in seconds (co
 
 A richer rehearsal alone was not tried. It would cure the traps that we thought of, and leave the rest for some later night.
 Compiling without traps removes the whole kind. It costs the compiler more time, and makes a few allocations slower
-(`Unsafe_AllocateInstance`, 1.4% of one profile). The settled figures below show no loss.
+(`Unsafe_AllocateInstance`, 1.4% of one profile). The idle figures below show no loss once settled.
 
 Keeping stale tasks in the compiler's queue (`TieredCompileTaskTimeout`, `Tier4LoadFeedback`) changed nothing that we could
 see. Lower counts of calls (`Tier4MinInvocationThreshold=30`) did get the loops compiled.
@@ -59,3 +59,11 @@ in seconds:
 | | after | 0.28, 0.26, 0.31 | 0.18, 0.19, 0.21 |
 
 What is left in the first exposure to 300 subscribers is mostly the compiler's own work, on Netty's code.
+
+## What it cost
+
+On the newer, shared machine we later timed `a072551` and `baefcda` in turn, twice each, on crowded exposures to 20 full and 280 filtered
+subscribers. The first exposure went from 1.85 and 1.98 s to 1.28 and 1.19 s. But the later ones' median went from 0.87 and 0.91 s to 1.07 and
+0.99 s, and from about 17 to 20 core-seconds, so there a target of 1 s that the old code met when settled is now missed. We did not
+separate compiling without traps from the advice to the kernel and the other changes between the two. The idle machine shows no such loss
+(1.43 s, and 27 core-seconds as before). We kept it, because the worst exposure of a night counts for more than the settled one.

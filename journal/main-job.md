@@ -27,7 +27,7 @@ leaves room for a cold cache, a failover and slower machines all at once.
 
 ## The baseline
 
-The tag `first-end-to-end` is commit `4f4e8b6c6ab903fa7ff9a8491b6da04e64c660d9`, the first at which `bench` ran against a
+`first-end-to-end` is our name for commit `4f4e8b6c6ab903fa7ff9a8491b6da04e64c660d9`, the first at which `bench` ran against a
 cluster. Three runs of `./skytile bench ordinary crowded` on an idle 32-core AMD EPYC virtual machine, with three nodes
 and one subscriber, gave these medians (and worst exposures), in seconds:
 
