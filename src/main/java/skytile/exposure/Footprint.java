@@ -1,5 +1,8 @@
 package skytile.exposure;
 
+import skytile.sky.Cone;
+import skytile.sky.Vector;
+
 /** A cone, in degrees, that holds all of an exposure's detections. All zero if it has none. */
 public record Footprint(double ra, double dec, double radiusDeg) {
   /** Centres the cone on the mean direction, which is right across RA 0 and at the poles. */
@@ -28,6 +31,10 @@ public record Footprint(double ra, double dec, double radiusDeg) {
         (Math.toDegrees(ra) + 360) % 360,
         Math.toDegrees(dec),
         Math.min(180, Math.ceil(radiusDeg * 1000 + 0.1) / 1000));
+  }
+
+  public Cone cone() {
+    return new Cone(Vector.of(ra, dec), radiusDeg * 3600);
   }
 
   private static double leastCosine(Exposure exposure, Stripe rows, double raRad, double decRad) {

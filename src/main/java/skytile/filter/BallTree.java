@@ -47,6 +47,12 @@ record BallTree(double[] nodes) {
     return held;
   }
 
+  /** Whether another ball may meet one of these. Where it is close, the answer is yes. */
+  boolean touches(Vector centre, double radius) {
+    double[] leaf = {centre.x(), centre.y(), centre.z(), radius, ~0};
+    return !holding(new BallTree(leaf)).isEmpty();
+  }
+
   private boolean isLeaf(int node) {
     return nodes[node + LINK] < 0;
   }

@@ -213,7 +213,8 @@ final class Compiler {
     }
     if (call.getName().equalsIgnoreCase("cone") && arguments.size() == 3) {
       double[] values = arguments.stream().mapToDouble(this::constant).toArray();
-      return Condition.known(Watchlist.cone(values[0], values[1], values[2])::passing);
+      Watchlist cone = Watchlist.cone(values[0], values[1], values[2]);
+      return Condition.known(cone::passing, cone::reaches);
     }
     throw new BadInput("the functions are abs(value) and cone(ra, dec, arcsec)");
   }

@@ -3,11 +3,15 @@ package skytile.filter;
 import java.util.BitSet;
 import java.util.Optional;
 import skytile.alert.AlertColumns;
+import skytile.sky.Cone;
 
 /** Chooses alerts by their scalar fields. Immutable, and safe on any thread. */
 public interface Filter {
   /** A new set of the rows whose alerts pass. */
   BitSet passing(AlertColumns alerts);
+
+  /** False only if no alert whose detection lies in the field can pass. It takes microseconds. */
+  boolean reaches(Cone field);
 
   /** About how much heap this filter holds. */
   long memoryBytes();
@@ -33,6 +37,11 @@ public interface Filter {
           passing.and(other.passing(alerts));
         }
         return passing;
+      }
+
+      @Override
+      public boolean reaches(Cone field) {
+        return first.reaches(field) && other.reaches(field);
       }
 
       @Override

@@ -3,6 +3,7 @@ package skytile.filter;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import skytile.alert.AlertColumns;
+import skytile.sky.Cone;
 import skytile.sky.Ranges;
 import uk.ac.starlink.fits.FitsUtil;
 
@@ -43,6 +44,11 @@ public final class Region implements Filter {
       passing.set(first, row, bounds % 2 == 1);
     }
     return passing;
+  }
+
+  @Override
+  public boolean reaches(Cone field) {
+    return field.nears(ranges);
   }
 
   @Override

@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import skytile.alert.AlertColumns;
+import skytile.sky.Cone;
 
 /**
  * A part of a {@code where} expression, typed and ready to run on a whole batch. Numbers come as an
@@ -57,9 +59,13 @@ sealed interface Term {
 
   record BandOfAlert() implements Term {}
 
-  record Condition(Function<AlertColumns, Truth> truth) implements Term {
+  record Condition(Function<AlertColumns, Truth> truth, Scope scope) implements Term {
+    Condition(Function<AlertColumns, Truth> truth) {
+      this(truth, Scope.ANYWHERE);
+    }
+
     Condition not() {
-      return new Condition(truth.andThen(Truth::not));
+      return new Condition(truth.andThen(Truth::not), scope.not());
     }
 
     Condition and(Condition other) {
@@ -68,7 +74,8 @@ sealed interface Term {
             Truth first = truth.apply(alerts);
             boolean decided = first.no().nextClearBit(0) >= alerts.size();
             return decided ? first : first.and(other.truth.apply(alerts));
-          });
+          },
+          scope.and(other.scope));
     }
 
     Condition or(Condition other) {
@@ -77,11 +84,13 @@ sealed interface Term {
 
     /** IS TRUE, which is never unknown. */
     Condition isTrue() {
-      return known(alerts -> truth.apply(alerts).yes());
+      return known(alerts -> truth.apply(alerts).yes(), scope.mayHold());
     }
 
-    static Condition known(Function<AlertColumns, BitSet> yes) {
-      return new Condition(alerts -> Truth.known(yes.apply(alerts), alerts.size()));
+    /** True in some rows, which all lie in these fields, and false in the others. */
+    static Condition known(Function<AlertColumns, BitSet> yes, Predicate<Cone> fields) {
+      return new Condition(
+          alerts -> Truth.known(yes.apply(alerts), alerts.size()), Scope.within(fields));
     }
 
     /** 1, 0 or null. */

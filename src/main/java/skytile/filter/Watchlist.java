@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import skytile.alert.AlertColumns;
+import skytile.sky.Cone;
 import skytile.sky.Position;
 import skytile.sky.Vector;
 import skytile.table.NumericColumns;
@@ -74,6 +75,11 @@ public final class Watchlist implements Filter {
   @Override
   public BitSet passing(AlertColumns alerts) {
     return cones.holding(Derived.positions(alerts));
+  }
+
+  @Override
+  public boolean reaches(Cone field) {
+    return cones.touches(field.centre(), field.chord());
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import skytile.alert.AlertColumns;
 import skytile.filter.Term.Condition;
+import skytile.sky.Cone;
 
 /** Passes alerts for which an SQL condition is true. The language is in docs/filters.md. */
 public final class Where implements Filter {
@@ -36,6 +37,11 @@ public final class Where implements Filter {
   @Override
   public BitSet passing(AlertColumns alerts) {
     return alerts.size() == 0 ? new BitSet() : condition.truth().apply(alerts).yes();
+  }
+
+  @Override
+  public boolean reaches(Cone field) {
+    return condition.scope().mayHold().test(field);
   }
 
   @Override

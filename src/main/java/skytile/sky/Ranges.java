@@ -23,6 +23,12 @@ public final class Ranges {
     return boundsUpTo(ranges, id) % 2 == 1;
   }
 
+  /** Whether they hold any id from a start up to an exclusive end. */
+  public static boolean overlap(long[] ranges, long start, long end) {
+    int bounds = boundsUpTo(ranges, start);
+    return bounds % 2 == 1 || (bounds < ranges.length && ranges[bounds] < end);
+  }
+
   /** How many starts and ends are at or below an id. That is odd within a range. */
   public static int boundsUpTo(long[] ranges, long id) {
     int found = Arrays.binarySearch(ranges, id);

@@ -20,7 +20,7 @@ final class Delivery {
     this.subscription = subscription;
     this.subscriber = subscriber;
     steps = new Steps(subscription, subscriber, executor);
-    itinerary = new Itinerary(subscription.start());
+    itinerary = new Itinerary(subscription.start(), subscription.selection().filter());
     reader = new Reader(streams.loop(), subscription, steps);
   }
 

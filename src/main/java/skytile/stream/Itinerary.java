@@ -6,8 +6,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import skytile.exposure.ExposureRecord;
+import skytile.filter.Filter;
 
-/** Turns decided exposures into the spans that one subscription sends, and knows when it ends. */
+/**
+ * Turns decided exposures into the spans that one subscription sends, and knows when it ends.
+ * Exposures in which its filter can pass nothing are not read, and a run of them is one span.
+ */
 final class Itinerary {
   /** A larger exposure has a span to itself, which every subscriber then shares. */
   private static final int SMALL_DETECTIONS = 1000;
@@ -15,16 +19,19 @@ final class Itinerary {
   private static final int SPAN_DETECTIONS = 16_000;
 
   private final Start start;
+  private final Optional<Filter> filter;
   private final Deque<Span> spans = new ArrayDeque<>();
   private final List<ExposureRecord> small = new ArrayList<>();
+  private final List<ExposureRecord> elsewhere = new ArrayList<>();
   private int smallDetections;
   private long nextId;
   private boolean begun;
   private boolean atEndTime;
   private boolean closed;
 
-  Itinerary(Start start) {
+  Itinerary(Start start, Optional<Filter> filter) {
     this.start = start;
+    this.filter = filter;
     nextId = Math.min(start.from(), start.until());
   }
 
@@ -45,10 +52,12 @@ final class Itinerary {
         send(exposure);
       } else if (closed || atEndTime) {
         cut();
+        passOver();
         spans.add(Span.awaiting(exposure.id(), exposure.recipe()));
       }
     }
     cut();
+    passOver();
   }
 
   Optional<Span> peek() {
@@ -86,12 +95,24 @@ final class Itinerary {
   }
 
   private void cut() {
-    if (!small.isEmpty()) {
-      List<Long> ids = small.stream().map(ExposureRecord::id).toList();
-      spans.add(
-          new Span(ids, ids.getFirst(), ids.getLast(), small.getFirst().recipe(), smallDetections));
-      small.clear();
-      smallDetections = 0;
+    if (small.stream().anyMatch(this::isReached)) {
+      passOver();
+      spans.add(Span.of(small));
+    } else {
+      elsewhere.addAll(small);
+    }
+    small.clear();
+    smallDetections = 0;
+  }
+
+  private boolean isReached(ExposureRecord exposure) {
+    return filter.isEmpty() || filter.get().reaches(exposure.footprint().cone());
+  }
+
+  private void passOver() {
+    if (!elsewhere.isEmpty()) {
+      spans.add(Span.passingOver(elsewhere));
+      elsewhere.clear();
     }
   }
 }

@@ -83,8 +83,8 @@ final class Sending {
 
   private CompletableFuture<Plan> planOf(Span wanted) {
     Selection selection = subscription.selection();
-    boolean isAlike = wanted.equals(span) || way.sieve().equals(Sieve.NONE);
-    Way its = isAlike ? way : subscription.wayTo(wanted);
+    boolean isAlike = way.sieve().equals(Sieve.NONE) && !span.isBlank() && !wanted.isBlank();
+    Way its = isAlike || wanted.equals(span) ? way : subscription.wayTo(wanted);
     return subscription
         .lane()
         .plan(

@@ -92,7 +92,7 @@ public final class Subscription {
    * subscribers that would share this one's windows want much of it between them.
    */
   Way wayTo(Span span) {
-    if (selection.filter().isEmpty() || !selection.history()) {
+    if (selection.filter().isEmpty() || !selection.history() || span.isBlank()) {
       return Way.WHOLE;
     }
     double wanted = isLive() ? streams.places().demand(selection.share()) : place.wanted();

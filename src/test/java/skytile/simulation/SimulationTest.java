@@ -42,6 +42,21 @@ class SimulationTest {
         .allMatch(outcome -> outcome.alerts() > 0);
   }
 
+  /** A survey has a few places, so each cone often passes over all of an exposure. */
+  @Test
+  void streamsOfConesAddUpToTheWholeUnderFaults() {
+    String north = "cone(0, 90, 45 * 3600)";
+    String south = "cone(0, -90, 85 * 3600)";
+    assertThat(
+            LongStream.range(200, 400)
+                .parallel()
+                .mapToObj(
+                    seed ->
+                        Simulation.runFiltered(
+                            seed, north, south, "NOT (" + north + " OR " + south + ")")))
+        .allMatch(outcome -> outcome.alerts() > 0);
+  }
+
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 0; seed < 10; seed++) {
