@@ -13,7 +13,7 @@ record Scope(Predicate<Cone> mayHold, Predicate<Cone> mayFail) {
   }
 
   Scope not() {
-    return new Scope(mayFail, mayHold);
+    return new Scope(/* mayHold= */ mayFail, /* mayFail= */ mayHold);
   }
 
   Scope and(Scope other) {
