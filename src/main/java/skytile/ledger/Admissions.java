@@ -27,6 +27,7 @@ public final class Admissions {
   private static final Duration WAIT_FOR_PREVIOUS = Duration.ofSeconds(2);
 
   private final Recorder recorder;
+  private final Brake brake;
   private final int maxBacklog;
   private final Consumer<SaveExposure> onAppend;
   private final NavigableMap<Long, ExposureRecord> inFlight = new TreeMap<>();
@@ -38,9 +39,14 @@ public final class Admissions {
    * @param onAppend is told of each exposure as it sets out for the log
    */
   public Admissions(
-      Recorder recorder, Peers peers, int maxBacklog, Consumer<SaveExposure> onAppend) {
+      Recorder recorder,
+      Peers peers,
+      Brake brake,
+      int maxBacklog,
+      Consumer<SaveExposure> onAppend) {
     this.onAppend = onAppend;
     this.recorder = recorder;
+    this.brake = brake;
     this.maxBacklog = maxBacklog;
     peers.handleOnLoop(SaveExposure.class, this::save);
   }
@@ -106,8 +112,14 @@ public final class Admissions {
     if (inFlight.putIfAbsent(id, save.exposure()) != null) {
       return Futures.unavailable("an earlier request is still saving exposure " + id);
     }
-    onAppend.accept(request);
-    CompletableFuture<Void> recorded = recorder.record(save, request.detections());
+    CompletableFuture<Void> recorded =
+        brake
+            .pass(request.detections().length)
+            .thenCompose(
+                _ -> {
+                  onAppend.accept(request);
+                  return recorder.record(save, request.detections());
+                });
     recorder.watch().signal();
     Futures.whenDone(
         recorded,

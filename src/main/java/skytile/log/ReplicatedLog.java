@@ -55,6 +55,13 @@ public interface ReplicatedLog {
    */
   CompletableFuture<Void> confirmLead();
 
+  /**
+   * On the leader, whether a voter is far behind that the failure of one other would make
+   * necessary. Nothing could then be committed until it had caught up. A silent voter has failed
+   * already, and does not count.
+   */
+  boolean spareIsFarBehind();
+
   /** Reads an entry that the listener has been given, and that is past the last trim. */
   byte[] read(long index);
 

@@ -36,6 +36,11 @@ final class LoneLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean spareIsFarBehind() {
+    return false;
+  }
+
+  @Override
   public byte[] read(long index) {
     return entries.get((int) index - 1);
   }

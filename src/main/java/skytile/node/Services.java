@@ -16,6 +16,7 @@ import skytile.feed.RegisterService;
 import skytile.feed.SliceService;
 import skytile.feed.Survey;
 import skytile.ledger.Admissions;
+import skytile.ledger.Brake;
 import skytile.ledger.Recorder;
 import skytile.log.ReplicatedLog;
 import skytile.lookup.TileLookups;
@@ -77,7 +78,9 @@ public final class Services {
     replicas = new Replicas(world.loop(), peers, heartbeat::map);
     new RegisterService(recorder, peers);
     Resolver resolver = new Resolver(world, recorder, replicas);
-    Admissions admissions = new Admissions(recorder, peers, config.maxBacklog(), resolver::foresee);
+    Brake brake = new Brake(world.loop(), log::spareIsFarBehind);
+    Admissions admissions =
+        new Admissions(recorder, peers, brake, config.maxBacklog(), resolver::foresee);
     new SliceService(world, recorder, log, peers);
     owner = new TileOwner(world, peers, replicas, heartbeat, survey, store, config.tiles());
     controller =

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -38,6 +37,7 @@ final class Lead {
   private static final long ASIDE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Session session;
+  private final Tail tail;
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
@@ -45,8 +45,9 @@ final class Lead {
   private final Drag drag = new Drag();
   private volatile long asideUntilNanos = System.nanoTime();
 
-  Lead(Session session) {
+  Lead(Session session, Tail tail) {
     this.session = session;
+    this.tail = tail;
     this.lane = new CallThread(session, "log-append");
     this.division = session.division();
   }
@@ -158,18 +159,24 @@ final class Lead {
             session.log().getFlushIndex(),
             ahead.get().getFollower().getMatchIndex(),
             session.log().getLastCommittedIndex());
-    Predicate<Replicator> answers = it -> silenceMillis(it) < MAX_SILENCE_MILLIS;
-    if (!quorum.hasMajority(answers)) {
+    if (!quorum.hasMajority(Lead::answers)) {
       var _ = handOver(null);
     } else if (cause == Drag.Cause.DISK) {
       LOG.warn("handing over, because this node's disk is slower than its followers'");
       var _ = handOver(ahead.get().getFollowerId());
-    } else if (cause == Drag.Cause.LINK && quorum.othersAreMajority(answers)) {
+    } else if (cause == Drag.Cause.LINK && quorum.othersAreMajority(Lead::answers)) {
       // Ratis hands over only to a follower that holds every entry, which is what takes so long.
       LOG.warn("stepping aside, because this node's entries are slow to reach the others");
       asideUntilNanos = System.nanoTime() + ASIDE_NANOS;
       var _ = handOver(null);
     }
+  }
+
+  boolean spareIsFarBehind() {
+    Quorum quorum = session.quorum();
+    return quorum.othersAreMajority(Lead::answers)
+        && !quorum.othersAreMajority(
+            it -> answers(it) && tail.isReachedBy(it.getFollower().getMatchIndex()));
   }
 
   /** A leader that has just stepped aside has the longest log, and would be elected again. */
@@ -184,6 +191,10 @@ final class Lead {
         .mapToLong(Lead::silenceMillis)
         .findAny()
         .orElse(-1);
+  }
+
+  private static boolean answers(Replicator replicator) {
+    return silenceMillis(replicator) < MAX_SILENCE_MILLIS;
   }
 
   private static long silenceMillis(Replicator replicator) {

@@ -29,6 +29,7 @@ final class Machine extends BaseStateMachine {
   /** The entries that name the voters, from the one that held at the snapshot on. */
   private final NavigableMap<Long, LogEntryProto> confs = new ConcurrentSkipListMap<>();
 
+  private final Tail tail = new Tail();
   private volatile Position base;
 
   Machine(Session session, Parts parts, Snapshot snapshot) {
@@ -42,6 +43,10 @@ final class Machine extends BaseStateMachine {
   /** Where the snapshot is. */
   Position base() {
     return base;
+  }
+
+  Tail tail() {
+    return tail;
   }
 
   long appliedIndex() {
@@ -76,6 +81,7 @@ final class Machine extends BaseStateMachine {
 
   private void apply(Position at, ByteString entry) {
     parts.highWater().raise(at.term(), at, at);
+    tail.add(at.index(), entry.size());
     parts.feed().apply(at, entry);
     updateLastAppliedTermIndex(at.term(), at.index());
     session.quorum().settleReads();
@@ -117,7 +123,6 @@ final class Machine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderReady() {
-
     parts.feed().leading(session.term(), session::leads);
   }
 

@@ -127,6 +127,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public boolean spareIsFarBehind() {
+    return session().filter(session -> session.lead().spareIsFarBehind()).isPresent();
+  }
+
+  @Override
   public byte[] read(long index) {
     return session().orElseThrow(this::outside).read(index);
   }

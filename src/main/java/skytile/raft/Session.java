@@ -67,7 +67,7 @@ final class Session {
             .setStateMachine(machine)
             .build();
     this.division = server.getDivision(group);
-    this.lead = new Lead(this);
+    this.lead = new Lead(this, machine.tail());
     this.quorum = new Quorum(this, machine);
     this.inbound = new Inbound(this);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -17,6 +18,8 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.log.ReplicatedLog;
 import skytile.raft.Drag.Cause;
 import skytile.raft.Voters.Node;
@@ -180,6 +183,37 @@ class LeadTest {
       voters.assertNothingLost(0, 1, 2);
       assertThat(IntStream.range(11, sentNanos.size()))
           .anyMatch(i -> sentNanos.get(i) - sentNanos.get(i - 11) < sync.toNanos());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLaggingVoterIsReportedJustWhileItAnswersAndOneFailureWouldMakeItNecessary(int count) {
+    try (Voters voters = new Voters(root, count)) {
+      voters.assertNothingLost(voters.others(-1));
+      RatisLog leader = voters.leader().log();
+      int[] others = voters.others(voters.leader().id());
+      Predicate<Voters.Call> entriesForTheFirst =
+          call -> call.to() == others[0] && call.kind().equals("Entries");
+      voters.lose(entriesForTheFirst);
+      for (int mib = 0; mib < 33; mib++) {
+        if (mib < 31) {
+          assertThat(leader.spareIsFarBehind()).isFalse();
+        }
+        voters.save("missed-" + mib, 1 << 20);
+      }
+      if (count == 5) {
+        assertThat(leader.spareIsFarBehind()).isFalse();
+        voters.stop(others[1]);
+      }
+      voters.await("the lag to count", () -> voters.leader().log().spareIsFarBehind());
+      voters.lose(call -> call.to() == others[0] || call.from() == others[0]);
+      voters.await("silence not to count", () -> !voters.leader().log().spareIsFarBehind());
+      voters.lose(entriesForTheFirst);
+      voters.await("the lag to count again", () -> voters.leader().log().spareIsFarBehind());
+      voters.lose(_ -> false);
+      voters.assertNothingLost(others[0]);
+      voters.await("catching up to count", () -> !voters.leader().log().spareIsFarBehind());
     }
   }
 

@@ -42,6 +42,7 @@ final class ModelLog {
   private long term;
   private long majoritySeenAt = -SECOND;
   private int trims;
+  boolean hasSlowSpare;
 
   ModelLog(Timeline timeline, Links links, List<Integer> voters) {
     this.timeline = timeline;
@@ -245,6 +246,11 @@ final class ModelLog {
               entry));
       timeline.after(timeline.delay(30 * MILLI), ModelLog.this::commit);
       return result;
+    }
+
+    @Override
+    public boolean spareIsFarBehind() {
+      return hasSlowSpare;
     }
 
     @Override

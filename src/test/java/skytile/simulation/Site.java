@@ -45,6 +45,7 @@ final class Site {
   final ClusterMap first;
   final List<Machine> machines = new ArrayList<>();
   private final List<Services> started = new ArrayList<>();
+  final int maxBacklog;
   private final Function<Member, Services.Config> config;
 
   Site(Timeline timeline) {
@@ -68,7 +69,7 @@ final class Site {
             charter, IntStream.range(0, founders).mapToObj(id -> machines.get(id).member).toList());
     links = new Links(timeline, machines.size());
     log = new ModelLog(timeline, links, first.voters());
-    int maxBacklog = random.nextBoolean() ? 120 : random.nextInt(1, 6);
+    maxBacklog = random.nextBoolean() ? 120 : random.nextInt(1, 6);
     long slackBytes = 1L << random.nextInt(10, 18);
     Duration deadAfter = Duration.ofSeconds(random.nextBoolean() ? 6 : 1800);
     TileSettings tiles =
