@@ -53,7 +53,9 @@ class FarFieldsEndToEndTest {
       int ra = EXPOSURES[id - 1][0];
       String csv =
           IntStream.range(0, EXPOSURES[id - 1][1])
-              .mapToObj(star -> (ra + star % 50 * 0.01) + "," + star / 50 * 0.01 + ",500,50\n")
+              .mapToObj(
+                  star ->
+                      (ra + star % 50 * 0.01) + "," + Math.floorDiv(star, 50) * 0.01 + ",500,50\n")
               .collect(Collectors.joining("", "ra,dec,flux,fluxErr\n", ""));
       Upload upload = new Upload(id, 61_000 + id, "r", Upload.CSV, csv.getBytes(UTF_8));
       assertThat(client.save(upload, PATIENCE)).isInstanceOf(Outcome.Saved.class);
