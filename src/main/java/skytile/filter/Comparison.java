@@ -6,9 +6,10 @@ import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
 
 /**
- * Compares numbers, 64 rows to a word and with no branch on their values. Every comparison follows
- * from two sets: the rows where the left side is at most the right, and those where it is at least
- * the right. A null is in neither.
+ * Compares numbers, 64 rows to a word and reads which is larger from a sign bit: the JIT makes a
+ * branch of {@code <}, which the processor cannot predict. Every comparison follows from two sets:
+ * the rows where the left side is at most the right, and those where it is at least the right. A
+ * null is in neither.
  *
  * <p>Each pair of types has its own loop. The JIT cannot inline a call that three kinds share, and
  * one loop for all took twice as long.
@@ -20,12 +21,21 @@ enum Comparison {
 
   /** Gives two bits for a row: 1 if the left side is at most the right, and 2 if at least. */
   private static long order(double left, double right) {
-    return (left <= right ? 1 : 0) | (left >= right ? 2 : 0);
+    if (left == right) {
+      return 3;
+    }
+    double rise = right - left; // never 0 now, and NaN only for a null
+    return Double.isNaN(rise) ? 0 : 1 + (Double.doubleToRawLongBits(rise) >>> 63);
   }
 
   private static long order(long left, long right) {
-    long order = (left <= right ? 1 : 0) | (left >= right ? 2 : 0);
+    long order = 3 ^ isBelow(right, left) ^ (isBelow(left, right) << 1);
     return left == Term.NULL || right == Term.NULL ? 0 : order;
+  }
+
+  /** 1 or 0: the sign of the difference, or of the left side where the difference may overflow. */
+  private static long isBelow(long left, long right) {
+    return ((left & ~right) | (~(left ^ right) & (left - right))) >>> 63;
   }
 
   /** Exact, even where the whole number has more digits than a double. */
