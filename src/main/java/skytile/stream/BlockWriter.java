@@ -24,6 +24,10 @@ public final class BlockWriter implements Subscriber {
   /** A slice costs no memory of its own, so a window's worth of them fits an outbox. */
   private static final int SLICE_DISCOUNT = 8;
 
+  /** Room for the alert that fills a block, unless its history is unusually long. */
+  private static final int OVERSHOOT_BYTES = 16 << 10;
+
+  private static final int GROWTH = 8;
   private static final byte[] CLOSING = AvroContainer.closing();
 
   private final Subscription subscription;
@@ -148,7 +152,12 @@ public final class BlockWriter implements Subscriber {
     if (copies == null) {
       copies = isSentAsItIs ? subscription.memory().buffer(bytes) : Unpooled.buffer(bytes);
     }
-    int at = copies.ensureWritable(bytes).writerIndex();
+    int at = copies.writerIndex();
+    if (copies.writableBytes() < bytes) {
+      // Each step copies all so far, so there are few: the last has room for the rest of the block.
+      int rest = Math.max(0, BLOCK_BYTES - length) + OVERSHOOT_BYTES;
+      copies.capacity(at + bytes + Math.min(rest, GROWTH * at));
+    }
     return copies.writerIndex(at + bytes).internalNioBuffer(at, bytes);
   }
 
