@@ -15,6 +15,9 @@ final class History {
   float[] flux = new float[256];
   float[] fluxErr = new float[256];
 
+  /** The indexes that {@link #select} last found. */
+  int[] selected = new int[256];
+
   /** How many of the detections have a flag set. */
   int flagged;
 
@@ -42,11 +45,22 @@ final class History {
     return end;
   }
 
+  /** Finds and counts a band's detections, with no branch: the processor could not predict it. */
+  int select(int bandCode) {
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      selected[count] = i;
+      count += ((band[i] ^ bandCode) - 1) >>> 31;
+    }
+    return count;
+  }
+
   void grow() {
     int capacity = 2 * mjd.length;
     mjd = Arrays.copyOf(mjd, capacity);
     band = Arrays.copyOf(band, capacity);
     flux = Arrays.copyOf(flux, capacity);
     fluxErr = Arrays.copyOf(fluxErr, capacity);
+    selected = new int[capacity];
   }
 }

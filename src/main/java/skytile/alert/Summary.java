@@ -22,17 +22,20 @@ record Summary(
   static Summary of(History history, double mjd, int band) {
     int nights = 1;
     int night = nightOf(mjd);
+    for (int i = history.size - 1; i >= 0; i--) {
+      int itsNight = nightOf(history.mjd[i]);
+      nights += Integer.signum(itsNight - night) & 1;
+      night = itsNight;
+    }
     int measured = 0;
     double sum = 0;
     float highest = Float.NEGATIVE_INFINITY;
     float flux30 = Float.NaN;
     float flux180 = Float.NaN;
-    for (int i = history.size - 1; i >= 0; i--) {
-      int itsNight = nightOf(history.mjd[i]);
-      nights += itsNight == night ? 0 : 1;
-      night = itsNight;
+    for (int k = history.select(band) - 1; k >= 0; k--) {
+      int i = history.selected[k];
       float flux = history.flux[i];
-      if (history.band[i] == band && Float.isFinite(flux)) {
+      if (Float.isFinite(flux)) {
         measured++;
         sum += flux;
         highest = flux > highest ? flux : highest;

@@ -77,7 +77,8 @@ public final class DetectionCodec {
       long word = (long) LONG.get(bytes, start);
       long lastBytes = ~word & 0x8080808080808080L;
       if (lastBytes == 0) {
-        id = varint();
+        id = varint(bytes, start);
+        end = endOfVarint(bytes, start);
       } else {
         id = Long.compress(word & (lastBytes ^ (lastBytes - 1)), 0x7f7f7f7f7f7f7f7fL) >>> 1;
         end += (Long.numberOfTrailingZeros(lastBytes) + 1) >> 3;
@@ -88,21 +89,30 @@ public final class DetectionCodec {
         flags = 0;
         end++;
       } else {
-        flags = (int) varint();
+        flags = (int) varint(bytes, end);
+        end = endOfVarint(bytes, end);
       }
       return true;
     }
 
-    private long varint() {
-      int at = end;
+    /** Static, because a reader that is passed to a rare call cannot be kept in registers. */
+    private static long varint(byte[] bytes, int from) {
+      int at = from;
       byte last = bytes[at++];
       long zigzag = last & 0x7f;
       for (int shift = 7; last < 0; shift += 7) {
         last = bytes[at++];
         zigzag |= (last & 0x7fL) << shift;
       }
-      end = at;
       return zigzag >>> 1 ^ -(zigzag & 1);
+    }
+
+    private static int endOfVarint(byte[] bytes, int from) {
+      int at = from;
+      while (bytes[at] < 0) {
+        at++;
+      }
+      return at + 1;
     }
 
     /** The offset of the record's first byte. */
