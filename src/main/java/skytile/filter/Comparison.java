@@ -6,7 +6,7 @@ import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
 
 /**
- * Compares numbers, 64 rows to a word and reads which is larger from a sign bit: the JIT makes a
+ * Compares numbers, 64 rows to a word. A sign bit tells which is larger, because the JIT makes a
  * branch of {@code <}, which the processor cannot predict. Every comparison follows from two sets:
  * the rows where the left side is at most the right, and those where it is at least the right. A
  * null is in neither.
