@@ -16,7 +16,8 @@ import skytile.world.Futures;
 /**
  * The leader's side of saving. Applying the command decides admission; this only keeps what would
  * be refused out of the log, and lets an exposure follow one that is not committed yet, so that a
- * run of small ones does not pay a commit each.
+ * run of small ones does not pay a commit each. While the brake is full, such a follower is too
+ * early.
  */
 public final class Admissions {
   /** Asks the leader to save an exposure, given as {@link Payloads#encode} makes it. */
@@ -72,7 +73,9 @@ public final class Admissions {
         .until(() -> !recorder.leads() || isItsTurn(save), WAIT_FOR_PREVIOUS)
         .thenCompose(
             _ -> {
-              if (recorder.leads() && save.refusal(newest(), expectedBacklog()).isEmpty()) {
+              if (recorder.leads()
+                  && !brake.isFull()
+                  && save.refusal(newest(), expectedBacklog()).isEmpty()) {
                 return append(save, request);
               }
               return recorder.whenCurrent(
@@ -89,6 +92,7 @@ public final class Admissions {
     long id = save.exposure().id();
     return id <= recorder.ledger().lastSaved()
         || (!inFlight.containsKey(id)
+            && !brake.isFull()
             && save.previous() <= newest().map(ExposureRecord::id).orElse(0L));
   }
 

@@ -17,10 +17,15 @@ import skytile.world.Scheduler;
 public final class Brake {
   private static final Logger LOG = LoggerFactory.getLogger(Brake.class);
   private static final long LEAST_BYTES_A_SECOND = 1 << 20;
+  private static final long FULL_BYTES = 64 << 20;
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
 
-  private record Waiter(Duration spacing, CompletableFuture<Void> turn) {}
+  private record Waiter(int bytes, CompletableFuture<Void> turn) {
+    Duration spacing() {
+      return Duration.ofSeconds(bytes).dividedBy(LEAST_BYTES_A_SECOND);
+    }
+  }
 
   private final Scheduler loop;
   private final BooleanSupplier isOn;
@@ -36,10 +41,14 @@ public final class Brake {
     warnedNanos = passedNanos - BETWEEN_WARNINGS.toNanos();
   }
 
+  /** Whether no more should join: what waits stays in memory after its request has timed out. */
+  boolean isFull() {
+    return waiting.stream().mapToLong(Waiter::bytes).sum() >= FULL_BYTES;
+  }
+
   /** Completes when an exposure of this size may go, in the order of the calls. */
   CompletableFuture<Void> pass(int bytes) {
-    Duration spacing = Duration.ofSeconds(bytes).dividedBy(LEAST_BYTES_A_SECOND);
-    Waiter waiter = new Waiter(spacing, new CompletableFuture<>());
+    Waiter waiter = new Waiter(bytes, new CompletableFuture<>());
     waiting.add(waiter);
     if (!isPolling) {
       release();

@@ -56,10 +56,40 @@ class BrakeTest {
     assertThat(savedAfterSeconds).hasSize(3).allMatch(seconds -> seconds < 0.5);
   }
 
-  private void send(long id) {
+  /** The leader keeps what waits even after its request has timed out and freed its memory. */
+  @Test
+  void thoseBeyondWhatTheLeaderHoldsAreTooEarlyAndCanBeSentAgain() {
+    List<Long> tooEarly = new ArrayList<>();
+    for (long id = 1; id <= 75; id++) {
+      Exposure exposure = exposure(id);
+      site.insist(
+          node -> node.survey().save(exposure, exposure.id() - 1, false),
+          admission -> {
+            if (admission instanceof Admission.TooEarly) {
+              tooEarly.add(exposure.id());
+            }
+          });
+    }
+    site.timeline.runUntil(() -> false, Duration.ofSeconds(5));
+    assertThat(tooEarly).hasSizeBetween(5, 11);
+    long first = 76L - tooEarly.size();
+    assertThat(tooEarly).allMatch(id -> id >= first);
+
+    site.log.hasSlowSpare = false;
+    send(first);
+    site.timeline.runUntil(() -> !savedAfterSeconds.isEmpty(), Duration.ofSeconds(10));
+    assertThat(savedAfterSeconds).hasSize(1);
+  }
+
+  private static Exposure exposure(long id) {
     Exposure exposure = Exposure.blank(id, 61_000, Band.R, DETECTIONS);
     Arrays.setAll(exposure.keys(), row -> row);
     Arrays.setAll(exposure.ra(), row -> row * 0.01);
+    return exposure;
+  }
+
+  private void send(long id) {
+    Exposure exposure = exposure(id);
     long sent = site.timeline.now();
     site.insist(
         node -> node.survey().save(exposure, id - 1, false),
