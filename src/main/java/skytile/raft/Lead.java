@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -174,9 +175,10 @@ final class Lead {
 
   boolean spareIsFarBehind() {
     Quorum quorum = session.quorum();
-    return quorum.othersAreMajority(Lead::answers)
+    Predicate<Replicator> isThere = it -> it.hasAnswered() && answers(it);
+    return quorum.othersAreMajority(isThere)
         && !quorum.othersAreMajority(
-            it -> answers(it) && tail.isReachedBy(it.getFollower().getMatchIndex()));
+            isThere.and(it -> tail.isReachedBy(it.getFollower().getMatchIndex())));
   }
 
   /** A leader that has just stepped aside has the longest log, and would be elected again. */

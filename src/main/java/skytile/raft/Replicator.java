@@ -67,6 +67,7 @@ final class Replicator extends LogAppenderBase {
   private long toldCommit;
   private long askedRead;
   private volatile long confirmedRead;
+  private volatile boolean hasAnswered;
 
   Replicator(Session session, RaftServer.Division server, LeaderState leader, FollowerInfo info) {
     super(server, leader, info);
@@ -91,6 +92,11 @@ final class Replicator extends LogAppenderBase {
   /** The last quorum read after whose start this follower still took this node for its leader. */
   long confirmedRead() {
     return confirmedRead;
+  }
+
+  /** Until it has, its match index and the time of its last reply say nothing about it. */
+  boolean hasAnswered() {
+    return hasAnswered;
   }
 
   @Override
@@ -278,6 +284,7 @@ final class Replicator extends LogAppenderBase {
         reply,
         bytes -> {
           follower.updateLastRpcResponseTime();
+          hasAnswered = true;
           events.add(
               () -> {
                 var answer = Protos.parse(AppendEntriesReplyProto.parser(), bytes);

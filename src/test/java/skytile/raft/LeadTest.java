@@ -217,6 +217,19 @@ class LeadTest {
     }
   }
 
+  @Test
+  void aNewLeaderDoesNotTakeTheDeadOneForALaggingVoter() {
+    try (Voters voters = new Voters(root, 3)) {
+      for (int mib = 0; mib < 33; mib++) {
+        voters.save("entry-" + mib, 1 << 20);
+      }
+      voters.assertNothingLost(voters.others(-1));
+      voters.stop(voters.leader().id());
+      voters.save("under the new leader", 1);
+      assertThat(voters.leader().log().spareIsFarBehind()).isFalse();
+    }
+  }
+
   private static void hold(Object lock, Duration time) {
     CompletableFuture<Boolean> held = new CompletableFuture<>();
     Thread.ofPlatform()
