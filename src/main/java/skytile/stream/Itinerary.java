@@ -105,8 +105,10 @@ final class Itinerary {
     smallDetections = 0;
   }
 
+  /** An empty exposure's footprint is a point, which can take a search of a whole watchlist. */
   private boolean isReached(ExposureRecord exposure) {
-    return filter.isEmpty() || filter.get().reaches(exposure.footprint().cone());
+    return filter.isEmpty()
+        || (exposure.detections() > 0 && filter.get().reaches(exposure.footprint().cone()));
   }
 
   private void passOver() {
