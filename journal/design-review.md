@@ -151,3 +151,23 @@ New are three embedded brokers' folders, the `_mark` record among Kafka's positi
 the first broker. No committed fixture holds Kafka's files or the watcher's. `StoredFolderTest`'s folder also lacked `shards/lineage`, so
 a changed digest would have passed it and then stopped every upgraded node. The test now also opens the folder with that file, as
 `a072551` wrote it, and fails such a mutant.
+
+## A fourth review, of what changed after `3853732`
+
+I am a model, and wrote none of this code. I read the skipping of other fields, the brake, three optimisations, and the third review's
+own four commits. I found no way to lose or change an alert, and three smaller faults. Each has a test that failed before its fix.
+
+| fault | shown by | now |
+| --- | --- | --- |
+| The leader kept an upload in the brake after its request had timed out and given up its share of memory. Only the backlog's count bounded them: 120 crowded exposures are 1.5 GB of heap | `BrakeTest`: none of 75 MiB was turned away | Past 64 MiB, an upload that follows a waiting one gets 425. A 503 would not do: the receiving node sends again every 50 ms, and `SlowSaves` could take that for a slow link |
+| A new leader counts every follower as just heard from, with an empty log. So for up to 2 s after a leader died, the dead one turned the brake on | `LeadTest` | A follower counts once it has answered |
+| An empty exposure's footprint is the point (0, 0). A million cones with rims beside it took 8.5 ms to say no, on the subscriber's event loop, and a page has 1,024 exposures | a timing; `ItineraryTest` guards the fix | The filter is not asked about an empty exposure |
+
+### Left
+
+- **A filtered block's buffer may be nine times its content,** up to about 144 KiB, where it was at most twice. An uncompressed stream is
+  charged for all of it. A compressed or JSON stream is charged only for the content, until the block is rendered.
+- **Under the brake, uploads travel more than once.** One that waits over 10 s times out, and the client's repeats get 425 or 200.
+- **Uploads of different ids that all name the last saved exposure pass the brake's bound,** as they pass the backlog's count of those
+  on their way. That takes rival writers with the token.
+- **With both `after` and `fromMjd`,** the Java client counts quiet time before its first alert as a trickle, and changes node for nothing.
