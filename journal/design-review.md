@@ -165,8 +165,8 @@ own four commits. I found no way to lose or change an alert, and three smaller f
 
 ### Left
 
-- **A filtered block's buffer may be nine times its content,** up to about 144 KiB, where it was at most twice. An uncompressed stream is
-  charged for all of it. A compressed or JSON stream is charged only for the content, until the block is rendered.
+- **A filtered block's buffer may be nine times its content,** up to about 144 KiB, where it was at most twice. A compressed or JSON stream was
+  charged only for the content; the author then had every stream charged for the whole buffer.
 - **Under the brake, uploads travel more than once.** One that waits over 10 s times out, and the client's repeats get 425 or 200.
 - **Uploads of different ids that all name the last saved exposure pass the brake's bound,** as they pass the backlog's count of those
   on their way. That takes rival writers with the token.

@@ -190,7 +190,7 @@ public final class BlockWriter implements Subscriber {
               .filter(_ -> selection.filter().isEmpty());
       outbox.add(
           subscription.lane().render(key, bytes, () -> format.block(alerts, raw, bytes)),
-          (long) format.growth() * bytes);
+          Math.max(weight, (long) format.growth() * bytes));
     }
     pieces = new ArrayList<>();
     weight = 0;
