@@ -80,7 +80,7 @@ public final class Soak {
         : new Observatory.Audience(some(all, 0, first), some(all, first, nodes), choices);
   }
 
-  /** The usual conditions, and a watchlist with one target in each field. */
+  /** The usual conditions, a watchlist with one target in each field, and {@link Places}. */
   static List<Selections.Choice> choices(SimulatedSurvey survey) {
     List<Wish.Facts> targets =
         LongStream.rangeClosed(1, survey.fieldCount())
@@ -97,6 +97,7 @@ public final class Soak {
             .toList();
     List<Selections.Choice> choices = new ArrayList<>(Selections.CHOICES);
     choices.add(new Selections.Choice("watchlist", Wish.watchlist(targets, 600)));
+    choices.addAll(Places.choices(survey));
     return choices;
   }
 
