@@ -126,7 +126,7 @@ of Kafka's timestamps. Each Kafka had a machine of its own, with four brokers in
 | 6 | `19dc8be` | 1,697 | Every answer right. After the burst, a wait of 47.9 s. But **a wait of 61.9 s** behind a slow link, and 1.3% of one subscriber's alerts were late |
 | 7 | `baefcda` | 1,768 | Every promise kept, under 135 faults. Worst wait 28.7 s; 609,000 look-ups right; 53.5 million alerts in Kafka, the same as the stream's |
 
-[The promises](../docs/promises.md#measured-waits) have run 7's worst wait for each kind. No time was excused as an outage, and no node
+No time was excused as an outage, and no node
 stopped by itself. Run 5 ended before a machine was destroyed. To see the check fail, we took one alert out of a rehearsal's
 watchlist stream and changed one object's id in a part. It named both.
 
@@ -161,6 +161,52 @@ on one machine do, and `ClientTest`'s fails without the rule.
 - **Not tried:** regions, filtered topics, brokers on several machines, long histories, `go-on`, the watcher, the Python client, a
   lasting slow link on a node without tiles, and a burst that outlasts the minute. A power cut kept the machine's boot, so we deleted
   the voter's marks before each restart.
+
+## Run 8: skipping and the brake
+
+Streams now pass over exposures that their filter cannot meet, and the leader slows uploads while a spare voter is far behind. A model
+that wrote neither change rebuilt the rig from this page, so the kinds of faults and the load are as before, but the draws are new.
+`Soak` gained five subscribers: a cone, cones and a watchlist that touch an exposure only at its outermost detection, a region, and a
+cone in an `OR` that must not skip. Time without a leader is from each node's metrics, to about a second.
+
+| clusters | code | exposures | result |
+| --- | --- | --- | --- |
+| The seven kinds of run 7 that have no burst | `f495e38` | 1,576 | Every promise kept, under 144 faults. Worst wait 37.1 s; 594,000 look-ups right; 50.7 million alerts in Kafka, the same as the stream's |
+| Five with a slow follower, a burst and then a dead leader | `f495e38` | 1,196 | Every answer right. But **all five broke the minute** |
+
+No time was excused as an outage, and no node stopped by itself.
+
+**Skipping changed no byte.** Every filtered stream had what its filter selects, and a `Progress` for each exposure. On four clusters, a
+subscriber with a cone resumed 339 times under faults from an alert of exposure 7, and each answer was the start of one that cannot skip.
+On five pairs of clusters, such a replay with a cone, a watchlist and a region had the same Avro bytes as on `3853732`, the code before.
+Over 193 exposures, of which 8 had that field, it took 1.0 to 2.5 s, where it had taken 4.5 to 7.0 s.
+
+**The brake did not keep the minute.** Three voters, one disk at 20 operations and 2 MiB a second, 211 exposures at once, and then the
+leader killed for 90 s. Three clusters ran each code; one of the old three ran earlier, as the rehearsal.
+
+| | `3853732` | `f495e38` |
+| --- | --- | --- |
+| the burst took, s | 31 to 44 | 414 to 426 |
+| its median upload, s | 0.07 to 0.11 | 1.2 |
+| the slow voter's lag at the kill, MiB | 512 | 174 to 208 |
+| no leader, s | 97.9 to 99.3 | 98.0 to 99.4 |
+| longest upload, s | 97.3 to 98.5 | 97.4 to 99.1 |
+| worst wait, s | 103.4 to 111.7 | 98.8 to 101.5 |
+
+The brake held its pace of 1.25 MiB of log a second, but that disk took only about 0.8, so the lag grew all through the burst. On both
+codes it was the dead leader's return that ended the wait. Five voters, of which a follower was dead, fared the same: 99.6 s.
+
+**Behind a slow link it hardly acted.** With a follower at 20 Mbit/s, 39 exposures passed in 8.6 s (6.1 s before), and left it about 100 MiB
+behind. The brake lets go of a voter that has been silent for 2 s, which is probably why. The leader was then killed for 70 s. The sound
+follower won eight elections and lost each lead within 15 s, because the slow one's replies took longer than Ratis's 900 ms. The wait was
+80.4 s (77.8 s before). At 5 Mbit/s the brake cost little: 24 exposures took 3.5 s on both codes, and the longest upload 4 s.
+
+- **A slow disk comes near the minute without a burst.** The longest time without a leader was 53.9 s with three voters and 39.2 s with five,
+  where run 7 had 17 s. It is the timetable and not the changes: `3853732` gave 59.2 s and 53.0 s on it. The slow voter was
+  about 100 entries, or 50 MiB, behind at the worst kill. These runs pass only because the exposure in flight had not been acknowledged.
+- The clients' rule against a trickle has now acted on separate machines. It ended the worst wait, of 37.1 s, behind the long slow link.
+- **Not tried:** filtered topics, brokers on several machines, long histories, `go-on`, the watcher, the Python client, a lasting slow link
+  on a node without tiles, several uploads at once at the brake, and regions in FITS.
 
 ## On one machine
 
