@@ -160,7 +160,7 @@ final class Lead {
             session.log().getFlushIndex(),
             ahead.get().getFollower().getMatchIndex(),
             session.log().getLastCommittedIndex());
-    if (!quorum.hasMajority(Lead::answers)) {
+    if (!quorum.hasMajority(Replicator::isInTouch)) {
       var _ = handOver(null);
     } else if (cause == Drag.Cause.DISK) {
       LOG.warn("handing over, because this node's disk is slower than its followers'");
@@ -175,7 +175,7 @@ final class Lead {
 
   boolean spareIsFarBehind() {
     Quorum quorum = session.quorum();
-    Predicate<Replicator> isThere = it -> it.hasAnswered() && answers(it);
+    Predicate<Replicator> isThere = it -> it.hasAnswered() && it.isInTouch();
     return quorum.othersAreMajority(isThere)
         && !quorum.othersAreMajority(
             isThere.and(it -> tail.isReachedBy(it.getFollower().getMatchIndex())));
@@ -200,7 +200,7 @@ final class Lead {
   }
 
   private static long silenceMillis(Replicator replicator) {
-    return replicator.getFollower().getLastRpcResponseTime().elapsedTimeMs();
+    return replicator.silence().toMillis();
   }
 
   private CompletableFuture<RaftClientReply> submit(

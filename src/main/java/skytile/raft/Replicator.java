@@ -41,7 +41,11 @@ import skytile.world.Futures;
 final class Replicator extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
   private static final long BEAT_NANOS = Duration.ofMillis(100).toNanos();
-  private static final Duration BEAT_PATIENCE = Duration.ofSeconds(3);
+
+  /** On a slow link, a heartbeat queues for seconds behind the entries that catch a follower up. */
+  private static final Duration BEAT_PATIENCE = Duration.ofSeconds(10);
+
+  private static final Duration IN_TOUCH = Duration.ofSeconds(5);
   private static final Duration ENTRIES_PATIENCE = Duration.ofSeconds(20);
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofMinutes(10);
   private static final int MIN_WINDOW_CALLS = 4;
@@ -68,6 +72,7 @@ final class Replicator extends LogAppenderBase {
   private long askedRead;
   private volatile long confirmedRead;
   private volatile boolean hasAnswered;
+  private volatile long heardNanos = System.nanoTime();
 
   Replicator(Session session, RaftServer.Division server, LeaderState leader, FollowerInfo info) {
     super(server, leader, info);
@@ -99,6 +104,15 @@ final class Replicator extends LogAppenderBase {
     return hasAnswered;
   }
 
+  /** Since its last reply, or since this node began to lead. */
+  Duration silence() {
+    return Duration.ofNanos(System.nanoTime() - heardNanos);
+  }
+
+  boolean isInTouch() {
+    return silence().compareTo(IN_TOUCH) < 0;
+  }
+
   @Override
   public void notifyLogAppender() {
     if (events.isEmpty()) {
@@ -124,6 +138,9 @@ final class Replicator extends LogAppenderBase {
     try {
       for (; event != null; event = events.poll()) {
         event.run();
+      }
+      if (isInTouch()) {
+        follower.updateLastRpcResponseTime(); // or Ratis resigns after one election's timeout
       }
       beat();
       while (System.nanoTime() - resumeNanos >= 0
@@ -284,6 +301,7 @@ final class Replicator extends LogAppenderBase {
         reply,
         bytes -> {
           follower.updateLastRpcResponseTime();
+          heardNanos = System.nanoTime();
           hasAnswered = true;
           events.add(
               () -> {
