@@ -16,8 +16,8 @@ import skytile.world.Futures;
 /**
  * The leader's side of saving. Applying the command decides admission; this only keeps what would
  * be refused out of the log, and lets an exposure follow one that is not committed yet, so that a
- * run of small ones does not pay a commit each. While the brake is full, such a follower is too
- * early.
+ * run of small ones does not pay a commit each. One that follows an exposure which the brake holds
+ * is too early.
  */
 public final class Admissions {
   /** Asks the leader to save an exposure, given as {@link Payloads#encode} makes it. */
@@ -74,7 +74,7 @@ public final class Admissions {
         .thenCompose(
             _ -> {
               if (recorder.leads()
-                  && !brake.isFull()
+                  && !brake.isHolding()
                   && save.refusal(newest(), expectedBacklog()).isEmpty()) {
                 return append(save, request);
               }
@@ -92,7 +92,7 @@ public final class Admissions {
     long id = save.exposure().id();
     return id <= recorder.ledger().lastSaved()
         || (!inFlight.containsKey(id)
-            && !brake.isFull()
+            && !brake.isHolding()
             && save.previous() <= newest().map(ExposureRecord::id).orElse(0L));
   }
 
@@ -117,13 +117,12 @@ public final class Admissions {
       return Futures.unavailable("an earlier request is still saving exposure " + id);
     }
     CompletableFuture<Void> recorded =
-        brake
-            .pass(request.detections().length)
-            .thenCompose(
-                _ -> {
-                  onAppend.accept(request);
-                  return recorder.record(save, request.detections());
-                });
+        brake.pass(
+            request.detections().length,
+            () -> {
+              onAppend.accept(request);
+              return recorder.record(save, request.detections());
+            });
     recorder.watch().signal();
     Futures.whenDone(
         recorded,

@@ -5,34 +5,41 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.world.Scheduler;
 
 /**
- * Spaces exposures out on their way to the log, so that a burst does not leave a slow voter ever
- * further behind. It never stops them: a voter that is slower than the least pace is as good as
- * failed. That pace is above the survey's own, so only a burst waits. The control thread owns it.
+ * Holds exposures back from the log while a slow voter catches up, so that a burst goes at that
+ * voter's pace. It never stops them: each goes within its request's time limit, and sooner than the
+ * survey takes the next. The control thread owns it.
  */
 public final class Brake {
   private static final Logger LOG = LoggerFactory.getLogger(Brake.class);
-  private static final long LEAST_BYTES_A_SECOND = 1 << 20;
-  private static final long FULL_BYTES = 64 << 20;
-  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** A voter's lag shows only once entries are committed, so few may be on their way. */
+  private static final long WINDOW_BYTES = 4 << 20;
+
+  private static final Duration POLL = Duration.ofMillis(10);
+  private static final Duration NOTABLE = Duration.ofSeconds(1);
   private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
 
   private record Waiter(int bytes, CompletableFuture<Void> turn) {
-    Duration spacing() {
-      return Duration.ofSeconds(bytes).dividedBy(LEAST_BYTES_A_SECOND);
+    /** Five seconds a MiB up to an ordinary exposure's 1.25 MiB, and one a MiB beyond. */
+    Duration longestHold() {
+      Duration aSecondAMib = Duration.ofSeconds(bytes).dividedBy(1 << 20);
+      return aSecondAMib.plusMillis(Math.min(5000, 4 * aSecondAMib.toMillis()));
     }
   }
 
   private final Scheduler loop;
   private final BooleanSupplier isOn;
   private final Queue<Waiter> waiting = new ArrayDeque<>();
+  private long uncommittedBytes;
   private long passedNanos;
   private long warnedNanos;
-  private boolean isPolling;
+  private boolean isPollDue;
 
   public Brake(Scheduler loop, BooleanSupplier isOn) {
     this.loop = loop;
@@ -41,34 +48,51 @@ public final class Brake {
     warnedNanos = passedNanos - BETWEEN_WARNINGS.toNanos();
   }
 
-  /** Whether no more should join: what waits stays in memory after its request has timed out. */
-  boolean isFull() {
-    return waiting.stream().mapToLong(Waiter::bytes).sum() >= FULL_BYTES;
+  boolean isHolding() {
+    return !waiting.isEmpty();
   }
 
-  /** Completes when an exposure of this size may go, in the order of the calls. */
-  CompletableFuture<Void> pass(int bytes) {
+  /** Records an exposure when it may go, in the order of the calls. */
+  CompletableFuture<Void> pass(int bytes, Supplier<CompletableFuture<Void>> record) {
     Waiter waiter = new Waiter(bytes, new CompletableFuture<>());
     waiting.add(waiter);
-    if (!isPolling) {
-      release();
-    }
-    return waiter.turn();
+    release();
+    return waiter
+        .turn()
+        .thenCompose(_ -> record.get())
+        .whenComplete(
+            (_, _) -> {
+              uncommittedBytes -= bytes;
+              release();
+            });
   }
 
   private void release() {
-    while (!waiting.isEmpty()
-        && (loop.hasPassed(waiting.element().spacing(), passedNanos) || !isOn.getAsBoolean())) {
+    while (isHolding() && mayGo(waiting.element())) {
+      Waiter next = waiting.remove();
       passedNanos = loop.nanoTime();
-      waiting.remove().turn().complete(null);
+      uncommittedBytes += next.bytes();
+      next.turn().complete(null);
     }
-    isPolling = !waiting.isEmpty();
-    if (isPolling) {
-      loop.schedule(POLL, this::release);
-      if (loop.hasPassed(BETWEEN_WARNINGS, warnedNanos)) {
-        warnedNanos = loop.nanoTime();
-        LOG.warn("uploads are slowed, because a voter is far behind the log");
-      }
+    if (isHolding() && !isPollDue) {
+      isPollDue = true;
+      loop.schedule(POLL, this::poll);
+    }
+  }
+
+  private boolean mayGo(Waiter waiter) {
+    return loop.hasPassed(waiter.longestHold(), passedNanos)
+        || (uncommittedBytes < WINDOW_BYTES && !isOn.getAsBoolean());
+  }
+
+  private void poll() {
+    isPollDue = false;
+    release();
+    if (isHolding()
+        && loop.hasPassed(NOTABLE, passedNanos)
+        && loop.hasPassed(BETWEEN_WARNINGS, warnedNanos)) {
+      warnedNanos = loop.nanoTime();
+      LOG.warn("uploads are slowed, because a voter is far behind the log");
     }
   }
 }

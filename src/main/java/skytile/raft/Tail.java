@@ -3,10 +3,10 @@ package skytile.raft;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** The newest 32 MiB of committed entries. One thread adds to it, and any may ask. */
+/** The newest 8 MiB of committed entries. One thread adds to it, and any may ask. */
 final class Tail {
-  /** A disk or link that carries 1 MiB a second makes this up in half of the promised minute. */
-  static final long BYTES = 32 << 20;
+  /** With a crowded exposure on top, that is under half a minute at 1 MiB a second. */
+  private static final long BYTES = 8 << 20;
 
   /** About what an entry takes beyond its content, which also bounds their count. */
   private static final int FRAMING_BYTES = 128;

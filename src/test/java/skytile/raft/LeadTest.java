@@ -196,8 +196,8 @@ class LeadTest {
       Predicate<Voters.Call> entriesForTheFirst =
           call -> call.to() == others[0] && call.kind().equals("Entries");
       voters.lose(entriesForTheFirst);
-      for (int mib = 0; mib < 33; mib++) {
-        if (mib < 31) {
+      for (int mib = 0; mib < 9; mib++) {
+        if (mib < 7) {
           assertThat(leader.spareIsFarBehind()).isFalse();
         }
         voters.save("missed-" + mib, 1 << 20);
@@ -214,6 +214,23 @@ class LeadTest {
       voters.lose(_ -> false);
       voters.assertNothingLost(others[0]);
       voters.await("catching up to count", () -> !voters.leader().log().spareIsFarBehind());
+    }
+  }
+
+  /** On a full link, replies come in bunches that are further apart than an election's timeout. */
+  @Test
+  void aLeaderKeepsTheLeadWhileTheFollowerThatItNeedsFallsSilentForSeconds() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      Node leader = voters.leader();
+      long term = leader.copy().term();
+      int[] others = voters.others(leader.id());
+      voters.stop(others[0]);
+      voters.delayReplies(call -> Duration.ofMillis(call.to() == others[1] ? 2500 : 0));
+      Voters.rest(Duration.ofSeconds(3));
+      voters.save("slowly", 10);
+
+      assertThat(voters.leader().copy().term()).isEqualTo(term);
     }
   }
 

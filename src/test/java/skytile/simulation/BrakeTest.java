@@ -38,47 +38,76 @@ class BrakeTest {
   }
 
   @Test
-  void aBurstGoesAtTheLeastPaceUntilTheVoterHasCaughtUp() {
-    LongStream.rangeClosed(1, 8).forEach(this::send);
-    site.timeline.runUntil(() -> savedAfterSeconds.size() == 4, Duration.ofSeconds(10));
-    site.log.hasSlowSpare = false;
-    site.timeline.runUntil(() -> savedAfterSeconds.size() == 8, Duration.ofSeconds(10));
+  void exposuresGoAtTheLeastPaceUntilTheVoterHasCaughtUp() {
+    for (int id = 1; id <= 3; id++) {
+      sendAndWait(id);
+    }
+    site.timeline.after(2200 * Timeline.MILLI, () -> site.log.hasSlowSpare = false);
+    sendAndWait(4);
+    sendAndWait(5);
 
-    assertThat(savedAfterSeconds).map(Double::intValue).containsExactly(0, 1, 2, 3, 3, 3, 3, 3);
+    assertThat(savedAfterSeconds).map(Math::round).containsExactly(0L, 5L, 5L, 2L, 0L);
   }
 
   @Test
   void exposuresThatComeMoreSlowlyThanThatDoNotWait() {
     for (int id = 1; id <= 3; id++) {
       send(id);
-      site.timeline.runUntil(() -> false, Duration.ofSeconds(2));
+      site.timeline.runUntil(() -> false, Duration.ofSeconds(6));
     }
     assertThat(savedAfterSeconds).hasSize(3).allMatch(seconds -> seconds < 0.5);
   }
 
-  /** The leader keeps what waits even after its request has timed out and freed its memory. */
+  /** Or the leader would keep them after their requests had timed out and freed their memory. */
   @Test
-  void thoseBeyondWhatTheLeaderHoldsAreTooEarlyAndCanBeSentAgain() {
-    List<Long> tooEarly = new ArrayList<>();
-    for (long id = 1; id <= 75; id++) {
-      Exposure exposure = exposure(id);
-      site.insist(
-          node -> node.survey().save(exposure, exposure.id() - 1, false),
-          admission -> {
-            if (admission instanceof Admission.TooEarly) {
-              tooEarly.add(exposure.id());
-            }
-          });
-    }
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(5));
-    assertThat(tooEarly).hasSizeBetween(5, 11);
-    long first = 76L - tooEarly.size();
-    assertThat(tooEarly).allMatch(id -> id >= first);
+  void thoseBehindTheOneThatIsHeldAreTooEarlyAndCanBeSentAgain() {
+    List<Admission> answers = sendAtOnce(10);
+    site.timeline.runUntil(() -> answers.size() == 10, Duration.ofSeconds(8));
+    assertThat(answers).filteredOn(Admission.Saved.class::isInstance).hasSize(2);
+    assertThat(answers).filteredOn(Admission.TooEarly.class::isInstance).hasSize(8);
 
     site.log.hasSlowSpare = false;
-    send(first);
-    site.timeline.runUntil(() -> !savedAfterSeconds.isEmpty(), Duration.ofSeconds(10));
-    assertThat(savedAfterSeconds).hasSize(1);
+    sendAndWait(3);
+  }
+
+  /** The voter falls behind again at the first commit, as a slow one does. */
+  @Test
+  void onlyAFewGoBeforeTheVotersLagCanShow() {
+    site.log.hasSlowSpare = false;
+    List<Admission> answers = sendAtOnce(10);
+    site.timeline.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(4));
+    site.log.hasSlowSpare = true;
+    site.timeline.runUntil(() -> false, Duration.ofSeconds(4));
+
+    assertThat(answers).filteredOn(Admission.Saved.class::isInstance).hasSizeBetween(4, 8);
+  }
+
+  @Test
+  void withNoVoterBehindAllOfABurstAreSaved() {
+    site.log.hasSlowSpare = false;
+    List<Admission> answers = sendAtOnce(30);
+    site.timeline.runUntil(() -> answers.size() == 30, Duration.ofSeconds(4));
+
+    assertThat(answers).hasSize(30).containsOnly(new Admission.Saved());
+  }
+
+  /** The first is sent last, so that all the others are at the leader when it comes. */
+  private List<Admission> sendAtOnce(int count) {
+    List<Admission> answers = new ArrayList<>();
+    for (long id = count; id >= 1; id--) {
+      Exposure exposure = exposure(id);
+      site.timeline.runUntil(() -> false, Duration.ofMillis(id == 1 ? 200 : 0));
+      site.insist(node -> node.survey().save(exposure, exposure.id() - 1, false), answers::add);
+    }
+    return answers;
+  }
+
+  private void sendAndWait(long id) {
+    int before = savedAfterSeconds.size();
+    send(id);
+    assertThat(
+            site.timeline.runUntil(() -> savedAfterSeconds.size() > before, Duration.ofSeconds(8)))
+        .isTrue();
   }
 
   private static Exposure exposure(long id) {
