@@ -25,6 +25,7 @@ public final class DecidedExposures {
   private final Scheduler loop;
   private final LeaderCalls leader;
   private final Watch watch;
+  private final Arrivals arrivals;
   private final List<Runnable> listeners = new ArrayList<>();
 
   /** Every decided exposure past {@code keptAfter}, up to {@code last}. */
@@ -33,7 +34,8 @@ public final class DecidedExposures {
   private long keptAfter = Long.MAX_VALUE;
   private volatile Lineage lineage;
 
-  DecidedExposures(Scheduler loop, LeaderCalls leader, Lineage remembered) {
+  DecidedExposures(Scheduler loop, LeaderCalls leader, Arrivals arrivals, Lineage remembered) {
+    this.arrivals = arrivals;
     this.loop = loop;
     this.leader = leader;
     this.watch = new Watch(loop);
@@ -87,6 +89,7 @@ public final class DecidedExposures {
   private void add(List<ExposureRecord> exposures) {
     for (ExposureRecord exposure : exposures) {
       recent.put(exposure.id(), exposure);
+      arrivals.add(exposure.id());
       lineage = lineage.then(exposure);
     }
     while (recent.size() > PAGE) {

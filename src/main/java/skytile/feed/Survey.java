@@ -36,6 +36,7 @@ public final class Survey {
   private final LeaderCalls leader;
   private final DecidedExposures decided;
   private final SlowSaves slowSaves;
+  private final Arrivals arrivals;
 
   public Survey(World world, Peers peers, Heartbeat heartbeat, Lineage remembered) {
     this.world = world;
@@ -43,7 +44,8 @@ public final class Survey {
     this.heartbeat = heartbeat;
     this.leader = new LeaderCalls(world.loop(), peers, heartbeat);
     this.slowSaves = new SlowSaves(world.loop(), peers, heartbeat);
-    this.decided = new DecidedExposures(world.loop(), leader, remembered);
+    this.arrivals = new Arrivals(world.loop());
+    this.decided = new DecidedExposures(world.loop(), leader, arrivals, remembered);
   }
 
   /** After a failure, the exposure may or may not be saved. */
@@ -141,6 +143,10 @@ public final class Survey {
   /** The newest map that this node has heard of. */
   public Optional<ClusterMap> map() {
     return heartbeat.map();
+  }
+
+  public Arrivals arrivals() {
+    return arrivals;
   }
 
   /** For the control thread alone. */

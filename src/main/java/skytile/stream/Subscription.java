@@ -13,6 +13,12 @@ public final class Subscription {
   private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
   /**
+   * A subscriber may take this long to come over from a failed node, and still counts as live. In
+   * the replays' lane, each of that node's filters would cost a pass of its own.
+   */
+  private static final Duration MOVING = Duration.ofSeconds(20);
+
+  /**
    * On a node that holds every tile, fetching all alerts is cheaper once this share is wanted.
    * Choosing costs a node as much as building its own tiles' alerts, so fewer tiles raise it.
    */
@@ -33,7 +39,8 @@ public final class Subscription {
     this.selection = selection;
     this.start = start;
     this.place = place;
-    lag = new Lag(start.from(), start.lastPublished(), streams.loop().nanoTime());
+    long recent = streams.survey().arrivals().firstWithin(MOVING).orElse(Long.MAX_VALUE);
+    lag = new Lag(start.from(), Math.min(start.lastPublished(), recent), streams.loop().nanoTime());
     Futures.whenDone(closed, place::leave);
   }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Peers;
+import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
@@ -90,6 +91,19 @@ class PassingFiltersTest {
     comeAndGo(telescope.exposures.getFirst().id());
     site.timeline.runUntil(() -> false, Duration.ofMinutes(5));
     assertThat(sifts).isBetween(1, 5); // one at a time, in the four seconds that they took
+  }
+
+  @Test
+  void subscribersThatMissedSeveralExposuresOfABurstShareItsSieves() {
+    long missed = telescope.exposures.getLast().id() + 1;
+    for (long id = missed; id < missed + 8; id++) {
+      Exposure next = Exposure.blank(id, 62_000, Band.R, 1);
+      site.insist(node -> node.survey().save(next, next.id() - 1, false), _ -> {});
+      site.timeline.runUntil(() -> false, Duration.ofSeconds(1));
+    }
+    comeAndGo(missed);
+
+    assertThat(sifts).isEqualTo(4);
   }
 
   @Test
