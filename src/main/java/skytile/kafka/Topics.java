@@ -19,6 +19,8 @@ import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Topics implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
   private static final int REPLICAS = 3;
+  private static final int PAUSE_MILLIS = 100;
 
   /** Only closed segments are compacted, and every new publisher reads what is left. */
   private static final int POSITION_SEGMENT_BYTES = 1 << 20;
@@ -39,8 +42,28 @@ final class Topics implements AutoCloseable {
     admin = settings.admin();
   }
 
-  /** Makes the topics that are missing, and describes those for alerts. */
+  /**
+   * Makes the topics that are missing, and describes those for alerts. Any broker may answer, and
+   * some hear of a new topic a moment after others.
+   */
   Collection<TopicDescription> provide() throws ExecutionException, InterruptedException {
+    for (int waited = 0; ; waited += PAUSE_MILLIS) {
+      try {
+        return provideOnce();
+      } catch (ExecutionException failure) {
+        boolean isStale =
+            failure.getCause() instanceof UnknownTopicOrPartitionException
+                || failure.getCause() instanceof TopicExistsException;
+        if (!isStale || waited >= KafkaSettings.CALL_MILLIS) {
+          throw failure;
+        }
+        Thread.sleep(PAUSE_MILLIS);
+      }
+    }
+  }
+
+  private Collection<TopicDescription> provideOnce()
+      throws ExecutionException, InterruptedException {
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     Set<String> existing = admin.listTopics().names().get();
     Collection<Node> brokers = brokers();
