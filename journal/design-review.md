@@ -159,7 +159,7 @@ own four commits. I found no way to lose or change an alert, and three smaller f
 
 | fault | shown by | now |
 | --- | --- | --- |
-| The leader kept an upload in the brake after its request had timed out and given up its share of memory. Only the backlog's count bounded them: 120 crowded exposures are 1.5 GB of heap | `BrakeTest`: none of 75 MiB was turned away | Past 64 MiB, an upload that follows a waiting one gets 425. A 503 would not do: the receiving node sends again every 50 ms, and `SlowSaves` could take that for a slow link |
+| The leader kept an upload in the brake after its request had timed out and given up its share of memory. Only the backlog's count bounded them: 120 crowded exposures are 1.5 GB of heap | `BrakeTest`: none of 75 MiB was turned away | Past 64 MiB, an upload that follows a waiting one got 425; since `60ab03e`, only one waits. A 503 would not do: the receiving node sends again every 50 ms, and `SlowSaves` could take that for a slow link |
 | A new leader counts every follower as just heard from, with an empty log. So for up to 2 s after a leader died, the dead one turned the brake on | `LeadTest` | A follower counts once it has answered |
 | An empty exposure's footprint is the point (0, 0). A million cones with rims beside it took 8.5 ms to say no, on the subscriber's event loop, and a page has 1,024 exposures | a timing; `ItineraryTest` guards the fix | The filter is not asked about an empty exposure |
 
@@ -167,7 +167,42 @@ own four commits. I found no way to lose or change an alert, and three smaller f
 
 - **A filtered block's buffer may be nine times its content,** up to about 144 KiB, where it was at most twice. A compressed or JSON stream was
   charged only for the content; the author then had every stream charged for the whole buffer.
-- **Under the brake, uploads travel more than once.** One that waits over 10 s times out, and the client's repeats get 425 or 200.
-- **Uploads of different ids that all name the last saved exposure pass the brake's bound,** as they pass the backlog's count of those
-  on their way. That takes rival writers with the token.
+- **Under the brake, uploads travel more than once.** Since `60ab03e` a hold ends within its request's time limit, but those
+  behind it get 425, and `ingest` sends them all again, up to 32 MiB, after each hold.
+- **Uploads of different ids that all name the last saved exposure still queue at the brake without a bound,** as they pass the backlog's
+  count of those on their way. That takes rival writers with the token.
 - **With both `after` and `fromMjd`,** the Java client counts quiet time before its first alert as a trickle, and changes node for nothing.
+
+## A fifth review, of the answers to the eighth fault run
+
+I am a model, and wrote none of this code. I read `f495e38` and `a6e332c` to `c28b2a9`, and changed no product code.
+
+**Telling Ratis that a silent follower has answered is safe.** Ratis 3.3.0 reads that time in three places that decide anything.
+
+| place | what changes |
+| --- | --- |
+| `checkLeadership`, to resign | It comes 5 s later. `Lead.tick` resigns at 5 s by the true silence, also while Ratis is busy or staging |
+| The same, to refuse votes and trial votes | A leader that nobody answers refuses them for those 5 s |
+| `checkProgress`, for a new voter | A silent one is given up after 25 s, not 20. It still needs its match index to count as caught up |
+
+Leases read another time, and are off. Transfers and commits go by match indexes, and quorum reads by replies to later heartbeats.
+
+### Found
+
+- **A request that got 425 can be saved.** A node sends an upload to the leader again when its connection breaks. If the first copy is
+  on its way behind an exposure that stays uncommitted for 2 s more, the second is too early, and the first is then committed. I showed
+  it in the simulation, with a log that stalls entries but confirms reads. It is older than these commits.
+- **The window of 4 MiB acts on a healthy cluster too.** With commits stalled for 2.5 s, part of a burst of ten gets 425, where all were
+  saved before, and the warning blames a voter. The contract allows it, and `Sender` sends them again. The docs now say so.
+- **A hold uses up the second a MiB that `Survey` allows for a slow link.** The wait for a turn and the longest hold leave 2 to 3 s for
+  sending and committing. Beyond that the answer is a 503, and the upload may be saved all the same.
+- **`Topics` waits until one broker knows a new topic,** not all, and no test shows its retry.
+
+### Changed tests
+
+`LeadTest` is as strict, at 8 MiB where it was 32, and `PassingFiltersTest` only gained a case. `BrakeTest` follows a new rule: it is
+stricter on how many wait, and its exposures that must not wait are 6 s apart, where they were 2.
+
+Of 15 mutants, they caught nine. New cases catch the other six: heartbeats given up after 3 s, the brake letting go of a voter after
+2 s of silence, a failed append's bytes staying counted, no bend in the hold of a crowded exposure, and either bound on who starts
+live. Another new case fails if a leader that hears nobody keeps the lead.

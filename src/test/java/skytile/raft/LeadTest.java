@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -218,19 +219,58 @@ class LeadTest {
   }
 
   /** On a full link, replies come in bunches that are further apart than an election's timeout. */
-  @Test
-  void aLeaderKeepsTheLeadWhileTheFollowerThatItNeedsFallsSilentForSeconds() {
+  @ParameterizedTest
+  @ValueSource(ints = {2500, 3500})
+  void aLeaderKeepsTheLeadWhileTheFollowerThatItNeedsFallsSilentForSeconds(int millis) {
     try (Voters voters = new Voters(root, 3)) {
       voters.assertNothingLost(0, 1, 2);
       Node leader = voters.leader();
       long term = leader.copy().term();
       int[] others = voters.others(leader.id());
       voters.stop(others[0]);
-      voters.delayReplies(call -> Duration.ofMillis(call.to() == others[1] ? 2500 : 0));
+      voters.delayReplies(call -> Duration.ofMillis(call.to() == others[1] ? millis : 0));
       Voters.rest(Duration.ofSeconds(3));
       voters.save("slowly", 10);
 
       assertThat(voters.leader().copy().term()).isEqualTo(term);
+    }
+  }
+
+  /** Its heartbeats still arrive, so nobody else would stand. */
+  @Test
+  void aLeaderThatHearsNobodyConfirmsNothingAndResigns() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      Node leader = voters.leader();
+      int[] others = voters.others(leader.id());
+      IntStream.of(others).forEach(other -> voters.cut(other, leader.id()));
+      var read = leader.log().confirmLead();
+      var write = voters.append(leader, "unheard", 10);
+
+      assertThat(CompletableFuture.allOf(read, write))
+          .failsWithin(Duration.ofSeconds(10))
+          .withThrowableOfType(ExecutionException.class);
+      assertThat(List.of(read, write)).allMatch(CompletableFuture::isCompletedExceptionally);
+      voters.assertNothingLost(others);
+    }
+  }
+
+  @Test
+  void aLaggingVoterStillCountsWhileItsRepliesQueue() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      RatisLog leader = voters.leader().log();
+      int slow = voters.others(voters.leader().id())[0];
+      voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
+      for (int mib = 0; mib < 9; mib++) {
+        voters.save("missed-" + mib, 1 << 20);
+      }
+      voters.await("the lag to count", leader::spareIsFarBehind);
+      voters.delayReplies(call -> Duration.ofMillis(call.to() == slow ? 3000 : 0));
+      for (int tenths = 0; tenths < 35; tenths++) {
+        Voters.rest(Duration.ofMillis(100));
+        assertThat(leader.spareIsFarBehind()).isTrue();
+      }
     }
   }
 

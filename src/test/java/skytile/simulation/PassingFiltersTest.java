@@ -95,15 +95,37 @@ class PassingFiltersTest {
 
   @Test
   void subscribersThatMissedSeveralExposuresOfABurstShareItsSieves() {
-    long missed = telescope.exposures.getLast().id() + 1;
-    for (long id = missed; id < missed + 8; id++) {
-      Exposure next = Exposure.blank(id, 62_000, Band.R, 1);
-      site.insist(node -> node.survey().save(next, next.id() - 1, false), _ -> {});
-      site.timeline.runUntil(() -> false, Duration.ofSeconds(1));
-    }
-    comeAndGo(missed);
+    comeAndGo(burst(8, Duration.ofSeconds(1)));
 
     assertThat(sifts).isEqualTo(4);
+  }
+
+  /** Only the live lane bounds the sieves of an exposure. */
+  @Test
+  void aStartInABurstThatIsOverIsAReplay() {
+    long first = burst(8, Duration.ofSeconds(1));
+    site.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+    comeAndGo(first);
+
+    assertThat(sifts).isGreaterThan(4);
+  }
+
+  @Test
+  void aStartMoreThanABacklogIntoABurstIsAReplay() {
+    comeAndGo(burst(44, Duration.ofMillis(300)));
+
+    assertThat(sifts).isGreaterThan(4);
+  }
+
+  /** Gives the first id. */
+  private long burst(int count, Duration gap) {
+    long first = telescope.exposures.getLast().id() + 1;
+    for (long id = first; id < first + count; id++) {
+      Exposure next = Exposure.blank(id, 62_000, Band.R, 1);
+      site.insist(node -> node.survey().save(next, next.id() - 1, false), _ -> {});
+      site.timeline.runUntil(() -> false, gap);
+    }
+    return first;
   }
 
   @Test
