@@ -97,6 +97,12 @@ final class Places {
       return history && !isReplay && share.equals(part);
     }
 
+    boolean isReplay() {
+      synchronized (Places.this) {
+        return isReplay;
+      }
+    }
+
     void reach(Span span) {
       exposureId = span.first();
     }

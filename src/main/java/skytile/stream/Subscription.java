@@ -40,7 +40,8 @@ public final class Subscription {
     this.start = start;
     this.place = place;
     long recent = streams.survey().arrivals().firstWithin(MOVING).orElse(Long.MAX_VALUE);
-    lag = new Lag(start.from(), Math.min(start.lastPublished(), recent), streams.loop().nanoTime());
+    long goal = place.isReplay() ? start.lastPublished() : Math.min(start.lastPublished(), recent);
+    lag = new Lag(start.from(), goal, streams.loop().nanoTime());
     Futures.whenDone(closed, place::leave);
   }
 
