@@ -6,24 +6,18 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skytile.world.Scheduler;
 
 /**
  * Holds exposures back from the log while a slow voter catches up, so that a burst goes at that
- * voter's pace. It never stops them: each goes within its request's time limit, and sooner than the
- * survey takes the next. The control thread owns it.
+ * voter's pace. It never stops them: the longest hold is under a request's time limit, and for a
+ * crowded exposure under the survey's cadence. The control thread owns it.
  */
 public final class Brake {
-  private static final Logger LOG = LoggerFactory.getLogger(Brake.class);
-
   /** A voter's lag shows only once entries are committed, so few may be on their way. */
   private static final long WINDOW_BYTES = 4 << 20;
 
   private static final Duration POLL = Duration.ofMillis(10);
-  private static final Duration NOTABLE = Duration.ofSeconds(1);
-  private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
 
   private record Waiter(int bytes, CompletableFuture<Void> turn) {
     /** Five seconds a MiB up to an ordinary exposure's 1.25 MiB, and one a MiB beyond. */
@@ -38,14 +32,12 @@ public final class Brake {
   private final Queue<Waiter> waiting = new ArrayDeque<>();
   private long uncommittedBytes;
   private long passedNanos;
-  private long warnedNanos;
   private boolean isPollDue;
 
   public Brake(Scheduler loop, BooleanSupplier isOn) {
     this.loop = loop;
     this.isOn = isOn;
     passedNanos = loop.nanoTime();
-    warnedNanos = passedNanos - BETWEEN_WARNINGS.toNanos();
   }
 
   boolean isHolding() {
@@ -88,11 +80,5 @@ public final class Brake {
   private void poll() {
     isPollDue = false;
     release();
-    if (isHolding()
-        && loop.hasPassed(NOTABLE, passedNanos)
-        && loop.hasPassed(BETWEEN_WARNINGS, warnedNanos)) {
-      warnedNanos = loop.nanoTime();
-      LOG.warn("uploads are slowed, because a voter is far behind the log");
-    }
   }
 }

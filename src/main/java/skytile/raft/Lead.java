@@ -35,6 +35,8 @@ final class Lead {
   private static final Logger LOG = LoggerFactory.getLogger(Lead.class);
   private static final long HAND_OVER_MILLIS = 2000;
   private static final long MAX_SILENCE_MILLIS = 2000;
+  private static final int TICKS_BEFORE_WARNING = 20;
+  private static final int TICKS_BETWEEN_WARNINGS = 600;
   private static final long ASIDE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Session session;
@@ -44,6 +46,7 @@ final class Lead {
   private final AtomicLong calls = new AtomicLong();
   private final CallThread lane;
   private final Drag drag = new Drag();
+  private int laggingTicks;
   private volatile long asideUntilNanos = System.nanoTime();
 
   Lead(Session session, Tail tail) {
@@ -155,6 +158,7 @@ final class Lead {
       drag.idle();
       return;
     }
+    warnOfLaggards();
     Drag.Cause cause =
         drag.leading(
             session.log().getFlushIndex(),
@@ -179,6 +183,18 @@ final class Lead {
     return quorum.othersAreMajority(isThere)
         && !quorum.othersAreMajority(
             isThere.and(it -> tail.isReachedBy(it.getFollower().getMatchIndex())));
+  }
+
+  private void warnOfLaggards() {
+    laggingTicks = spareIsFarBehind() ? laggingTicks + 1 : 0;
+    if (laggingTicks % TICKS_BETWEEN_WARNINGS == TICKS_BEFORE_WARNING) {
+      LOG.warn(
+          "bursts of uploads are slowed, because these voters are far behind the log: {}",
+          session.quorum().replicators().stream()
+              .filter(it -> !tail.isReachedBy(it.getFollower().getMatchIndex()))
+              .map(it -> Protos.node(it.getFollowerId()))
+              .toList());
+    }
   }
 
   /** A leader that has just stepped aside has the longest log, and would be elected again. */
