@@ -5,12 +5,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.ledger.Recorder;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
+import skytile.world.Unavailable;
 
 /** Calls the leader, and calls again when it refuses or another takes its place. */
 final class LeaderCalls {
@@ -35,7 +37,17 @@ final class LeaderCalls {
 
   /** Any thread may call. The future completes on any thread. */
   <R> CompletableFuture<R> call(Request<R> request, Duration limit) {
-    Call<R> call = new Call<>(request, limit);
+    return call(request, limit, _ -> false);
+  }
+
+  /**
+   * The same for a request that changes something.
+   *
+   * @param isNotNow the answers that refuse it only for now. Once it has been sent twice, the other
+   *     copy may yet be carried out, so such an answer fails the call, whose outcome is then open
+   */
+  <R> CompletableFuture<R> call(Request<R> request, Duration limit, Predicate<R> isNotNow) {
+    Call<R> call = new Call<>(request, limit, isNotNow);
     loop.execute(
         () -> {
           open.add(call);
@@ -52,11 +64,14 @@ final class LeaderCalls {
   private final class Call<R> {
     private final Request<R> request;
     private final Duration limit;
+    private final Predicate<R> isNotNow;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private CompletableFuture<R> attempt = Recorder.notLeading();
     private String lastRefusal = "none was heard";
+    private int copies;
 
-    Call(Request<R> request, Duration limit) {
+    Call(Request<R> request, Duration limit, Predicate<R> isNotNow) {
+      this.isNotNow = isNotNow;
       this.request = request;
       this.limit = limit;
     }
@@ -69,7 +84,25 @@ final class LeaderCalls {
       CompletableFuture<R> sent = peers.call(leader, request, limit);
       attempt = sent;
       earlier.cancel(false);
-      Futures.listen(sent, result::complete, failure -> loop.execute(() -> failed(sent, failure)));
+      copies++;
+      Futures.listen(sent, this::answered, failure -> loop.execute(() -> failed(sent, failure)));
+    }
+
+    private void answered(R answer) {
+      if (isNotNow.test(answer)) {
+        loop.execute(() -> refused(answer));
+      } else {
+        result.complete(answer);
+      }
+    }
+
+    private void refused(R answer) {
+      if (copies == 1) {
+        result.complete(answer);
+      } else {
+        result.completeExceptionally(
+            new Unavailable("the way to the leader broke, so the outcome is open; send it again"));
+      }
     }
 
     @SuppressWarnings("ReferenceEquality") // Only the newest attempt's failure counts.

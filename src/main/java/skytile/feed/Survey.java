@@ -61,7 +61,11 @@ public final class Survey {
                 slowSaves.watch(
                     exposure.id(),
                     leader.call(
-                        request, SAVE_LIMIT.plusSeconds(request.detections().length >> 20))));
+                        request,
+                        SAVE_LIMIT.plusSeconds(request.detections().length >> 20),
+                        answer ->
+                            answer instanceof Admission.TooEarly
+                                || answer instanceof Admission.Backlogged)));
   }
 
   /** The status, after a quorum read. */

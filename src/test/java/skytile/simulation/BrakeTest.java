@@ -110,7 +110,7 @@ class BrakeTest {
         .isTrue();
   }
 
-  private static Exposure exposure(long id) {
+  static Exposure exposure(long id) {
     Exposure exposure = Exposure.blank(id, 61_000, Band.R, DETECTIONS);
     Arrays.setAll(exposure.keys(), row -> row);
     Arrays.setAll(exposure.ra(), row -> row * 0.01);

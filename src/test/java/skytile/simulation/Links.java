@@ -24,6 +24,7 @@ final class Links {
   private final long[] extraNanos;
   private final Set<Integer> narrow = new HashSet<>();
   private double mishapRate;
+  private CompletableFuture<byte[]> lastBulkReply = new CompletableFuture<>();
 
   Links(Timeline timeline, int nodes) {
     this.timeline = timeline;
@@ -37,6 +38,7 @@ final class Links {
       @Override
       public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        lastBulkReply = request.length > 500_000 ? reply : lastBulkReply;
         if (request.length > 50_000 && narrow.contains(Integer.parseInt(host))) {
           timeline.after(
               300 * SECOND, () -> send(node, life, Integer.parseInt(host), request, reply));
@@ -73,6 +75,11 @@ final class Links {
   /** Requests in bulk to this node take minutes, and small ones no longer than before. */
   void narrow(int node) {
     narrow.add(node);
+  }
+
+  /** Its caller sees a reset, though the request has arrived. */
+  void breakLastBulkCall() {
+    lastBulkReply.completeExceptionally(new IOException("connection reset"));
   }
 
   void mishaps(double rate) {

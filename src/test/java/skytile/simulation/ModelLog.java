@@ -44,6 +44,9 @@ final class ModelLog {
   private int trims;
   boolean hasSlowSpare;
 
+  /** As when a needed follower answers heartbeats while its disk is busy: only reads go on. */
+  boolean stallsEntries;
+
   ModelLog(Timeline timeline, Links links, List<Integer> voters) {
     this.timeline = timeline;
     this.links = links;
@@ -159,8 +162,16 @@ final class ModelLog {
       return;
     }
     Voter head = leader.get();
-    for (int left = timeline.random.nextInt(1, 6); left > 0 && !proposals.isEmpty(); left--) {
-      Proposal proposal = proposals.remove();
+    for (int left = timeline.random.nextInt(1, 6); left > 0; left--) {
+      Proposal proposal =
+          proposals.stream()
+              .filter(it -> !stallsEntries || it.entry().isEmpty())
+              .findFirst()
+              .orElse(null);
+      if (proposal == null) {
+        break;
+      }
+      proposals.remove(proposal);
       proposal.entry().ifPresent(committed::add);
       head.life.execute(
           () -> {

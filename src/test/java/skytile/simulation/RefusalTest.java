@@ -1,0 +1,61 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import skytile.ledger.Admission;
+import skytile.world.Unavailable;
+
+/** A refused request saves nothing, so one whose outcome is open must not be refused. */
+class RefusalTest {
+  private final Site site =
+      LongStream.iterate(1, seed -> seed + 1)
+          .mapToObj(seed -> new Site(new Timeline(seed)))
+          .filter(each -> each.machines.size() == 3 && each.maxBacklog > 10)
+          .findFirst()
+          .orElseThrow();
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @Test
+  void anUploadThatIsSentAgainBehindAnUncommittedOneIsNotCalledTooEarly() {
+    rest(20_000);
+    Site.Machine other = site.machines.get((site.log.leader().orElseThrow() + 1) % 3);
+    site.log.stallsEntries = true;
+    send(other, 1);
+    List<Object> second = send(other, 2);
+    other.life.execute(site.links::breakLastBulkCall);
+    rest(300);
+    List<Object> sentOnce = send(other, 9);
+    rest(3000);
+    site.log.stallsEntries = false;
+    rest(5000);
+
+    assertThat(other.services.survey().lastMarks().lastSaved()).isEqualTo(2);
+    assertThat(second).singleElement().isInstanceOf(Unavailable.class);
+    assertThat(sentOnce).containsExactly(new Admission.TooEarly(0));
+  }
+
+  private List<Object> send(Site.Machine to, long id) {
+    List<Object> outcome = new ArrayList<>();
+    site.ask(
+        to,
+        node -> node.survey().save(BrakeTest.exposure(id), id - 1, false),
+        outcome::add,
+        outcome::add);
+    rest(300);
+    return outcome;
+  }
+
+  private void rest(long millis) {
+    site.timeline.runUntil(() -> false, Duration.ofMillis(millis));
+  }
+}
