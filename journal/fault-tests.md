@@ -208,6 +208,39 @@ follower won eight elections and lost each lead within 15 s, because the slow on
 - **Not tried:** filtered topics, brokers on several machines, long histories, `go-on`, the watcher, the Python client, a lasting slow link
   on a node without tiles, several uploads at once at the brake, and regions in FITS.
 
+## Run 9: the brake follows the slow voter
+
+At `c28b2a9` the brake holds the slow voter within 8 MiB, and a leader keeps a follower whose replies queue. The seeds, faults and limits
+were run 8's. Two of its four clusters with a slow disk and a burst ran again, both of three voters. Their queue was the same, but was
+made by moving the telescope's timetable 480 s back, and not by waiting that long.
+
+| | `3853732` | `f495e38` | `c28b2a9` |
+| --- | --- | --- | --- |
+| slow disk: the 211 exposures took, s | 31 to 44 | 414 to 426 | 540 and 635 |
+| their median upload, s | 0.07 to 0.11 | 1.2 | 1.7 and 2.5 |
+| no leader, s | 97.9 to 99.3 | 98.0 to 99.4 | 24.0 and 23.9 |
+| worst wait, s | 103.4 to 111.7 | 98.8 to 101.5 | 24.8 and 25.3 |
+| slow link: the burst took, s | 6.1 for 39 | 8.6 for 39 | 97 for 45 |
+| no leader, s | 77.1 | 79.0 | 17.3 |
+| worst wait, s | 77.8 | 80.4 | 42.4 |
+| at 5 Mbit/s, 24 exposures took, s | 3.5 | 3.5 | 60 |
+| no burst, three voters: no leader, s | 59.2 | 53.9 | 24.4 |
+| no burst, five voters: no leader, s | 53.0 | 39.2 | **70.2** |
+
+Eight clusters kept every promise, with 1,848 exposures under 60 faults, 565,000 look-ups and 17.3 million alerts in Kafka. Replays
+with a cone, a watchlist and a region had run 8's bytes.
+
+- **Five voters can still lose more than the minute.** While all five were up, the slow one fell about 150 entries behind, since no single
+  failure would have made it necessary. Then two died within 10 s. An upload took 75.5 s, and the check passed only because it had not been
+  acknowledged. Each code has one such cluster, so we cannot say that this got worse.
+- **The kill was not at the greatest lag.** The lag now swings up to about 40 entries, and was 17 to 21 at the kills.
+- **The brake now costs at this cadence too.** Behind the 20 Mbit/s link, uploads took up to 6.3 s with no burst, and the telescope fell 20 s
+  behind in 130 s. At 5 Mbit/s the follower still fell 300 MiB behind; no leader was killed then.
+- **Two clusters have no verdict, by a fault of the rig.** The two with partitions, slow links and destroyed machines were stopped 90 s late,
+  and their machines were given up before the audit had ended. Their notes show 562 exposures under 92 faults, every alert counted on the
+  full and parted streams, and a worst wait of 17.3 s for a whole exposure. Contents, filters, look-ups and Kafka were not judged.
+- **The final code has not run.** `7191d35` changes the answer to an upload that was passed to the leader twice, and which streams count as live.
+
 ## On one machine
 
 | check | result |
