@@ -67,3 +67,6 @@ subscribers. The first exposure went from 1.85 and 1.98 s to 1.28 and 1.19 s. Bu
 0.99 s, and from about 17 to 20 core-seconds, so there a target of 1 s that the old code met when settled is now missed. We did not
 separate compiling without traps from the advice to the kernel and the other changes between the two. The idle machine shows no such loss
 (1.43 s, and 27 core-seconds as before). We kept it, because the worst exposure of a night counts for more than the settled one.
+
+Running the newer code with the JIT's usual limits on traps later gave 0.93 s and about 18 core-seconds, against 1.07 s and 21, once each.
+So it is the traps. [Three changes](socket-floor.md#the-rest-of-300-subscribers-time) won part of that back.

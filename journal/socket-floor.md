@@ -61,6 +61,30 @@ So `sendfile` would gain up to 1.7 times at a hundred full streams on one machin
 
 The small send buffer keeps the copies in the processor's cache, but would cap a subscriber 100 ms away at about 5 MB/s.
 
+## The rest of 300 subscribers' time
+
+A profile of a crowded exposure to 20 full and 280 filtered subscribers, in core-seconds of all three nodes: 6.3 in the kernel's sockets,
+5.5 reading and building alerts, 1.1 comparing numbers in filters, 1.0 copying what passes, 0.9 collecting garbage and 0.8 flushing tiles,
+of 20 in all. The subscribers need the same cores.
+
+| change | core-seconds in the profile |
+| --- | --- |
+| Comparisons read a sign bit. We had thought `a <= b ? 1 : 0` free of branches, but it took 6 ns a row | 1.1 to 0.8 |
+| A filtered block's buffer grows eightfold, not twofold | 0.44 to 0.17 |
+| The history's reader is no longer passed to a rare call, which kept it out of registers | 0.74 to 0.63 |
+| The summary finds a band's rows first, without a branch | not profiled |
+
+Alternate runs, before and after, as each run's median wait in seconds:
+
+| machine | before | after | plain sockets |
+| --- | --- | --- | --- |
+| family 25, idle | 1.48, 1.38, 1.40 | 1.35, 1.42, 1.36 | 0.73 to 0.83 |
+| family 26, a new seed for each pair | 0.96, 0.82, 0.64 | 0.85, 0.64, 0.59 | 0.57 falling to 0.33 |
+
+On the idle machine the gain is within the spread, though ordinary exposures went from 0.219, 0.206 and 0.204 s to 0.192, 0.184 and 0.188.
+The second row mostly shows its host growing quiet: the same code and sockets ran 1.5 times as fast five minutes later. So whether the
+target of 1 s is met on that machine depends on its neighbours.
+
 ## Not built
 
 Appending the decision right behind its exposure would save one commit: 4 ms of 57, or 14 to 28 of 380. The decision would have to name

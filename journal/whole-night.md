@@ -59,7 +59,7 @@ it is enough to reach what was the newest under a minute ago (`stream.Lag`). The
 
 At the real pace the small lane is thirty times faster than the telescope, so a real night would have recovered. We fixed it anyway, since a
 backlog also comes at this speed. Starting a stream in the live lane from further back would remove the 17.7 s too. We left that: anyone
-could then fill the live cache with old windows.
+could then fill the live cache with old windows. [Later we removed it](skipping.md) in two other ways.
 
 **Memory crept past 4 GiB,** although heap and buffers are limited to 3.5. We took the rest for memory that the C library had kept, and had
 the JVM trim it every 5 s. The next run stayed at 3.5 GiB, but it also had no subscribers in the replays' lane for minutes, so that is no proof.
