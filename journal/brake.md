@@ -50,9 +50,12 @@ The check that had measured 64.7 s gave 5.0 s. [The fault tests](fault-tests.md)
 
 ## What it costs
 
-With three voters, one slow voter now slows a backlog to its own pace, where it used to slow nothing. We took that, because the delay
-comes before the acknowledgment, the files are safe at the telescope, and the survey's own pace is never held. With five voters, one
-slow one slows nothing. Behind a held upload, `ingest` sends its whole window again: 20 exposures took 197 requests.
+One slow voter now slows a backlog to its own pace, where it used to slow nothing. We took that, because the delay
+comes before the acknowledgment, the files are safe at the telescope, and the survey's own pace is never held. Behind a held upload,
+`ingest` sends its whole window again: 20 exposures took 197 requests.
+
+At first only a voter that a single failure would make necessary counted, so that one slow voter of five cost nothing. But five voters are
+meant to outlast two failures. A follower was killed, and the leader 10 s later, and there was no leader for 70 s. Now every voter counts.
 
 ## A fault that the review found beside it
 

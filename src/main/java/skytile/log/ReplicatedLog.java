@@ -56,9 +56,8 @@ public interface ReplicatedLog {
   CompletableFuture<Void> confirmLead();
 
   /**
-   * On the leader, whether a voter is far behind that the failure of one other would make
-   * necessary. Nothing could then be committed until it had caught up. A silent voter has failed
-   * already, and does not count.
+   * On the leader, whether a voter is far behind. If failures made it necessary, nothing could be
+   * committed until it had caught up. A silent voter has failed already, and does not count.
    */
   boolean spareIsFarBehind();
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -177,23 +176,22 @@ final class Lead {
     }
   }
 
-  boolean spareIsFarBehind() {
-    Quorum quorum = session.quorum();
-    Predicate<Replicator> isThere = it -> it.hasAnswered() && it.isInTouch();
-    return quorum.othersAreMajority(isThere)
-        && !quorum.othersAreMajority(
-            isThere.and(it -> tail.isReachedBy(it.getFollower().getMatchIndex())));
+  /** The voters that answer, and are far behind. A newcomer is none until it has caught up. */
+  List<Integer> laggards() {
+    return session.quorum().replicators().stream()
+        .filter(it -> it.hasAnswered() && it.isInTouch())
+        .filter(it -> !tail.isReachedBy(it.getFollower().getMatchIndex()))
+        .map(Replicator::getFollowerId)
+        .filter(id -> division.getRaftConf().getPeer(id) != null)
+        .map(Protos::node)
+        .toList();
   }
 
   private void warnOfLaggards() {
-    laggingTicks = spareIsFarBehind() ? laggingTicks + 1 : 0;
+    List<Integer> laggards = laggards();
+    laggingTicks = laggards.isEmpty() ? 0 : laggingTicks + 1;
     if (laggingTicks % TICKS_BETWEEN_WARNINGS == TICKS_BEFORE_WARNING) {
-      LOG.warn(
-          "bursts of uploads are slowed, because these voters are far behind the log: {}",
-          session.quorum().replicators().stream()
-              .filter(it -> !tail.isReachedBy(it.getFollower().getMatchIndex()))
-              .map(it -> Protos.node(it.getFollowerId()))
-              .toList());
+      LOG.warn("bursts of uploads are slowed, because voters {} are far behind the log", laggards);
     }
   }
 

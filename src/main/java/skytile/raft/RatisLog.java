@@ -128,7 +128,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public boolean spareIsFarBehind() {
-    return session().filter(session -> session.lead().spareIsFarBehind()).isPresent();
+    return session().filter(session -> !session.lead().laggards().isEmpty()).isPresent();
   }
 
   @Override

@@ -189,7 +189,7 @@ class LeadTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void aLaggingVoterIsReportedJustWhileItAnswersAndOneFailureWouldMakeItNecessary(int count) {
+  void aLaggingVoterIsReportedJustWhileItAnswers(int count) {
     try (Voters voters = new Voters(root, count)) {
       voters.assertNothingLost(voters.others(-1));
       RatisLog leader = voters.leader().log();
@@ -204,7 +204,8 @@ class LeadTest {
         voters.save("missed-" + mib, 1 << 20);
       }
       if (count == 5) {
-        assertThat(leader.spareIsFarBehind()).isFalse();
+        voters.await(
+            "the lag to count with all five up", () -> voters.leader().log().spareIsFarBehind());
         voters.stop(others[1]);
       }
       voters.await("the lag to count", () -> voters.leader().log().spareIsFarBehind());
