@@ -239,7 +239,64 @@ with a cone, a watchlist and a region had run 8's bytes.
 - **Two clusters have no verdict, by a fault of the rig.** The two with partitions, slow links and destroyed machines were stopped 90 s late,
   and their machines were given up before the audit had ended. Their notes show 562 exposures under 92 faults, every alert counted on the
   full and parted streams, and a worst wait of 17.3 s for a whole exposure. Contents, filters, look-ups and Kafka were not judged.
-- **The final code has not run.** `7191d35` changes the answer to an upload that was passed to the leader twice, and which streams count as live.
+- **`7191d35` came after this run.** It changes the answer to an upload that was passed to the leader twice, and which streams count as live.
+
+## Run 10: every voter counts
+
+At `8a04998` the leader slows uploads for any voter that is over 8 MiB behind. A model that wrote none of the code repeated run 9's ten
+clusters, once, with the same seeds, timetables, load and limits, on [run 8's rig](#run-8-skipping-and-the-brake). It added two of five voters
+with a burst. In one, as in run 8, a follower dies 15 s before the burst. In the other it dies 465 s into it. Neither follower returns.
+
+**Those two broke the minute.** The other ten kept every promise, and every answer on all twelve was right: 2,879 exposures under 157 faults,
+1,009,000 look-ups, and 54.2 million alerts in Kafka. No time was excused as an outage, and no node stopped by itself.
+
+| cluster | voters | exposures | no leader, s | in run 9 | longest upload, s | worst wait, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mixed faults, partitions, a destroyed machine, Kafka | 5 | 269 | 34.6 | 13.3 | 20.0 | 26.0 |
+| The same kinds | 3 | 269 | 13.1 | 11.8 | 12.4 | 20.3 |
+| Damaged and full disks, clocks, Kafka | 3 | 240 | 10.1 | 9.6 | 9.0 | 6.3 |
+| Voters replaced | 3 | 232 | 11.0 | 11.0 | 8.2 | 2.7 |
+| Voters replaced | 5 | 232 | 9.5 | 6.3 | 3.3 | 7.2 |
+| Slow disk | 3 | 192 | 27.2 | 24.4 | 32.6 | 21.2 |
+| Slow disk | 5 | 192 | 28.3 | 70.2 | 28.8 | 29.2 |
+| Slow disk and a burst | 3 | 249 | 29.1 | 23.9 | 33.2 | 30.8 |
+| The same, with another seed | 3 | 250 | 34.5 | 24.0 | 34.8 | 44.7 |
+| Slow link and a burst | 3 | 256 | 20.4 | 17.3 | 20.8 | 26.2 |
+| Slow disk and a burst, a follower dead before it | 5 | 248 | 29.8 | | 31.2 | **95.2** |
+| Slow disk and a burst, a follower dead late in it | 5 | 250 | 38.5 | | 39.9 | **96.3** |
+
+**The brake bounds the log's lag, but not the tiles'.** In both failures a new leader stood within 40 s and saved 16 more exposures, while
+publishing stayed at exposure 222. It logged `exposures past 223 wait: no replica can answer`, and went on only when the killed leader
+came back, after 90 s. At the end of the run, all 39 shards of the slow voter were still catching up. Six of the 64 tiles lay on the three
+sound nodes, so we infer that about as many lay on the slow one and the two dead. Five and two exposures waited over 60 s. Run 8's wait of
+99.6 s on this cluster had no leader throughout, which hid this second cause. Three voters escape it, because the survivor holds every tile.
+
+Those tiles had no reachable majority, so the sixth promise's own condition was not met. We count it as a failure all the same: the manual
+says that alerts go on with two of five voters away, and with a slow disk, and `Soak`'s limit is 60 s. It is not fixed, and was not run again.
+
+- **The change did what it was for.** Five voters with a slow disk and no burst had no leader for 11.0, 14.4 and 28.3 s at the three kills,
+  where run 9 had 11.0, 50.4 and 70.2.
+- **Three voters did worse than in run 9,** though the change does not concern them while all are up. The kills fell at a lag of 35 and 31
+  entries, where they had at 17 to 21. The greatest lag was 44, so these are not yet the worst case.
+- **The 34.6 s spans three kills of the leader,** at 11 s intervals, while two of the five voters were cut off. Each left no majority for some seconds.
+  The figure comes from samples of the metrics, which can miss a short lead; the same timetable gave 12 to 13 s in runs 8 and 9.
+- **At 5 Mbit/s the brake still does not hold.** 24 exposures passed in 11 s (60 s in run 9), and the follower fell 335 MiB behind. No leader was killed then.
+- **The 503 for a second copy was not reached.** The telescope sends one upload at a time, and got no 425 or 429.
+- All 356 replays under faults were right, and the replays with a cone, a watchlist and a region had run 8's bytes. The destroyed machines
+  were away for 118 s, where they had been for 76.
+- **Not tried:** what run 8 left out, and five voters with a slow link and a burst.
+
+**`LeadTest` is as strict as before.** `8a04998` turned one check round, with the product: a lagging voter of five must now count while all
+are up. The load, the limits and the other checks are unchanged. The wait after a follower is stopped now passes at once, but the later
+one for the lag "to count again" covers that case. Five faults were planted in `Lead`:
+
+| planted | the test |
+| --- | --- |
+| The rule before the change | fails |
+| A silent voter counts | fails |
+| A voter counts without any lag | fails |
+| A voter counts only while all are in touch | fails |
+| A newcomer that is not yet a voter counts | **passes**, and so does `VoterChangeTest`. That exception is new, and neither guards it |
 
 ## On one machine
 
