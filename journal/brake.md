@@ -62,3 +62,17 @@ meant to outlast two failures. A follower was killed, and the leader 10 s later,
 A node sends an upload to the leader again when the connection breaks. The second copy could be told "too early" while the first was on
 its way, so a request got 425 and was saved. The reviewer's cure was to look for the first copy among those in flight. That leaves a copy
 which is still in the network, so instead any 425 or 429 becomes a 503 once a second copy has been sent.
+
+## What is still open
+
+[Run 10](fault-tests.md#run-10-every-voter-counts) left two cases, and neither is fixed.
+
+- **A slow node's tiles fall behind although its log keeps up.** With five voters, two dead and a burst, some tiles had only that replica
+  left, and alerts waited 96 s. The leader already hears each replica's position, so the brake could count those too. The danger is that a
+  node under repair, or one slow node of a hundred, would then slow every burst.
+- **At 5 Mbit/s the brake lets go.** Our guess is that replies queue for over 5 s, so the voter counts as silent. The same rate on loopback, without
+  delay or loss, did not show it. Judging a voter by whether its log has advanced lately would not depend on heartbeats. With three voters this
+  case could break the minute as the contract states it, and no leader has been killed in it.
+
+Smaller gaps: the warning about a lagging voter starts its count again whenever the lag dips, so it may come never or for every upload. No test
+covers the 429 that becomes a 503, or that a newcomer to the voters does not count.

@@ -31,12 +31,12 @@ otherwise. They are on an idle 32-core AMD EPYC (family 25), with `night --cold 
 | --- | --- |
 | `3853732`, before | 1.9, 2.7, 10.8 |
 | `f495e38`, with skipping | 6.6, 5.9, 8.1 |
-SHORTNIGHT
+| `3853732` again, in turn with the next row | 10.3, 15.2, 7.0 |
+| `8a04998`, with the rule below | 1.6, 1.6, 1.9 |
 
 Timestamps in the subscribers showed two groups. A stream counted as live if it began within two exposures of the newest. Those who
 reconnected before a third was published were served in 0.1 s. The others, a few milliseconds later, got the replays' lane, where each
-filter costs a pass of its own, two at a time. So the result hung on a race with the election. We did not find out why the newer code
-lost it more often.
+filter costs a pass of its own, two at a time. So the result hung on a race with the election. The old code lost it in four runs of six.
 
 Raising two to eight would have fitted this benchmark's pace and no other. A stream is now live if it begins among the exposures of the
 last 20 s, which is how long a subscriber may take to leave a silent node. Our first form of that rule also let in a stream that the
