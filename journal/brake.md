@@ -22,7 +22,7 @@ reachable by the contract's definition, so that was a broken promise with a note
 It passed its own tests, and a review. Two independent checks then broke it within minutes of each other.
 
 - **The pace was a guess.** A disk capped at 2 MiB a second takes only 0.8 MiB of log while its tiles write too. The lag grew to 200 MiB,
-  and the wait was 99 s, as without a brake ([run 8](fault-tests.md#run-8-skipping-and-the-brake)).
+  and there was no leader for 99 s, as without a brake ([run 8](fault-tests.md#run-8-skipping-and-the-brake)).
 - **It let its whole queue go at once.** Lag is measured in committed entries, so it could not show again within one pass over the queue.
   Behind 12 Mbit/s, 13 uploads were acknowledged together and waited 64.7 s.
 - **It let go of a voter that had been silent for 2 s,** which on a full link is probably most of the time.
@@ -34,7 +34,7 @@ began again. The leader now resigns after 5 s. That costs up to 4 s more when a 
 ## The second form
 
 The voter sets the pace, and the only constant is the longest hold. That follows from two limits: a request's own time limit, and the
-survey's exposure every 30 s. At most 4 MiB are on their way, so lag shows before it can grow. Only one upload is held, and those behind
+survey's exposure every 30 s. At most 4 MiB and one exposure are on their way, so lag shows before it can grow. Only one upload is held, and those behind
 it get 425, so the leader keeps no queue.
 
 One run each, with three nodes on one machine and one follower's log port narrowed by `tc`. The leader is killed at the last
@@ -51,7 +51,7 @@ The check that had measured 64.7 s gave 5.0 s. [The fault tests](fault-tests.md)
 ## What it costs
 
 One slow voter now slows a backlog to its own pace, where it used to slow nothing. We took that, because the delay
-comes before the acknowledgment, the files are safe at the telescope, and the survey's own pace is never held. Behind a held upload,
+comes before the acknowledgment, the files are safe at the telescope, and a crowded exposure every 30 s is never held. Behind a held upload,
 `ingest` sends its whole window again: 20 exposures took 197 requests.
 
 At first only a voter that a single failure would make necessary counted, so that one slow voter of five cost nothing. But five voters are
@@ -60,7 +60,7 @@ meant to outlast two failures. A follower was killed, and the leader 10 s later,
 ## A fault that the review found beside it
 
 A node sends an upload to the leader again when the connection breaks. The second copy could be told "too early" while the first was on
-its way, so a request got 425 and was saved. The reviewer's cure was to look for the first copy among those in flight. That leaves a copy
+its way, so a request got 425 and was saved. The model that found it proposed to look for the first copy among those in flight. That leaves a copy
 which is still in the network, so instead any 425 or 429 becomes a 503 once a second copy has been sent.
 
 ## What is still open
