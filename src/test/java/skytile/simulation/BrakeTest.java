@@ -4,26 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.ledger.Admission;
 
 /** Uploads while a voter is far behind. Times are the simulation's, and each exposure is 1 MiB. */
 class BrakeTest {
-  private static final int DETECTIONS = 32_768;
-
-  private final Site site =
-      LongStream.iterate(1, seed -> seed + 1)
-          .mapToObj(seed -> new Site(new Timeline(seed)))
-          .filter(each -> each.machines.size() == 1 && each.maxBacklog > 10)
-          .findFirst()
-          .orElseThrow();
+  private final Site site = Site.where(each -> each.machines.size() == 1 && each.maxBacklog > 10);
   private final List<Double> savedAfterSeconds = new ArrayList<>();
 
   @BeforeEach
@@ -95,7 +85,7 @@ class BrakeTest {
   private List<Admission> sendAtOnce(int count) {
     List<Admission> answers = new ArrayList<>();
     for (long id = count; id >= 1; id--) {
-      Exposure exposure = exposure(id);
+      Exposure exposure = Telescope.oneMebibyte(id);
       site.timeline.runUntil(() -> false, Duration.ofMillis(id == 1 ? 200 : 0));
       site.insist(node -> node.survey().save(exposure, exposure.id() - 1, false), answers::add);
     }
@@ -110,15 +100,8 @@ class BrakeTest {
         .isTrue();
   }
 
-  static Exposure exposure(long id) {
-    Exposure exposure = Exposure.blank(id, 61_000, Band.R, DETECTIONS);
-    Arrays.setAll(exposure.keys(), row -> row);
-    Arrays.setAll(exposure.ra(), row -> row * 0.01);
-    return exposure;
-  }
-
   private void send(long id) {
-    Exposure exposure = exposure(id);
+    Exposure exposure = Telescope.oneMebibyte(id);
     long sent = site.timeline.now();
     site.insist(
         node -> node.survey().save(exposure, id - 1, false),

@@ -7,8 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +24,7 @@ public class LostEntriesTest {
   /** Stands for any request that a node answers from what it remembers. */
   public record Recall() implements Request<Boolean> {}
 
-  private Site site = siteWhere(map -> map.members().size() > map.voters().size());
+  private Site site = Site.where(each -> each.first.members().size() > each.first.voters().size());
   private Site.Machine survivor = firstNonVoter();
 
   @AfterEach
@@ -52,7 +50,8 @@ public class LostEntriesTest {
   @Test
   void aNodeWhoseLostMapHasTheVersionOfThePresentOneTakesItsShardsBack() {
     site.close();
-    site = siteWhere(map -> map.members().size() == 4 && !map.shardsOf(3).isEmpty());
+    site =
+        Site.where(each -> each.first.members().size() == 4 && !each.first.shardsOf(3).isEmpty());
     survivor = firstNonVoter();
     run();
     int length = site.log.length();
@@ -134,14 +133,6 @@ public class LostEntriesTest {
 
   private List<Optional<ClusterMap>> maps() {
     return site.machines.stream().map(machine -> machine.services.survey().map()).toList();
-  }
-
-  private static Site siteWhere(Predicate<ClusterMap> founded) {
-    return LongStream.iterate(1, seed -> seed + 1)
-        .mapToObj(seed -> new Site(new Timeline(seed)))
-        .filter(each -> founded.test(each.first))
-        .findFirst()
-        .orElseThrow();
   }
 
   private Site.Machine firstNonVoter() {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
@@ -16,11 +15,7 @@ import skytile.world.BadInput;
 
 class MembershipTest {
   private final Site site =
-      LongStream.iterate(1, seed -> seed + 1)
-          .mapToObj(seed -> new Site(new Timeline(seed)))
-          .filter(each -> each.first.members().size() == 3 && each.machines.size() == 4)
-          .findFirst()
-          .orElseThrow();
+      Site.where(each -> each.first.members().size() == 3 && each.machines.size() == 4);
 
   @Test
   void droppingAnEmptyNodeNeverLeavesTooFewForTheReplicas() {

@@ -33,12 +33,7 @@ class PassingFiltersTest {
   private static final int SUBSCRIBERS = 200;
   private static final long STAY = 20 * Timeline.MILLI;
 
-  private final Site site =
-      LongStream.iterate(1, seed -> seed + 1)
-          .mapToObj(seed -> new Site(new Timeline(seed)))
-          .filter(each -> each.machines.size() == 1)
-          .findFirst()
-          .orElseThrow();
+  private final Site site = Site.where(each -> each.machines.size() == 1);
   private final Site.Machine machine = site.machines.getFirst();
   private final Telescope telescope = new Telescope(site, 8);
   private Duration siftingTakes = Duration.ZERO;

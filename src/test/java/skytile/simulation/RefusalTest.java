@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import skytile.ledger.Admission;
@@ -13,12 +12,7 @@ import skytile.world.Unavailable;
 
 /** A refused request saves nothing, so one whose outcome is open must not be refused. */
 class RefusalTest {
-  private final Site site =
-      LongStream.iterate(1, seed -> seed + 1)
-          .mapToObj(seed -> new Site(new Timeline(seed)))
-          .filter(each -> each.machines.size() == 3 && each.maxBacklog > 10)
-          .findFirst()
-          .orElseThrow();
+  private final Site site = Site.where(each -> each.machines.size() == 3 && each.maxBacklog > 10);
 
   @AfterEach
   void close() {
@@ -48,7 +42,7 @@ class RefusalTest {
     List<Object> outcome = new ArrayList<>();
     site.ask(
         to,
-        node -> node.survey().save(BrakeTest.exposure(id), id - 1, false),
+        node -> node.survey().save(Telescope.oneMebibyte(id), id - 1, false),
         outcome::add,
         outcome::add);
     rest(300);

@@ -7,7 +7,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
@@ -93,6 +95,18 @@ final class Site {
         "%d of %d machines found %s, backlog %d, dead after %s"
             .formatted(founders, machines.size(), charter, maxBacklog, deadAfter));
     machines.forEach(this::start);
+  }
+
+  /** The site of the lowest seed, from 1, that fits. */
+  static Site where(Predicate<Site> fits) {
+    return allWhere(fits).findFirst().orElseThrow();
+  }
+
+  /** The sites that fit, by rising seed and without end. */
+  static Stream<Site> allWhere(Predicate<Site> fits) {
+    return LongStream.iterate(1, seed -> seed + 1)
+        .mapToObj(seed -> new Site(new Timeline(seed)))
+        .filter(fits);
   }
 
   Machine any() {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
@@ -29,9 +28,7 @@ class SlowLeaderTest {
         UploadReader.Part.whole(UploadFormat.CSV, ByteBuffer.wrap(rows.getBytes(UTF_8)));
     Exposure large = UploadReader.read(new Heading(1, 61_000, Band.R), List.of(table)).whole();
 
-    LongStream.iterate(1, seed -> seed + 1)
-        .mapToObj(seed -> new Site(new Timeline(seed)))
-        .filter(site -> site.first.voters().size() >= 3)
+    Site.allWhere(site -> site.first.voters().size() >= 3)
         .limit(5)
         .forEach(
             site ->

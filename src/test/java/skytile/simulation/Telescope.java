@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.simulation.Timeline.MILLI;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -37,6 +38,14 @@ final class Telescope {
       id += random.nextInt(1, 3);
       exposures.add(observe(id, sources));
     }
+  }
+
+  /** An exposure of 1 MiB, along the equator, for a test that sends its own. */
+  static Exposure oneMebibyte(long id) {
+    Exposure exposure = Exposure.blank(id, 61_000, Band.R, 32_768);
+    Arrays.setAll(exposure.keys(), row -> row);
+    Arrays.setAll(exposure.ra(), row -> row * 0.01);
+    return exposure;
   }
 
   /** Takes one more exposure every so often, until this many are taken. */
