@@ -11,26 +11,37 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 
 /**
  * A real broker behind a relay, which can say that every partition ends at 0. So does a broker that
- * has been cut off from its controller since they were made, while others take their records.
+ * has been cut off from its controller since they were made, while others take their records. It
+ * can also deny its topics, as one does that has yet to hear of them.
  */
 final class StaleBroker implements AutoCloseable {
   private static final InetAddress HERE = InetAddress.getLoopbackAddress();
+  private static final Set<ApiKeys> AGED =
+      Set.of(ApiKeys.LIST_OFFSETS, ApiKeys.METADATA, ApiKeys.DESCRIBE_TOPIC_PARTITIONS);
 
   private final ServerSocket relay = new ServerSocket(0, 0, HERE);
   private final int port;
   private final Broker broker;
+  private final AtomicInteger emptyListings = new AtomicInteger();
+  private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private volatile boolean isStale;
 
   StaleBroker(Path folder) throws IOException {
@@ -63,6 +74,16 @@ final class StaleBroker implements AutoCloseable {
     isStale = stale;
   }
 
+  /** Says that it has no topics, to so many of the next requests for them all. */
+  void listNoTopics(int times) {
+    emptyListings.set(times);
+  }
+
+  /** Says that the topics are unknown, to so many of the next requests to describe some. */
+  void denyTopics(int times) {
+    deniedDescriptions.set(times);
+  }
+
   @Override
   public void close() throws IOException {
     broker.stop();
@@ -89,7 +110,7 @@ final class StaleBroker implements AutoCloseable {
 
   private static ByteBuffer noted(ByteBuffer request, Map<Integer, RequestHeader> asked) {
     RequestHeader header = RequestHeader.parse(request.duplicate());
-    if (header.apiKey() == ApiKeys.LIST_OFFSETS) {
+    if (AGED.contains(header.apiKey())) {
       asked.put(header.correlationId(), header);
     }
     return request;
@@ -97,14 +118,27 @@ final class StaleBroker implements AutoCloseable {
 
   private ByteBuffer aged(ByteBuffer answer, Map<Integer, RequestHeader> asked) {
     RequestHeader question = asked.remove(answer.getInt(0));
-    if (question == null || !isStale) {
+    if (question == null) {
       return answer;
     }
-    var ends = ((ListOffsetsResponse) AbstractResponse.parseResponse(answer, question)).data();
-    ends.topics().forEach(topic -> topic.partitions().forEach(each -> each.setOffset(0)));
+    ApiMessage told = AbstractResponse.parseResponse(answer, question).data();
+    switch (told) {
+      case ListOffsetsResponseData ends when isStale ->
+          ends.topics().forEach(topic -> topic.partitions().forEach(each -> each.setOffset(0)));
+      case MetadataResponseData all when !all.topics().isEmpty() && takeOne(emptyListings) ->
+          all.topics().clear();
+      case DescribeTopicPartitionsResponseData some when takeOne(deniedDescriptions) ->
+          some.topics()
+              .forEach(each -> each.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()));
+      default -> {}
+    }
     ResponseHeader header = question.toResponseHeader();
     return RequestUtils.serialize(
-        header.data(), header.headerVersion(), ends, question.apiVersion());
+        header.data(), header.headerVersion(), told, question.apiVersion());
+  }
+
+  private static boolean takeOne(AtomicInteger left) {
+    return left.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
   }
 
   private static void pass(Socket from, Socket to, UnaryOperator<ByteBuffer> change) {
