@@ -54,11 +54,7 @@ final class LeaderCalls {
           call.send();
           Futures.whenDone(call.result, () -> loop.execute(call::close));
         });
-    return Futures.within(
-        loop,
-        limit,
-        call.result,
-        () -> "no leader with a majority answered in time: " + call.lastRefusal);
+    return Futures.within(loop, limit, call.result, call::whyLate);
   }
 
   private final class Call<R> {
@@ -67,7 +63,7 @@ final class LeaderCalls {
     private final Predicate<R> isNotNow;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private CompletableFuture<R> attempt = Recorder.notLeading();
-    private String lastRefusal = "none was heard";
+    private String lastFailure = "";
     private int copies;
 
     Call(Request<R> request, Duration limit, Predicate<R> isNotNow) {
@@ -110,7 +106,7 @@ final class LeaderCalls {
       if (failure instanceof BadInput) {
         result.completeExceptionally(failure);
       } else if (sent == attempt) {
-        lastRefusal = String.valueOf(failure.getMessage());
+        lastFailure = "; the last failure was: " + failure.getMessage();
         Futures.unlessDone(
             loop,
             PAUSE,
@@ -121,6 +117,15 @@ final class LeaderCalls {
               }
             });
       }
+    }
+
+    String whyLate() {
+      if (copies == 0) {
+        return "no leader with a majority has been heard from yet";
+      }
+      return "timed out after %d s waiting for node %d".formatted(limit.toSeconds(), leader)
+          + ", the last known leader, which may be busy, out of reach or without a majority"
+          + lastFailure;
     }
 
     void close() {
