@@ -50,19 +50,24 @@ final class Sender {
       long openBytes = 0;
       int next = 0;
       // The window opens with each success, so that a wrong token or a rival writer is met once.
+      int window = 1;
       for (int done = 0; done < steps.size(); done++) {
-        int window = Math.min(MAX_OPEN_REQUESTS, done + 1);
         while (next < steps.size() && open.size() < window && openBytes < MAX_OPEN_BYTES) {
           Step step = steps.get(next++);
           Upload upload = encoder.apply(step);
           open.add(new Request(step, upload, threads.submit(() -> client.save(upload, patience))));
           openBytes += upload.body().length;
         }
-        if (open.getFirst().outcome().get() instanceof Outcome.TooEarly) {
-          resendEarly(open, threads);
-        }
         Request oldest = open.removeFirst();
-        check(oldest.step(), oldest.outcome().get());
+        Outcome outcome = oldest.outcome().get();
+        window = Math.min(MAX_OPEN_REQUESTS, window + 1);
+        if (outcome instanceof Outcome.TooEarly) {
+          // Its predecessor is saved by now. Those behind it go again one by one, and new ones
+          // would only come too early as well, so the window closes.
+          outcome = client.save(oldest.upload(), patience);
+          window = 1;
+        }
+        check(oldest.step(), outcome);
         openBytes -= oldest.upload().body().length;
         saved.accept(oldest.step());
       }
@@ -70,19 +75,6 @@ final class Sender {
       throw new IllegalStateException(e.getCause());
     } finally {
       threads.shutdownNow();
-    }
-  }
-
-  /** All before the oldest are saved by now, so those that came too early will not again. */
-  private void resendEarly(Deque<Request> open, ExecutorService threads) {
-    for (int left = open.size(); left > 0; left--) {
-      Request request = open.removeFirst();
-      Future<Outcome> outcome = request.outcome();
-      if (outcome.state() == Future.State.SUCCESS
-          && outcome.resultNow() instanceof Outcome.TooEarly) {
-        outcome = threads.submit(() -> client.save(request.upload(), patience));
-      }
-      open.add(new Request(request.step(), request.upload(), outcome));
     }
   }
 
