@@ -93,8 +93,8 @@ final class ConeRoutes {
     Query query = voQuery(call);
     Vector centre = centre(query, "RA", "DEC");
     double radiusDeg = required(query, "SR", 0, 180);
-    Optional<Long> maxRows = query.whole("MAXREC", 0, Long.MAX_VALUE);
-    long limit = Math.min(MAX_VO_ROWS, maxRows.orElse(Long.MAX_VALUE));
+    long maxRows = query.whole("MAXREC", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
+    long limit = Math.min(MAX_VO_ROWS, maxRows);
     Cone cone = new Cone(centre, radiusDeg * 3600);
     List<Long> ids = new ArrayList<>();
     Optional<Long> next = Optional.of(0L);
@@ -104,10 +104,11 @@ final class ConeRoutes {
       Arrays.stream(page.objectIds()).forEach(ids::add);
       next = page.next();
     }
-    // Few clients look for the mark of an overflow, so only one that set a limit gets a cut table.
-    if (next.isPresent() && maxRows.isEmpty()) {
+    // Version 1.03 has no mark of an overflow, and pyvo ignores ours. So a table is cut only at the
+    // client's own limit, where the count of rows shows it.
+    if (next.isPresent() && ids.size() < maxRows) {
       throw new BadInput(
-          "the cone is too large for one table of %d rows; narrow it, set MAXREC, or page through /v1/objects"
+          "the cone is too large for one table of %d rows; narrow it, set a MAXREC within that, or page through /v1/objects"
               .formatted(MAX_VO_ROWS));
     }
     Iterator<List<String>> rows = ids.stream().map(id -> Found.of(id, centre).cells()).iterator();

@@ -173,7 +173,7 @@ class RoutesEndToEndTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE - 1)
+  @Order(Integer.MAX_VALUE - 2)
   void curlAloneCanIngestAndListen() throws Exception {
     Path table = Files.writeString(folder.resolve("chip.csv"), "ra,dec,flux,fluxErr\n10,20,30,4\n");
     String token = "Authorization: Bearer " + cluster.local().ingestToken();
@@ -194,6 +194,32 @@ class RoutesEndToEndTest {
     assertThat(listener.inputReader().readLine())
         .contains("\"alertId\":\"" + Ids.alertId(8, Ids.key(3, 0)), "\"nHistory\":1");
     assertThat(listener.waitFor()).isZero();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void simpleConeSearchNeverCutsATableShortOfMaxrec() throws Exception {
+    StringBuilder table = new StringBuilder("ra,dec,flux,fluxErr\n");
+    for (int row = 0; row <= 100_000; row++) {
+      table.append((200 + row % 400 / 400.0) + "," + row / 160_000.0 + ",9,1\n");
+    }
+    long id = get(0, "/v1/status").json().get("lastSaved").asLong() + 1;
+    Answer saved =
+        RawClient.send(
+            SmallSurvey.port(cluster, 0),
+            "PUT /v1/exposures/" + id + "?mjd=61411&band=r",
+            table.toString().getBytes(UTF_8),
+            "Content-Type: text/csv",
+            "Authorization: Bearer " + cluster.local().ingestToken());
+    assertThat(saved.status()).isEqualTo(201);
+    curl(url("/v1/alerts?where=snr%3C0&from=" + id + "&until=" + id));
+
+    String cone = "/v1/scs?RA=200&DEC=0&SR=2";
+    assertThat(voTable(get(0, cone + "&MAXREC=100000")).getRowCount()).isEqualTo(100_000);
+    for (String limit : List.of("", "&MAXREC=100001")) {
+      assertThat(get(0, cone + limit).text().lines().limit(4))
+          .anyMatch(line -> line.contains("name=\"Error\"") && line.contains("too large"));
+    }
   }
 
   @Test
