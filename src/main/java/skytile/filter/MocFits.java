@@ -42,8 +42,14 @@ final class MocFits {
           "the FITS table is not a MOC, which has one column of integers. From a probability map,"
               + " first make the MOC of a credible region, as ligo-skymap-contour-moc does");
     }
-    require(table, "MOCDIM", "SPACE", "Send its projection on the sky");
-    require(table, "COORDSYS", "C", "Convert it to ICRS");
+    if (number(table, "TZERO1", 0) != 0 || number(table, "TSCAL1", 1) != 1) {
+      throw new BadInput("the MOC's column is unsigned or scaled. Write it as signed integers");
+    }
+    // Before MOC 2.0, a MOC of time was numbered like one of the sky, and marked only in this way.
+    boolean isOldTime = text(table, "TIMESYS", "").equals("JD");
+    String axes = text(table, "MOCDIM", isOldTime ? "TIME" : "SPACE");
+    require("MOCDIM", axes, "SPACE", "Send its projection on the sky");
+    require("COORDSYS", text(table, "COORDSYS", "C"), "C", "Convert it to ICRS");
   }
 
   private static void readRows(FitsHeader table, ByteBuffer data, MocCells cells)
@@ -94,11 +100,14 @@ final class MocFits {
     };
   }
 
-  private static void require(FitsHeader table, String key, String wanted, String remedy) {
-    String found = text(table, key, wanted);
+  private static void require(String key, String found, String wanted, String remedy) {
     if (!found.equals(wanted)) {
       throw new BadInput("the MOC's %s is %s, not %s. %s".formatted(key, found, wanted, remedy));
     }
+  }
+
+  private static double number(FitsHeader header, String key, double ifAbsent) {
+    return Objects.requireNonNullElse(header.getDoubleValue(key), ifAbsent);
   }
 
   private static String text(FitsHeader header, String key, String ifAbsent) {

@@ -72,16 +72,39 @@ final class MocText {
   private static void readJson(String text, MocCells cells) throws IOException {
     try (JsonParser json = JSON.createParser(text)) {
       json.nextToken();
-      while (json.nextToken() == JsonToken.FIELD_NAME) {
-        int order = MocCells.checkOrder(Long.parseLong(json.currentName()));
-        expect(json.nextToken() == JsonToken.START_ARRAY, json);
-        while (json.nextToken() == JsonToken.VALUE_NUMBER_INT) {
-          cells.add(order, json.getLongValue(), json.getLongValue());
-        }
-        expect(json.currentToken() == JsonToken.END_ARRAY, json);
+      json.nextToken();
+      if (isField(json, "s")) {
+        expect(json.nextToken() == JsonToken.START_OBJECT, json);
+        json.nextToken();
+        readOrders(json, cells);
+        json.nextToken();
+        refuseTime(json);
+      } else {
+        readOrders(json, cells);
       }
-      expect(json.nextToken() == null, json);
+      expect(json.currentToken() == JsonToken.END_OBJECT && json.nextToken() == null, json);
     }
+  }
+
+  /** Reads from the current field to the end of its object. */
+  private static void readOrders(JsonParser json, MocCells cells) throws IOException {
+    for (; json.currentToken() == JsonToken.FIELD_NAME; json.nextToken()) {
+      refuseTime(json);
+      int order = MocCells.checkOrder(Long.parseLong(json.currentName()));
+      expect(json.nextToken() == JsonToken.START_ARRAY, json);
+      while (json.nextToken() == JsonToken.VALUE_NUMBER_INT) {
+        cells.add(order, json.getLongValue(), json.getLongValue());
+      }
+      expect(json.currentToken() == JsonToken.END_ARRAY, json);
+    }
+  }
+
+  private static void refuseTime(JsonParser json) throws IOException {
+    BadInput.require(!isField(json, "t"), "this is not a MOC of the sky: it has a time axis");
+  }
+
+  private static boolean isField(JsonParser json, String name) throws IOException {
+    return json.currentToken() == JsonToken.FIELD_NAME && name.equals(json.currentName());
   }
 
   private static void expect(boolean holds, JsonParser json) {

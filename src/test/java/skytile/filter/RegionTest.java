@@ -45,6 +45,14 @@ class RegionTest {
   }
 
   @Test
+  void jsonMaySayThatItIsOfSpace() {
+    byte[] json = "{\"s\": {\"0\": [4], \"1\": [1, 2], \"8\": []}}".getBytes(UTF_8);
+    assertThat(Region.read(json).passing(ALERTS).isEmpty()).isFalse();
+    assertThat(Region.read(json).passing(ALERTS))
+        .isEqualTo(Region.read("0/4 1/1-2".getBytes(UTF_8)).passing(ALERTS));
+  }
+
+  @Test
   void cellsMayOverlapAndComeInAnyOrder() {
     SplittableRandom random = new SplittableRandom(1);
     for (int trial = 0; trial < 200; trial++) {
@@ -75,6 +83,10 @@ class RegionTest {
         "5 6 | not a MOC",
         "t61/1 s3/1 | not a MOC of the sky",
         "3/1 2x | after character 3",
+        "{\"t\": {\"20\": [1]}} | not a MOC of the sky",
+        "{\"s\": {\"3\": [1]}, \"t\": {\"20\": [1]}} | not a MOC of the sky",
+        "{\"s\": {\"s\": {\"3\": [1]}}} | 64 bits",
+        "{\"s\": [1]} | one object",
         "{\"3\": [1.5]} | whole numbers",
         "{\"3\": [[[1]]]} | whole numbers",
         "{\"3\": [1] | not valid JSON"
@@ -91,6 +103,9 @@ class RegionTest {
       quoteCharacter = '`',
       value = {
         "'SPACE' | 'TIME ' | MOCDIM is TIME",
+        "MOCDIM  = 'SPACE' | TIMESYS = 'JD   ' | MOCDIM is TIME",
+        "MOCTOOL = 'CDS MOC Rust lib' | TZERO1  =         2147483648 | signed",
+        "MOCTOOL = 'CDS MOC Rust lib' | TSCAL1  =                2.0 | signed",
         "COORDSYS= 'C' | COORDSYS= 'G' | ICRS",
         "TFIELDS =                    1 | TFIELDS =                    2 | probability map",
         "`          168` | 9000000000000 | cut short",
