@@ -140,6 +140,9 @@ final class Topics implements AutoCloseable {
                 Map.of(
                     TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
                     inSync,
+                    // Brokers that compact by default would keep only each object's last alert.
+                    TopicConfig.CLEANUP_POLICY_CONFIG,
+                    TopicConfig.CLEANUP_POLICY_DELETE,
                     TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
                     String.valueOf(KafkaSettings.MAX_RECORD_BYTES)));
   }

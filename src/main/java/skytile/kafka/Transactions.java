@@ -17,10 +17,13 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
+import skytile.world.BadInput;
 
 /**
  * One producer's transactions, each of some alerts and the positions that they lead to.
@@ -69,7 +72,7 @@ final class Transactions implements AutoCloseable {
 
   /** Takes over from whoever published before. */
   void begin() throws ExecutionException, InterruptedException, IOException {
-    producer.initTransactions();
+    fence();
     try (Topics topics = new Topics(settings)) {
       Collection<TopicDescription> described = topics.provide();
       positions.putAll(Positions.recover(settings, topics, described, endOfPositions(topics)));
@@ -135,6 +138,22 @@ final class Transactions implements AutoCloseable {
   @Override
   public void close() {
     producer.close(Duration.ZERO);
+  }
+
+  private void fence() {
+    try {
+      producer.initTransactions();
+    } catch (KafkaException failure) {
+      // The client gives this refusal neither a type nor a cause.
+      if (String.valueOf(failure.getMessage())
+          .contains(Errors.INVALID_TRANSACTION_TIMEOUT.message())) {
+        throw new BadInput(
+            "the brokers refuse the publisher's transaction.timeout.ms, which is %d by default."
+                    .formatted(KafkaSettings.TRANSACTION_MILLIS)
+                + " Raise their transaction.max.timeout.ms, or lower it in kafka-client-file");
+      }
+      throw failure;
+    }
   }
 
   /**

@@ -44,7 +44,7 @@ final class StaleBroker implements AutoCloseable {
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private volatile boolean isStale;
 
-  StaleBroker(Path folder) throws IOException {
+  StaleBroker(Path folder, Map<String, String> settings) throws IOException {
     String controller;
     try (ServerSocket one = new ServerSocket(0, 0, HERE);
         ServerSocket other = new ServerSocket(0, 0, HERE)) {
@@ -62,6 +62,7 @@ final class StaleBroker implements AutoCloseable {
             "controller.quorum.voters", "0@" + controller,
             "listeners", "PLAINTEXT://" + address(port) + ",CONTROLLER://" + controller,
             "advertised.listeners", "PLAINTEXT://" + address()));
+    properties.putAll(settings);
     Thread.startVirtualThread(this::serve);
     broker = Broker.start(folder, UUID.randomUUID(), properties);
   }

@@ -32,7 +32,7 @@ class TakeOverTest {
 
   @BeforeAll
   static void start() throws Exception {
-    broker = new StaleBroker(dir);
+    broker = new StaleBroker(dir, Map.of());
     Map<String, String> strict =
         Map.of(
             TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG, HOUR,

@@ -25,7 +25,7 @@ class TopicsTest {
 
   @BeforeAll
   static void start() throws Exception {
-    broker = new StaleBroker(dir);
+    broker = new StaleBroker(dir, Map.of());
   }
 
   @AfterEach
