@@ -211,3 +211,41 @@ It found only the Python errors above. What held:
 
 Left: whether a topic without a position is empty is still asked of its brokers, and a cut-off one could say so wrongly. That
 needs the position to be lost as well. The embedded brokers' syncing was not read.
+
+## A fourth reading: the sky's standards, and Kafka's brokers
+
+By a model that wrote none of the code.
+
+| subject | read | run against |
+| --- | --- | --- |
+| HEALPix | nothing; the paper was not opened | healpy 1.19.0, cdshealpix 0.8.1 |
+| MOC | The encodings, keywords and JSON appendix in the IVOA's source of 2.0; how early mocpy wrote MOCs of time. Version 1.1 only as 2.0 tells of it | files from mocpy 0.20.0 and astropy 8.0.1, sent to three real nodes |
+| Cone search | The Recommendation 1.03; how pyvo 1.9.1 finds a status. Not VOTable's text | pyvo, astropy's validator, and STILTS 3.4.7's `votlint` and `cone` |
+| Kafka | `LocalLog.flush`, the end of `UnifiedLog`'s append and `TopicConfig`, none known to be of 4.4.0. Not the coordinator | a real 4.4.0 broker with changed settings |
+
+| fault | reproduction | remedy |
+| --- | --- | --- |
+| pyvo's cone search ignores `OVERFLOW`, so a `MAXREC` over our own limit gave a cut table that looked whole | `maxrec=1000000` gave 100,000 of 155,000 objects, and no warning | A table is cut at `MAXREC` or not at all; else it is an error |
+| A topic that we made took the brokers' default for compaction, and its key is the object | Of 20 alerts of one object, a consumer got 3 | Make it with `cleanup.policy=delete` |
+| Brokers whose `transaction.max.timeout.ms` is under two minutes left the status at `waiting`, which says that no operator is needed | A limit of a minute | `halted`, with the cure |
+| A FITS MOC of time from before 2.0 has no `MOCDIM`, and was read as sky | A 200, and no alerts | Its `TIMESYS` of `JD` is refused |
+| MOC 2.0's JSON form `{"s": ...}` was refused | | It is read, and `"t"` is refused as time |
+| `TZERO1` and `TSCAL1` were ignored, and astropy writes mocpy's unsigned cells with the first | A refusal that quoted a number which the user never wrote | The refusal says why |
+
+What held:
+
+- Two million positions, half of them at poles, seams and the caps' edges, got healpy's cells at order 29 and at one other each,
+  but for 18. Those lie at the last double below RA 360 on a cap's edge, where healpy's cell does not exist or is 56 degrees away.
+  No position was over 0.42 mas from its own cell's centre, and centres were within 2e-15 rad of healpy's. cdshealpix agreed on
+  the million random ones, and differed on 25,382 of the others.
+- A cell reaches 1.069 radians over 2^order at most, under the cover's 1.1. All 108 cones gave the objects that brute force does.
+- mocpy's four forms, for four depths, no sky and the whole sky, passed the alerts that mocpy finds inside. So did NUNIQ columns
+  of 16, 32 and 64 bits. Its RANGE columns are all of 64.
+- Results, empty and cut tables, errors and light curves gave `votlint` nothing to say. `SR=0` is an empty table.
+- Brokers that forgot the producer or the transactional id, as after an idle day or week, got each alert once, and the old publisher
+  stayed fenced. So they did past the 32,767 epochs of a producer id, also with a take-over inside the last epoch's open transaction.
+- With `flush.messages=1` an append syncs before it returns, and syncs the folder of a new segment. A record of 60 MiB passed, and one
+  of 65 MiB or one larger than a segment halted with its reason.
+
+Left: mocpy's ASCII and JSON do not mark a MOC of time or frequency, so a coarse one cannot be told from sky. Unclean elections
+are left to the brokers' operator, and only documented.
