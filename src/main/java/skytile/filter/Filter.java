@@ -10,7 +10,10 @@ public interface Filter {
   /** A new set of the rows whose alerts pass. */
   BitSet passing(AlertColumns alerts);
 
-  /** False only if no alert whose detection lies in the field can pass. It takes microseconds. */
+  /**
+   * False only if no alert whose detection lies in the field can pass. It usually takes
+   * microseconds, but a million cones whose rims lie beside the field take about 10 ms.
+   */
   boolean reaches(Cone field);
 
   /** About how much heap this filter holds. */

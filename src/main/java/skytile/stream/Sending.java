@@ -83,8 +83,7 @@ final class Sending {
 
   private CompletableFuture<Plan> planOf(Span wanted) {
     Selection selection = subscription.selection();
-    boolean isAlike = way.sieve().equals(Sieve.NONE) && !span.isBlank() && !wanted.isBlank();
-    Way its = isAlike || wanted.equals(span) ? way : subscription.wayTo(wanted);
+    Way its = wanted.equals(span) ? way : subscription.wayTo(wanted);
     return subscription
         .lane()
         .plan(
