@@ -26,15 +26,16 @@ import skytile.security.Tls;
 import skytile.world.Network;
 
 /**
- * Calls between nodes, over mutual TLS. All calls to one peer share a connection, which is made
- * when a call needs it. A connection that breaks or falls silent fails its calls and frees their
- * memory, and the next call makes a new one.
+ * Calls between nodes, over mutual TLS. Bulky requests to a peer share one connection and small
+ * ones another, because on a narrow link the kernel holds seconds of bulk, and a heartbeat must not
+ * wait behind that. Each is made when a call needs it. A connection that breaks or falls silent
+ * fails its calls and frees their memory, and the next call makes a new one.
  */
 public final class TlsNetwork implements Network, AutoCloseable {
   /** Short, because the kernel repeats a lost greeting ever more rarely. */
   private static final int CONNECT_MILLIS = 2500;
 
-  private record Peer(String host, int port) {}
+  private record Peer(String host, int port, boolean isForBulk) {}
 
   private final InetSocketAddress listen;
   private final SslContext serverTls;
@@ -55,7 +56,8 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   @Override
   public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
-    return callers.computeIfAbsent(new Peer(host, port), this::connect).call(request);
+    Peer peer = new Peer(host, port, request.length > Frame.MAX_PIECE_BYTES);
+    return callers.computeIfAbsent(peer, this::connect).call(request);
   }
 
   @Override

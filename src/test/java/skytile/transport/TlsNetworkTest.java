@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,7 +99,7 @@ class TlsNetworkTest {
     serve(request -> request.length == 0 ? slowAnswer : completedFuture(request));
     CompletableFuture<byte[]> slow = client.call(HOST, port, new byte[0]);
     AtomicBoolean cut = new AtomicBoolean();
-    int relay = relay(cut);
+    int relay = relay(_ -> cut.get());
     assertThat(client.call(HOST, relay, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
 
     cut.set(true);
@@ -108,6 +109,25 @@ class TlsNetworkTest {
     assertThat(client.call(HOST, relay, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
     slowAnswer.complete(HELLO);
     assertThat(slow.get(60, SECONDS)).isEqualTo(HELLO);
+  }
+
+  @Test
+  void aSmallCallDoesNotWaitBehindBulkThatIsStuckOnItsWay() throws Exception {
+    serve(CompletableFuture::completedFuture);
+    CompletableFuture<Void> stuck = new CompletableFuture<>();
+    int relay =
+        relay(
+            carried -> {
+              if (carried > 200_000) {
+                stuck.complete(null);
+              }
+              return carried > 200_000;
+            });
+    CompletableFuture<byte[]> bulk = client.call(HOST, relay, new byte[1 << 20]);
+    stuck.get(60, SECONDS);
+
+    assertThat(client.call(HOST, relay, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(bulk).isNotCompleted();
   }
 
   @Test
@@ -152,8 +172,11 @@ class TlsNetworkTest {
     return server;
   }
 
-  /** A port that leads to the server, and swallows every byte while cut. It closes nothing. */
-  private int relay(AtomicBoolean cut) throws IOException {
+  /**
+   * A port that leads to the server, and swallows every byte while cut, which may depend on the
+   * bytes that its connection has carried that way. It closes nothing.
+   */
+  private int relay(LongPredicate cut) throws IOException {
     ServerSocket door = new ServerSocket();
     door.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
     opened.add(door);
@@ -174,11 +197,13 @@ class TlsNetworkTest {
     return door.getLocalPort();
   }
 
-  private static void copy(Socket from, Socket to, AtomicBoolean cut) {
+  private static void copy(Socket from, Socket to, LongPredicate cut) {
     byte[] bytes = new byte[8192];
     try (InputStream in = from.getInputStream()) {
+      long carried = 0;
       for (int count = in.read(bytes); count > 0; count = in.read(bytes)) {
-        to.getOutputStream().write(bytes, 0, cut.get() ? 0 : count);
+        carried += count;
+        to.getOutputStream().write(bytes, 0, cut.test(carried) ? 0 : count);
       }
     } catch (IOException closed) {
       // One end gave up on the link.
