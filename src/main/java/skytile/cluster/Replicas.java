@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,6 +42,7 @@ public final class Replicas {
   private final Peers peers;
   private final Suspicion suspicion;
   private final Supplier<Optional<ClusterMap>> map;
+  private volatile Set<Integer> awaited = Set.of();
 
   public Replicas(Scheduler loop, Peers peers, Supplier<Optional<ClusterMap>> map) {
     this.loop = loop;
@@ -63,9 +65,26 @@ public final class Replicas {
         .start(shards);
   }
 
+  /** The same, for replies so large that some shards are {@link #awaitLocally better awaited}. */
+  public <R> CompletableFuture<List<R>> askForBulk(
+      List<Integer> shards,
+      Patience patience,
+      Function<List<Integer>, ? extends Request<R>> request) {
+    return new Inquiry<R>(this::holdersOfBulk, patience, request).start(shards);
+  }
+
+  /** Names the shards whose replicas here will have an exposure sooner than the link brings it. */
+  public void awaitLocally(Set<Integer> shards) {
+    awaited = shards;
+  }
+
+  private List<Integer> holdersOfBulk(ClusterMap known, int shard) {
+    return awaited.contains(shard) ? List.of(peers.self()) : known.replicas().get(shard);
+  }
+
   /** Asks any voter, in the same way. */
-  public <R> CompletableFuture<R> askVoter(Request<R> request) {
-    return new Inquiry<R>((known, _) -> spread(known.voters()), Patience.USUAL, _ -> request)
+  public <R> CompletableFuture<R> askVoter(Patience patience, Request<R> request) {
+    return new Inquiry<R>((known, _) -> spread(known.voters()), patience, _ -> request)
         .start(List.of(0))
         .thenApply(List::getFirst);
   }

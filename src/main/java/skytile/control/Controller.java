@@ -99,6 +99,18 @@ public final class Controller {
             });
   }
 
+  /**
+   * On the leader, the nodes that an exposure of this size would leave behind, in the log or in
+   * their tiles.
+   */
+  public List<Integer> stragglers(int comingBytes) {
+    return Stream.concat(
+            log.laggards(comingBytes).stream(),
+            reign.stream().flatMap(it -> it.overloaded().stream()))
+        .distinct()
+        .toList();
+  }
+
   private void changed() {
     waits.observe(
         recorder.ledger(),

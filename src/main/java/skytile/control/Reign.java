@@ -60,6 +60,10 @@ final class Reign {
     return rebalancer.syncThrough();
   }
 
+  List<Integer> overloaded() {
+    return roll.overloaded();
+  }
+
   void hear(Report report) {
     roll.add(report);
     publish();

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import skytile.cluster.ClusterMap;
@@ -22,6 +24,7 @@ final class Roll {
   private final Scheduler loop;
   private final long sinceNanos;
   private final Map<Integer, Heard> heard = new HashMap<>();
+  private final Set<Integer> overloaded = new TreeSet<>();
   private int laggard;
 
   Roll(Scheduler loop) {
@@ -33,6 +36,16 @@ final class Roll {
     Map<Integer, Report.Replica> replicas = new HashMap<>();
     report.replicas().forEach(replica -> replicas.put(replica.shard(), replica));
     heard.put(report.node(), new Heard(loop.nanoTime(), report.logWaitingFor(), replicas));
+    if (report.isOverloaded()) {
+      overloaded.add(report.node());
+    } else {
+      overloaded.remove(report.node());
+    }
+  }
+
+  /** The nodes that have just said that their disks cannot keep up. */
+  List<Integer> overloaded() {
+    return overloaded.stream().filter(node -> fresh(node).isPresent()).toList();
   }
 
   boolean silentFor(int node, Duration duration) {

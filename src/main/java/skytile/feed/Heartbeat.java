@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
@@ -39,6 +40,7 @@ public final class Heartbeat {
   private final List<Runnable> listeners = new ArrayList<>();
   private final Pace pace = new Pace();
   private Supplier<List<Report.Replica>> replicas = List::of;
+  private BooleanSupplier isOverloaded = () -> false;
   private boolean hasNews;
   private long sentNanos;
   private long askedEveryoneNanos;
@@ -60,7 +62,8 @@ public final class Heartbeat {
     this.askedEveryoneNanos = sentNanos;
   }
 
-  public void start(Supplier<List<Report.Replica>> localReplicas) {
+  public void start(Supplier<List<Report.Replica>> localReplicas, BooleanSupplier hasOverload) {
+    isOverloaded = hasOverload;
     replicas = localReplicas;
     loop.every(TICK, this::tick);
   }
@@ -155,7 +158,9 @@ public final class Heartbeat {
     hasNews = false;
     sentNanos = loop.nanoTime();
     long version = mapEra == confirmedEra ? mapVersion() : 0;
-    Report report = new Report(peers.self(), version, log.waitingFor(), replicas.get());
+    Report report =
+        new Report(
+            peers.self(), version, log.waitingFor(), isOverloaded.getAsBoolean(), replicas.get());
     Futures.listen(
         loop,
         peers.call(node, report, REPLY_LIMIT),

@@ -11,8 +11,10 @@ import skytile.ledger.Marks;
  *
  * @param mapVersion the version of the map that it follows; 0 for none
  * @param logWaitingFor what its log waits for, or empty
+ * @param isOverloaded whether its disk is about to make its replicas fall behind
  */
-public record Report(int node, long mapVersion, String logWaitingFor, List<Replica> replicas)
+public record Report(
+    int node, long mapVersion, String logWaitingFor, boolean isOverloaded, List<Replica> replicas)
     implements Request<Report.Bulletin> {
   @Override
   public boolean crossesEras() {

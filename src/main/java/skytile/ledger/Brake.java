@@ -2,24 +2,31 @@ package skytile.ledger;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skytile.world.Scheduler;
 
 /**
- * Holds exposures back from the log while a slow voter catches up, so that a burst goes at that
- * voter's pace. It never stops them: the longest hold is under a request's time limit, and for a
+ * Holds exposures back from the log while a slow node catches up, so that a burst goes at that
+ * node's pace. It never stops them: the longest hold is under a request's time limit, and for a
  * crowded exposure under the survey's cadence. The control thread owns it.
  */
 public final class Brake {
+  private static final Logger LOG = LoggerFactory.getLogger(Brake.class);
+
   /** A voter's lag shows only once entries are committed, so few may be on their way. */
   private static final long WINDOW_BYTES = 4 << 20;
 
   private static final Duration POLL = Duration.ofMillis(10);
+  private static final Duration WARN_AFTER = Duration.ofSeconds(2);
+  private static final Duration WARN_EVERY = Duration.ofMinutes(1);
 
-  private record Waiter(int bytes, CompletableFuture<Void> turn) {
+  private record Waiter(int bytes, long sinceNanos, CompletableFuture<Void> turn) {
     /** Five seconds a MiB up to an ordinary exposure's 1.25 MiB, and one a MiB beyond. */
     Duration longestHold() {
       Duration aSecondAMib = Duration.ofSeconds(bytes).dividedBy(1 << 20);
@@ -28,16 +35,18 @@ public final class Brake {
   }
 
   private final Scheduler loop;
-  private final BooleanSupplier isOn;
+  private final IntFunction<List<Integer>> stragglers;
   private final Queue<Waiter> waiting = new ArrayDeque<>();
   private long uncommittedBytes;
   private long passedNanos;
+  private long warnedNanos;
   private boolean isPollDue;
 
-  public Brake(Scheduler loop, BooleanSupplier isOn) {
+  public Brake(Scheduler loop, IntFunction<List<Integer>> stragglers) {
     this.loop = loop;
-    this.isOn = isOn;
+    this.stragglers = stragglers;
     passedNanos = loop.nanoTime();
+    warnedNanos = passedNanos - WARN_EVERY.toNanos();
   }
 
   boolean isHolding() {
@@ -46,7 +55,7 @@ public final class Brake {
 
   /** Records an exposure when it may go, in the order of the calls. */
   CompletableFuture<Void> pass(int bytes, Supplier<CompletableFuture<Void>> record) {
-    Waiter waiter = new Waiter(bytes, new CompletableFuture<>());
+    Waiter waiter = new Waiter(bytes, loop.nanoTime(), new CompletableFuture<>());
     waiting.add(waiter);
     release();
     return waiter
@@ -74,11 +83,24 @@ public final class Brake {
 
   private boolean mayGo(Waiter waiter) {
     return loop.hasPassed(waiter.longestHold(), passedNanos)
-        || (uncommittedBytes < WINDOW_BYTES && !isOn.getAsBoolean());
+        || (uncommittedBytes < WINDOW_BYTES && stragglers.apply(waiter.bytes()).isEmpty());
   }
 
   private void poll() {
     isPollDue = false;
     release();
+    if (isHolding()) {
+      warnOf(waiting.element());
+    }
+  }
+
+  private void warnOf(Waiter held) {
+    List<Integer> nodes = stragglers.apply(held.bytes());
+    if (!nodes.isEmpty()
+        && loop.hasPassed(WARN_AFTER, held.sinceNanos())
+        && loop.hasPassed(WARN_EVERY, warnedNanos)) {
+      warnedNanos = loop.nanoTime();
+      LOG.warn("uploads are slowed, because the disks or links of nodes {} cannot keep up", nodes);
+    }
   }
 }

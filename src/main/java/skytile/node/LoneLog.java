@@ -36,8 +36,8 @@ final class LoneLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean spareIsFarBehind() {
-    return false;
+  public List<Integer> laggards(int comingBytes) {
+    return List.of();
   }
 
   @Override

@@ -78,11 +78,12 @@ public final class Services {
     replicas = new Replicas(world.loop(), peers, heartbeat::map);
     new RegisterService(recorder, peers);
     Resolver resolver = new Resolver(world, recorder, replicas);
-    Brake brake = new Brake(world.loop(), log::spareIsFarBehind);
+    Brake brake = new Brake(world.loop(), this::stragglers);
     Admissions admissions =
         new Admissions(recorder, peers, brake, config.maxBacklog(), resolver::foresee);
     new SliceService(world, recorder, log, peers);
-    owner = new TileOwner(world, peers, replicas, heartbeat, survey, store, config.tiles());
+    owner =
+        new TileOwner(world, peers, replicas, heartbeat, survey, recorder, store, config.tiles());
     controller =
         new Controller(
             world,
@@ -100,6 +101,10 @@ public final class Services {
     streams = new Streams(world, survey, replicas, config.streams());
   }
 
+  private List<Integer> stragglers(int comingBytes) {
+    return controller.stragglers(comingBytes);
+  }
+
   public void start() {
     start(CompletableFuture.completedFuture(null));
   }
@@ -111,7 +116,7 @@ public final class Services {
         .loop()
         .execute(
             () -> {
-              heartbeat.start(owner.shards()::reports);
+              heartbeat.start(owner.shards()::reports, owner::isOverloaded);
               controller.start();
             });
     recorder.start();

@@ -34,23 +34,18 @@ final class Lead {
   private static final Logger LOG = LoggerFactory.getLogger(Lead.class);
   private static final long HAND_OVER_MILLIS = 2000;
   private static final long MAX_SILENCE_MILLIS = 2000;
-  private static final int TICKS_BEFORE_WARNING = 20;
-  private static final int TICKS_BETWEEN_WARNINGS = 600;
   private static final long ASIDE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Session session;
-  private final Tail tail;
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private final CallThread lane;
   private final Drag drag = new Drag();
-  private int laggingTicks;
   private volatile long asideUntilNanos = System.nanoTime();
 
-  Lead(Session session, Tail tail) {
+  Lead(Session session) {
     this.session = session;
-    this.tail = tail;
     this.lane = new CallThread(session, "log-append");
     this.division = session.division();
   }
@@ -157,7 +152,6 @@ final class Lead {
       drag.idle();
       return;
     }
-    warnOfLaggards();
     Drag.Cause cause =
         drag.leading(
             session.log().getFlushIndex(),
@@ -176,23 +170,14 @@ final class Lead {
     }
   }
 
-  /** The voters that answer, and are far behind. A newcomer is none until it has caught up. */
-  List<Integer> laggards() {
+  /** A newcomer is none until it has caught up. */
+  List<Integer> laggards(int comingBytes) {
     return session.quorum().replicators().stream()
-        .filter(it -> it.hasAnswered() && it.isInTouch())
-        .filter(it -> !tail.isReachedBy(it.getFollower().getMatchIndex()))
+        .filter(it -> it.isLaggard(comingBytes))
         .map(Replicator::getFollowerId)
         .filter(id -> division.getRaftConf().getPeer(id) != null)
         .map(Protos::node)
         .toList();
-  }
-
-  private void warnOfLaggards() {
-    List<Integer> laggards = laggards();
-    laggingTicks = laggards.isEmpty() ? 0 : laggingTicks + 1;
-    if (laggingTicks % TICKS_BETWEEN_WARNINGS == TICKS_BEFORE_WARNING) {
-      LOG.warn("bursts of uploads are slowed, because voters {} are far behind the log", laggards);
-    }
   }
 
   /** A leader that has just stepped aside has the longest log, and would be elected again. */

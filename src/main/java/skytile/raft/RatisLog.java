@@ -127,8 +127,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
-  public boolean spareIsFarBehind() {
-    return session().filter(session -> !session.lead().laggards().isEmpty()).isPresent();
+  public List<Integer> laggards(int comingBytes) {
+    return session().map(session -> session.lead().laggards(comingBytes)).orElse(List.of());
   }
 
   @Override

@@ -45,7 +45,6 @@ final class Replicator extends LogAppenderBase {
   /** On a slow link, a heartbeat queues for seconds behind the entries that catch a follower up. */
   private static final Duration BEAT_PATIENCE = Duration.ofSeconds(10);
 
-  private static final Duration IN_TOUCH = Duration.ofSeconds(5);
   private static final Duration ENTRIES_PATIENCE = Duration.ofSeconds(20);
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofMinutes(10);
   private static final int MIN_WINDOW_CALLS = 4;
@@ -59,6 +58,7 @@ final class Replicator extends LogAppenderBase {
   private final long term;
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
   private final Map<Long, CompletableFuture<?>> open = new HashMap<>();
+  private final Contact contact = new Contact(System.nanoTime());
   private long nextIndex;
   private long calls;
   private long round;
@@ -71,8 +71,6 @@ final class Replicator extends LogAppenderBase {
   private long toldCommit;
   private long askedRead;
   private volatile long confirmedRead;
-  private volatile boolean hasAnswered;
-  private volatile long heardNanos = System.nanoTime();
 
   Replicator(Session session, RaftServer.Division server, LeaderState leader, FollowerInfo info) {
     super(server, leader, info);
@@ -99,18 +97,18 @@ final class Replicator extends LogAppenderBase {
     return confirmedRead;
   }
 
-  /** Until it has, its match index and the time of its last reply say nothing about it. */
-  boolean hasAnswered() {
-    return hasAnswered;
+  /** Whether it has not failed, and would be far behind with these bytes more. */
+  boolean isLaggard(int comingBytes) {
+    return contact.mayBeOnlySlow(System.nanoTime())
+        && session.tail().isFarAheadOf(follower.getMatchIndex(), comingBytes);
   }
 
-  /** Since its last reply, or since this node began to lead. */
   Duration silence() {
-    return Duration.ofNanos(System.nanoTime() - heardNanos);
+    return contact.silence(System.nanoTime());
   }
 
   boolean isInTouch() {
-    return silence().compareTo(IN_TOUCH) < 0;
+    return contact.isInTouch(System.nanoTime());
   }
 
   @Override
@@ -297,12 +295,12 @@ final class Replicator extends LogAppenderBase {
 
   /** Runs the step on this thread, if the follower answers and takes this node for its leader. */
   private void onReply(CompletableFuture<byte[]> reply, Consumer<AppendEntriesReplyProto> step) {
+    long sentNanos = System.nanoTime();
     Futures.listen(
         reply,
         bytes -> {
           follower.updateLastRpcResponseTime();
-          heardNanos = System.nanoTime();
-          hasAnswered = true;
+          contact.replied(sentNanos, System.nanoTime());
           events.add(
               () -> {
                 var answer = Protos.parse(AppendEntriesReplyProto.parser(), bytes);

@@ -67,7 +67,7 @@ final class Session {
             .setStateMachine(machine)
             .build();
     this.division = server.getDivision(group);
-    this.lead = new Lead(this, machine.tail());
+    this.lead = new Lead(this);
     this.quorum = new Quorum(this, machine);
     this.inbound = new Inbound(this);
   }
@@ -90,6 +90,10 @@ final class Session {
 
   RaftLog log() {
     return division.getRaftLog();
+  }
+
+  Tail tail() {
+    return machine.tail();
   }
 
   Lead lead() {

@@ -1,35 +1,35 @@
 package skytile.raft;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
-/** The newest 8 MiB of committed entries. One thread adds to it, and any may ask. */
+/** The newest 8 MiB of committed entries, which a voter may lack. Any thread may use it. */
 final class Tail {
-  /** With a crowded exposure on top, that is under half a minute at 1 MiB a second. */
   private static final long BYTES = 8 << 20;
+
+  /** What a voter may lack however much is to come, so that a sound one is not waited for. */
+  private static final long LEAST_BYTES = 2 << 20;
 
   /** About what an entry takes beyond its content, which also bounds their count. */
   private static final int FRAMING_BYTES = 128;
 
-  private record Entry(long index, int bytes) {}
+  /** By index, the bytes up to that entry's end. The first lies just before the tail. */
+  private final NavigableMap<Long, Long> ends = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
-  private final Queue<Entry> entries = new ArrayDeque<>();
-  private long bytes;
-  private volatile long before = Long.MIN_VALUE;
+  private long end;
 
-  void add(long index, int contentBytes) {
-    Entry entry = new Entry(index, FRAMING_BYTES + contentBytes);
-    entries.add(entry);
-    bytes += entry.bytes();
-    while (bytes > BYTES) {
-      Entry oldest = entries.remove();
-      bytes -= oldest.bytes();
-      before = oldest.index();
+  synchronized void add(long index, int contentBytes) {
+    end += FRAMING_BYTES + contentBytes;
+    ends.put(index, end);
+    while (end - ends.firstEntry().getValue() > BYTES) {
+      ends.pollFirstEntry();
     }
   }
 
-  /** Whether a log that ends at this index lacks no more than the tail. */
-  boolean isReachedBy(long index) {
-    return index >= before;
+  /** Whether a log that ends at this index would lack too much, with these bytes more to come. */
+  synchronized boolean isFarAheadOf(long index, int comingBytes) {
+    Map.Entry<Long, Long> held = ends.floorEntry(index);
+    return held == null || end - held.getValue() > Math.max(LEAST_BYTES, BYTES - comingBytes);
   }
 }

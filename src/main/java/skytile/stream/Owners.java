@@ -56,7 +56,7 @@ final class Owners {
   CompletableFuture<List<Rows>> list(Span span, Share share, Sieve sieve, boolean live) {
     return withMap(
             known ->
-                replicas.ask(
+                replicas.askForBulk(
                     known.allShards(),
                     live ? LIVE : REPLAY,
                     shards -> {
@@ -75,7 +75,7 @@ final class Owners {
           int[] shardOfRow = new int[batch.rows().size()];
           Map<Integer, Order> orders = split(batch.rows(), known, shardOfRow);
           return replicas
-              .ask(
+              .askForBulk(
                   new ArrayList<>(orders.keySet()),
                   live ? LIVE : REPLAY,
                   shards ->

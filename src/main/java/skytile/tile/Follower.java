@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.cluster.Replicas;
 import skytile.feed.DecidedExposures;
 import skytile.feed.SliceService.Follow;
 import skytile.feed.SliceService.Followed;
@@ -26,7 +25,7 @@ final class Follower {
 
   private final World world;
   private final DecidedExposures decided;
-  private final Replicas voters;
+  private final SliceSource source;
   private final Shards shards;
   private final long maxUnflushedBytes;
   private final Lane live = new Lane();
@@ -40,12 +39,12 @@ final class Follower {
   Follower(
       World world,
       DecidedExposures decided,
-      Replicas voters,
+      SliceSource source,
       Shards shards,
       long maxUnflushedBytes) {
     this.world = world;
     this.decided = decided;
-    this.voters = voters;
+    this.source = source;
     this.shards = shards;
     this.maxUnflushedBytes = maxUnflushedBytes;
   }
@@ -57,17 +56,16 @@ final class Follower {
     }
     List<Replica> behind = new ArrayList<>();
     long front = 0;
-    long unflushedBytes = 0;
     for (Replica replica : shards.all()) {
       front = Math.max(front, replica.applied());
-      unflushedBytes += replica.unflushedBytes();
       if (replica.store.isPresent() && replica.applied() >= decided.last()) {
         replica.current = true;
       } else if (replica.store.isPresent() && !replica.busy && !replica.stranded) {
         behind.add(replica);
       }
     }
-    if (unflushedBytes < maxUnflushedBytes) {
+    source.steerStreams(shards.all(), front);
+    if (shards.unflushedBytes() < maxUnflushedBytes) {
       long furthest = front;
       live.follow(behind.stream().filter(replica -> replica.applied() == furthest).toList());
       lagging.follow(behind.stream().filter(replica -> !replica.busy).toList());
@@ -85,8 +83,8 @@ final class Follower {
       replicas.forEach(replica -> replica.busy = true);
       long after = replicas.stream().mapToLong(Replica::applied).min().orElseThrow();
       CompletableFuture<Boolean> held =
-          voters
-              .askVoter(
+          source
+              .fetch(
                   new Follow(
                       after,
                       decided.lineage(),

@@ -91,6 +91,10 @@ public final class Shards {
     return replicas.values();
   }
 
+  long unflushedBytes() {
+    return all().stream().mapToLong(Replica::unflushedBytes).sum();
+  }
+
   boolean holds(int shard) {
     return replicas.containsKey(shard);
   }

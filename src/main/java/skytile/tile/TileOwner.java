@@ -5,6 +5,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.Replicas;
 import skytile.feed.Heartbeat;
 import skytile.feed.Survey;
+import skytile.ledger.Recorder;
 import skytile.store.Store;
 import skytile.world.World;
 
@@ -22,6 +23,7 @@ public final class TileOwner {
       Replicas replicas,
       Heartbeat heartbeat,
       Survey survey,
+      Recorder recorder,
       Store store,
       TileSettings settings) {
     shards = new Shards(world.loop());
@@ -30,8 +32,9 @@ public final class TileOwner {
         new Upkeep(world, shards, settings, heartbeat::syncThrough, heartbeat::awaitsNewLeader);
     onDisk = store.shards();
     store.stampWith(survey.decided()::lineage);
+    SliceSource source = new SliceSource(world.loop(), peers, replicas, recorder::movedWithin);
     Follower follower =
-        new Follower(world, survey.decided(), replicas, shards, 3 * settings.flushBytes());
+        new Follower(world, survey.decided(), source, shards, settings.maxUnflushedBytes());
     Repairs repairs = new Repairs(world, survey.decided(), replicas, store, shards);
     heartbeat.onAnswer(() -> heartbeat.map().filter(_ -> started).ifPresent(assignments::follow));
     survey.decided().onAdvance(repairs::advance);
@@ -48,6 +51,11 @@ public final class TileOwner {
     started = true;
     assignments.start(onDisk);
     upkeep.start();
+  }
+
+  /** For the control thread. */
+  public boolean isOverloaded() {
+    return upkeep.isOverloaded();
   }
 
   public Shards shards() {

@@ -34,6 +34,8 @@ final class Upkeep {
   private final TileSettings settings;
   private final LongSupplier syncThrough;
   private final BooleanSupplier isElection;
+  private final Chore flush =
+      new Chore("flush", this::toFlush, ShardStore::flush, () -> mergeMayBeDue = true);
   private long flushedNanos;
   private boolean mergeMayBeDue = true;
   private int scrubTurn;
@@ -54,16 +56,22 @@ final class Upkeep {
   void start() {
     flushedNanos = world.loop().nanoTime();
     long scrubBytes = settings.scrubBytesPerSecond() * TICK.toMillis() / 1000;
-    Chore flush = new Chore("flush", this::toFlush, ShardStore::flush, () -> mergeMayBeDue = true);
     Chore merge = new Chore("merge", this::toMerge, this::mergeAWhile, () -> {});
     Chore scrub = new Chore("scrub", this::toScrub, store -> store.scrub(scrubBytes), () -> {});
     world.loop().every(TICK, () -> List.of(flush, merge, scrub).forEach(Chore::begin));
   }
 
+  /**
+   * Whether the disk takes the replicas' data more slowly than it comes, so that they will soon
+   * have to stop. A disk that takes none has failed, and no slower pace would help it.
+   */
+  boolean isOverloaded() {
+    return shards.unflushedBytes() >= settings.overloadBytes() && !flush.isFailing;
+  }
+
   private List<Replica> toFlush() {
     if (world.loop().hasPassed(settings.flushPeriod(), flushedNanos)
-        || shards.all().stream().mapToLong(Replica::unflushedBytes).sum()
-            >= settings.flushBytes()) {
+        || shards.unflushedBytes() >= settings.flushBytes()) {
       flushedNanos = world.loop().nanoTime();
       return shards.all().stream().filter(replica -> replica.applied() > replica.synced()).toList();
     }
@@ -109,6 +117,7 @@ final class Upkeep {
     private final Set<Replica> failed = new LinkedHashSet<>();
 
     private boolean running;
+    private boolean isFailing;
 
     Chore(String name, Supplier<List<Replica>> due, Consumer<ShardStore> work, Runnable afterEach) {
       this.name = name;
@@ -142,6 +151,7 @@ final class Upkeep {
           CompletableFuture.runAsync(
               () -> replica.store.ifPresent(store -> run(replica, store)), world.background()),
           _ -> {
+            isFailing = false;
             afterEach.run();
             shards.changed();
             next();
@@ -155,6 +165,7 @@ final class Upkeep {
                   name,
                   replica.shard,
                   failure.toString());
+              isFailing = true;
               failed.add(replica);
               world.loop().schedule(PAUSE_AFTER_FAILURE, this::next);
             }

@@ -86,7 +86,7 @@ class RollTest {
         map.shardsOf(node).stream()
             .map(shard -> new Report.Replica(shard, applied, 0, true))
             .toList();
-    roll.add(new Report(node, 1, "", replicas));
+    roll.add(new Report(node, 1, "", false, replicas));
   }
 
   private ClusterMap map(int nodes, int shards) {

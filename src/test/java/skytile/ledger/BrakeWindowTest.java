@@ -2,24 +2,26 @@ package skytile.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import skytile.world.Scheduler;
+import org.slf4j.LoggerFactory;
+import skytile.world.ManualClock;
 import skytile.world.Unavailable;
 
 /** The brake alone, with appends that fail and with sizes that the simulation does not send. */
 class BrakeWindowTest {
   private static final int MIB = 1 << 20;
 
-  private final Clock clock = new Clock();
+  private final ManualClock clock = new ManualClock();
   private final List<String> recorded = new ArrayList<>();
   private boolean isOn;
-  private final Brake brake = new Brake(clock, () -> isOn);
+  private final Brake brake = new Brake(clock, _ -> isOn ? List.of(2) : List.of());
 
   @Test
   void appendsThatFailOrThrowGiveUpTheirBytesAndKeepTheOrder() {
@@ -52,6 +54,25 @@ class BrakeWindowTest {
     assertThat(recorded).containsExactly("crowded");
   }
 
+  @Test
+  void theNodeThatSlowsABurstIsNamedOnceAMinute() {
+    ListAppender<ILoggingEvent> lines = new ListAppender<>();
+    lines.start();
+    Logger log = (Logger) LoggerFactory.getLogger(Brake.class);
+    log.addAppender(lines);
+    isOn = true;
+    for (int upload = 0; upload < 18; upload++) {
+      pass("ordinary", MIB).complete(null);
+      clock.advance(Duration.ofSeconds(5));
+    }
+    log.detachAppender(lines);
+
+    assertThat(lines.list)
+        .map(ILoggingEvent::getFormattedMessage)
+        .hasSize(2)
+        .allMatch(line -> line.contains("uploads are slowed") && line.contains("[2]"));
+  }
+
   /** Gives the append, for the test to end. */
   private CompletableFuture<Void> pass(String name, int bytes) {
     CompletableFuture<Void> append = new CompletableFuture<>();
@@ -63,33 +84,5 @@ class BrakeWindowTest {
               return append;
             });
     return append;
-  }
-
-  /** Runs what was scheduled whenever time moves, which suits a poll. */
-  private static final class Clock implements Scheduler {
-    private final Queue<Runnable> due = new ArrayDeque<>();
-    private long nanos;
-
-    void advance(Duration time) {
-      nanos += time.toNanos();
-      for (int left = due.size(); left > 0; left--) {
-        due.remove().run();
-      }
-    }
-
-    @Override
-    public long nanoTime() {
-      return nanos;
-    }
-
-    @Override
-    public void schedule(Duration delay, Runnable task) {
-      due.add(task);
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      due.add(task);
-    }
   }
 }

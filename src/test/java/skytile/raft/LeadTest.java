@@ -199,23 +199,25 @@ class LeadTest {
       voters.lose(entriesForTheFirst);
       for (int mib = 0; mib < 9; mib++) {
         if (mib < 7) {
-          assertThat(leader.spareIsFarBehind()).isFalse();
+          assertThat(leader.laggards(0)).isEmpty();
         }
         voters.save("missed-" + mib, 1 << 20);
       }
       if (count == 5) {
         voters.await(
-            "the lag to count with all five up", () -> voters.leader().log().spareIsFarBehind());
+            "the lag to count with all five up",
+            () -> voters.leader().log().laggards(0).contains(others[0]));
         voters.stop(others[1]);
       }
-      voters.await("the lag to count", () -> voters.leader().log().spareIsFarBehind());
+      voters.await("the lag to count", () -> voters.leader().log().laggards(0).contains(others[0]));
       voters.lose(call -> call.to() == others[0] || call.from() == others[0]);
-      voters.await("silence not to count", () -> !voters.leader().log().spareIsFarBehind());
+      voters.await("silence not to count", () -> voters.leader().log().laggards(0).isEmpty());
       voters.lose(entriesForTheFirst);
-      voters.await("the lag to count again", () -> voters.leader().log().spareIsFarBehind());
+      voters.await(
+          "the lag to count again", () -> voters.leader().log().laggards(0).contains(others[0]));
       voters.lose(_ -> false);
       voters.assertNothingLost(others[0]);
-      voters.await("catching up to count", () -> !voters.leader().log().spareIsFarBehind());
+      voters.await("catching up to count", () -> voters.leader().log().laggards(0).isEmpty());
     }
   }
 
@@ -266,12 +268,54 @@ class LeadTest {
       for (int mib = 0; mib < 9; mib++) {
         voters.save("missed-" + mib, 1 << 20);
       }
-      voters.await("the lag to count", leader::spareIsFarBehind);
+      voters.await("the lag to count", () -> !leader.laggards(0).isEmpty());
       voters.delayReplies(call -> Duration.ofMillis(call.to() == slow ? 3000 : 0));
       for (int tenths = 0; tenths < 35; tenths++) {
         Voters.rest(Duration.ofMillis(100));
-        assertThat(leader.spareIsFarBehind()).isTrue();
+        assertThat(leader.laggards(0)).containsExactly(slow);
       }
+    }
+  }
+
+  /** Of five, so that both can fall silent together. */
+  @Test
+  void aSilenceOfSevenSecondsIsAFailureUnlessTheVoterWasAlreadySlow() {
+    try (Voters voters = new Voters(root, 5)) {
+      voters.assertNothingLost(voters.others(-1));
+      RatisLog leader = voters.leader().log();
+      int[] others = voters.others(voters.leader().id());
+      int slow = others[0];
+      voters.stop(others[1]);
+      voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
+      for (int mib = 0; mib < 9; mib++) {
+        voters.save("missed-" + mib, 1 << 20);
+      }
+      voters.delayReplies(call -> Duration.ofMillis(call.to() == slow ? 2500 : 0));
+      Voters.rest(Duration.ofSeconds(4));
+      voters.stop(slow);
+      Voters.rest(Duration.ofSeconds(7));
+
+      assertThat(leader.laggards(0)).containsExactly(slow);
+    }
+  }
+
+  @Test
+  void aNewcomerIsNoLaggardWhileItCatchesUp() {
+    try (Voters voters = new Voters(root, 3)) {
+      for (int mib = 0; mib < 9; mib++) {
+        voters.save("entry-" + mib, 1 << 20);
+      }
+      voters.assertNothingLost(0, 1, 2);
+      RatisLog leader = voters.leader().log();
+      voters.lose(call -> call.to() == 3 && call.kind().equals("Entries"));
+      voters.start(3);
+      var _ = leader.setVoters(Voters.members(0, 1, 2, 3));
+      Quorum quorum = leader.session().orElseThrow().quorum();
+      voters.await(
+          "the newcomer to answer, and to lag",
+          () -> quorum.replicators().stream().anyMatch(it -> it.isLaggard(0)));
+
+      assertThat(leader.laggards(0)).isEmpty();
     }
   }
 
@@ -284,7 +328,7 @@ class LeadTest {
       voters.assertNothingLost(voters.others(-1));
       voters.stop(voters.leader().id());
       voters.save("under the new leader", 1);
-      assertThat(voters.leader().log().spareIsFarBehind()).isFalse();
+      assertThat(voters.leader().log().laggards(0)).isEmpty();
     }
   }
 

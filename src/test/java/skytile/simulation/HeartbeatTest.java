@@ -30,7 +30,7 @@ class HeartbeatTest {
     List<Peers> nodes = MEMBERS.stream().map(member -> node(member.id())).toList();
     Heartbeat heartbeat =
         new Heartbeat(life, nodes.getFirst(), new ModelLog(timeline, links, List.of()).of(0, life));
-    heartbeat.start(List::of);
+    heartbeat.start(List::of, () -> false);
     life.every(Duration.ofMillis(100), heartbeat::reportSoon);
     timeline.runUntil(() -> false, Duration.ofSeconds(1));
     assertThat(heartbeat.marks().lastSaved()).isEqualTo(1);

@@ -15,6 +15,7 @@ final class Life implements Scheduler {
   private final Queue<Runnable> ready = new ArrayDeque<>();
   private long clockOffset;
   private long extraDiskNanos;
+  private long extraUpkeepNanos;
   private boolean paused;
   private boolean dead;
   private boolean draining;
@@ -26,7 +27,7 @@ final class Life implements Scheduler {
 
   World world() {
     return new World(
-        this, pool(2 * MILLI), pool(2 * MILLI), pool(50 * MILLI), timeline.random.split());
+        this, pool(2 * MILLI), pool(2 * MILLI), this::inBackground, timeline.random.split());
   }
 
   boolean isRunning() {
@@ -51,6 +52,11 @@ final class Life implements Scheduler {
     extraDiskNanos = extraNanos;
   }
 
+  /** Slows flushes and merges, and leaves appends and reads as fast as before. */
+  void slowUpkeep(long extraNanos) {
+    extraUpkeepNanos = extraNanos;
+  }
+
   void jumpClock(long nanos) {
     clockOffset += nanos;
   }
@@ -71,6 +77,10 @@ final class Life implements Scheduler {
       ready.add(task);
       drainSoon();
     }
+  }
+
+  private void inBackground(Runnable task) {
+    pool(50 * MILLI + extraUpkeepNanos).execute(task);
   }
 
   /** Tasks in a pool overtake each other. */

@@ -260,8 +260,8 @@ final class ModelLog {
     }
 
     @Override
-    public boolean spareIsFarBehind() {
-      return hasSlowSpare;
+    public List<Integer> laggards(int comingBytes) {
+      return hasSlowSpare ? List.of(0) : List.of();
     }
 
     @Override

@@ -1,0 +1,72 @@
+package skytile.tile;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import skytile.cluster.Peers;
+import skytile.cluster.Replicas;
+import skytile.cluster.Replicas.Patience;
+import skytile.feed.SliceService.Follow;
+import skytile.feed.SliceService.Followed;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/**
+ * Where this node's replicas get their slices: from its own log, or from another voter's if that is
+ * ahead. On a narrow link, slices from others would crowd out the entries of its own log, which
+ * hold the same detections and which a commit may come to need. So while that log moves, the others
+ * get a short time to answer, and are left alone for a while if they miss it. The control thread
+ * owns this.
+ */
+final class SliceSource {
+  private static final Patience BRIEF = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(2));
+  private static final Duration REST = Duration.ofMinutes(1);
+
+  private final Scheduler loop;
+  private final Peers peers;
+  private final Replicas others;
+  private final Predicate<Duration> ownLogMovedWithin;
+  private long missedNanos;
+
+  SliceSource(Scheduler loop, Peers peers, Replicas others, Predicate<Duration> ownLogMovedWithin) {
+    this.loop = loop;
+    this.peers = peers;
+    this.others = others;
+    this.ownLogMovedWithin = ownLogMovedWithin;
+    missedNanos = loop.nanoTime() - REST.toNanos();
+  }
+
+  CompletableFuture<Followed> fetch(Follow request) {
+    if (isSparingTheLink()) {
+      return peers.call(peers.self(), request, Patience.USUAL.limit());
+    }
+    if (!ownLogMovedWithin.test(REST)) {
+      return others.askVoter(Patience.USUAL, request);
+    }
+    CompletableFuture<Followed> followed = others.askVoter(BRIEF, request);
+    Futures.listen(loop, followed, _ -> {}, _ -> missedNanos = loop.nanoTime());
+    return followed;
+  }
+
+  /**
+   * Alerts are larger still, so streams spare the link too, for the sound replicas that are
+   * furthest on. If those fall far behind, the node sends its subscribers away.
+   */
+  void steerStreams(Collection<Replica> replicas, long furthest) {
+    others.awaitLocally(
+        isSparingTheLink()
+            ? replicas.stream()
+                .filter(it -> it.applied() == furthest && !it.damaged && !it.stranded)
+                .map(it -> it.shard)
+                .collect(toUnmodifiableSet())
+            : Set.of());
+  }
+
+  private boolean isSparingTheLink() {
+    return !loop.hasPassed(REST, missedNanos) && ownLogMovedWithin.test(REST);
+  }
+}
