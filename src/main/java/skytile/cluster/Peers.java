@@ -48,7 +48,7 @@ public final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final Duration DEFAULT_LIMIT = Duration.ofSeconds(30);
   private static final int ANY_ERA = -2;
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final byte ANSWERED = 0;
   private static final byte UNAVAILABLE = 1;
   private static final byte BAD_INPUT = 2;

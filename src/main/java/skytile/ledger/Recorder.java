@@ -1,10 +1,8 @@
 package skytile.ledger;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -32,7 +30,6 @@ public final class Recorder {
   private Ledger ledger = new Ledger();
   private CompletableFuture<Void> trimming = CompletableFuture.completedFuture(null);
   private volatile long term;
-  private volatile OptionalLong movedNanos = OptionalLong.empty();
 
   /**
    * Prepares to follow the log.
@@ -72,11 +69,6 @@ public final class Recorder {
   /** The term in which this node leads, or 0. Any thread may ask. */
   public long term() {
     return term;
-  }
-
-  /** Whether this node's log has given it an entry that recently. */
-  public boolean movedWithin(Duration duration) {
-    return movedNanos.stream().anyMatch(nanos -> !world.loop().hasPassed(duration, nanos));
   }
 
   /** Whether this node leads a founded cluster. */
@@ -181,7 +173,6 @@ public final class Recorder {
         return;
       }
       lastIndex = index;
-      movedNanos = OptionalLong.of(world.loop().nanoTime());
       Entry entry = Entry.read(Entry.class, bytes);
       payloads.remember(index, entry.chunk());
       assembler.add(index, entry).ifPresent(whole -> pass(index, whole));

@@ -1,7 +1,7 @@
 package skytile.log;
 
+import java.time.Duration;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.Member;
 
@@ -78,8 +78,8 @@ public interface ReplicatedLog {
   /** On the leader, changes the voters. Completes once the change is committed. */
   CompletableFuture<Void> setVoters(List<Member> voters);
 
-  /** The leader, as far as this node knows. */
-  OptionalInt leader();
+  /** Whether this node is a voter whose log runs, and has heard from a leader that recently. */
+  boolean wasLedWithin(Duration duration);
 
   /** What this node's log waits for, in words for an operator; empty if nothing. */
   String waitingFor();

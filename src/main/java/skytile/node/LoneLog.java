@@ -2,9 +2,9 @@ package skytile.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +59,8 @@ final class LoneLog implements ReplicatedLog {
   }
 
   @Override
-  public OptionalInt leader() {
-    return OptionalInt.of(0);
+  public boolean wasLedWithin(Duration duration) {
+    return true;
   }
 
   @Override

@@ -82,8 +82,7 @@ public final class Services {
     Admissions admissions =
         new Admissions(recorder, peers, brake, config.maxBacklog(), resolver::foresee);
     new SliceService(world, recorder, log, peers);
-    owner =
-        new TileOwner(world, peers, replicas, heartbeat, survey, recorder, store, config.tiles());
+    owner = new TileOwner(world, peers, replicas, heartbeat, survey, log, store, config.tiles());
     controller =
         new Controller(
             world,

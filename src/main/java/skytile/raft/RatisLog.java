@@ -3,6 +3,7 @@ package skytile.raft;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -152,9 +153,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     return inSession(session -> session.lead().setVoters(voters.stream().map(Voter::of).toList()));
   }
 
-  @Override
-  public OptionalInt leader() {
+  /** The leader, as far as this node knows. */
+  OptionalInt leader() {
     return session().flatMap(Session::leader).map(OptionalInt::of).orElse(OptionalInt.empty());
+  }
+
+  @Override
+  public boolean wasLedWithin(Duration duration) {
+    return session().filter(session -> session.wasLedWithin(duration)).isPresent();
   }
 
   @Override

@@ -42,7 +42,7 @@ final class Replicator extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
   private static final long BEAT_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** On a slow link, a heartbeat queues for seconds behind the entries that catch a follower up. */
+  /** On a slow link, a heartbeat and its reply may each queue for seconds. */
   private static final Duration BEAT_PATIENCE = Duration.ofSeconds(10);
 
   private static final Duration ENTRIES_PATIENCE = Duration.ofSeconds(20);

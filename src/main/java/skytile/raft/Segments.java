@@ -129,7 +129,7 @@ final class Segments {
     }
   }
 
-  /** Leaves only what was read as sound, in closed segments. */
+  /** Leaves only what was read as sound, in closed segments. They must have been synced. */
   void cut() throws IOException {
     for (Segment segment : segments.reversed()) {
       if (!segment.kept) {
@@ -139,7 +139,9 @@ final class Segments {
     for (Segment segment : segments) {
       if (segment.kept) {
         try (FileChannel file = FileChannel.open(segment.path, WRITE)) {
-          file.truncate(segment.soundBytes).force(true);
+          if (file.size() > segment.soundBytes) {
+            file.truncate(segment.soundBytes).force(true);
+          }
         }
         Path closed =
             segment.path.resolveSibling("log_" + segment.first + "-" + (segment.next - 1));

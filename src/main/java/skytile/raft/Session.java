@@ -34,7 +34,7 @@ final class Session {
 
   private static final Duration MAX_LEADER_SILENCE = Duration.ofSeconds(2);
   private static final int MAX_SYNC_WAIT_MILLIS = 2000;
-  private static final int MAX_UNWRITTEN_TERM_TICKS = 100;
+  private static final int MAX_UNWRITTEN_TERM_CHECKS = 10;
 
   private final Parts parts;
   private final Verdict.Enter entry;
@@ -49,7 +49,7 @@ final class Session {
   private final Inbound inbound;
   private final Object voteLock = new Object();
   private @Nullable RaftStorageMetadata syncedVote;
-  private int unwrittenTermTicks;
+  private int unwrittenTermChecks;
 
   Session(Parts parts, Verdict.Enter entry, Snapshot base, boolean patient) throws IOException {
     this.patient = patient;
@@ -148,7 +148,11 @@ final class Session {
   }
 
   boolean isLeaderless() {
-    return !leads() && inbound.silence().compareTo(MAX_LEADER_SILENCE) > 0;
+    return !wasLedWithin(MAX_LEADER_SILENCE);
+  }
+
+  boolean wasLedWithin(Duration duration) {
+    return leads() || inbound.silence().compareTo(duration) <= 0;
   }
 
   /** What the guard set, or what has been committed since. */
@@ -218,8 +222,8 @@ final class Session {
     parts.highWater().raise(term, held, Position.NONE);
   }
 
-  /** Called ten times a second. Ratis may close itself, or fail to record a term and carry on. */
-  void checkHealth() throws IOException {
+  /** Called ten times a second. Ratis may close itself. */
+  void checkHealth() {
     if (!division.getInfo().isAlive() || !log().isOpened()) {
       end("Raft has closed itself");
       return;
@@ -227,9 +231,19 @@ final class Session {
     if (!patient && candidacy.isFruitless()) {
       end("elections keep running out of time, so they will be given longer");
     }
-    boolean unwritten = log().loadMetadata().getTerm() < term();
-    unwrittenTermTicks = unwritten ? unwrittenTermTicks + 1 : 0;
-    if (unwrittenTermTicks > MAX_UNWRITTEN_TERM_TICKS) {
+  }
+
+  /**
+   * Called once a second, since Ratis may fail to record a term and carry on. It writes under this
+   * lock, so a write that is only slow is waited for: on such a disk, a restart takes minutes.
+   */
+  void checkTerm() throws IOException {
+    boolean unwritten;
+    synchronized (division) {
+      unwritten = log().loadMetadata().getTerm() < term();
+    }
+    unwrittenTermChecks = unwritten ? unwrittenTermChecks + 1 : 0;
+    if (unwrittenTermChecks > MAX_UNWRITTEN_TERM_CHECKS) {
       end("the term cannot be written");
     }
   }

@@ -34,11 +34,11 @@ final class Watchdog {
   void run() throws InterruptedException {
     // This thread keeps off the disk, so that it can give up the lead when the disk hangs.
     List<Thread> helpers =
-        List.of(start("log-scrub", new LogScrub(session)), start("log-floor", this::recordFloor));
+        List.of(start("log-scrub", new LogScrub(session)), start("log-records", this::keepRecords));
     try {
       watch();
-    } catch (IOException | IllegalStateException | IllegalArgumentException e) {
-      session.end(e.toString()); // Ratis throws the last two once its log has closed
+    } catch (IllegalStateException | IllegalArgumentException e) {
+      session.end(e.toString()); // Ratis throws these once its log has closed
     }
     say.accept("restarting the log: " + session.ending().join().reason());
     close();
@@ -47,7 +47,7 @@ final class Watchdog {
     }
   }
 
-  private void watch() throws IOException {
+  private void watch() {
     lookAround(); // so that the others know of this start
     for (long tick = 0; !session.ending().isDone(); tick++) {
       session.checkHealth();
@@ -75,15 +75,16 @@ final class Watchdog {
   }
 
   /** What was committed is worth a sync a second: it tells later rot from a torn last write. */
-  private void recordFloor() {
+  private void keepRecords() {
     Position recorded = Position.NONE;
     try {
       while (session.rest(TICK.multipliedBy(TICKS_A_SECOND))) {
+        session.checkTerm();
         if (recorded.isBelow(session.floor())) {
           recorded = session.recordFloor();
         }
       }
-    } catch (UncheckedIOException e) {
+    } catch (IOException | UncheckedIOException e) {
       session.end("the log's folder cannot be written: " + e.getMessage());
     }
   }

@@ -64,8 +64,9 @@ final class Follower {
         behind.add(replica);
       }
     }
-    source.steerStreams(shards.all(), front);
-    if (shards.unflushedBytes() < maxUnflushedBytes) {
+    boolean hasRoom = shards.unflushedBytes() < maxUnflushedBytes;
+    source.steerStreams(hasRoom ? shards.all() : List.of(), front);
+    if (hasRoom) {
       long furthest = front;
       live.follow(behind.stream().filter(replica -> replica.applied() == furthest).toList());
       lagging.follow(behind.stream().filter(replica -> !replica.busy).toList());

@@ -7,6 +7,8 @@ import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skytile.cluster.Peers;
 import skytile.cluster.Replicas;
 import skytile.cluster.Replicas.Patience;
@@ -18,25 +20,30 @@ import skytile.world.Scheduler;
 /**
  * Where this node's replicas get their slices: from its own log, or from another voter's if that is
  * ahead. On a narrow link, slices from others would crowd out the entries of its own log, which
- * hold the same detections and which a commit may come to need. So while that log moves, the others
- * get a short time to answer, and are left alone for a while if they miss it. The control thread
- * owns this.
+ * hold the same detections and which a commit may come to need. So while that log is led, the
+ * others get a short time to answer, and are left alone for a while if they miss it. The control
+ * thread owns this.
  */
 final class SliceSource {
-  private static final Patience BRIEF = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(2));
+  private static final Logger LOG = LoggerFactory.getLogger(SliceSource.class);
+  private static final Patience BRIEF = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(3));
   private static final Duration REST = Duration.ofMinutes(1);
+
+  /** Longer than an election, after which the log needs the link most. */
+  private static final Duration LED_WITHIN = Duration.ofSeconds(15);
 
   private final Scheduler loop;
   private final Peers peers;
   private final Replicas others;
-  private final Predicate<Duration> ownLogMovedWithin;
+  private final Predicate<Duration> ownLogWasLedWithin;
   private long missedNanos;
 
-  SliceSource(Scheduler loop, Peers peers, Replicas others, Predicate<Duration> ownLogMovedWithin) {
+  SliceSource(
+      Scheduler loop, Peers peers, Replicas others, Predicate<Duration> ownLogWasLedWithin) {
     this.loop = loop;
     this.peers = peers;
     this.others = others;
-    this.ownLogMovedWithin = ownLogMovedWithin;
+    this.ownLogWasLedWithin = ownLogWasLedWithin;
     missedNanos = loop.nanoTime() - REST.toNanos();
   }
 
@@ -44,12 +51,17 @@ final class SliceSource {
     if (isSparingTheLink()) {
       return peers.call(peers.self(), request, Patience.USUAL.limit());
     }
-    if (!ownLogMovedWithin.test(REST)) {
+    if (!ownLogIsLed()) {
       return others.askVoter(Patience.USUAL, request);
     }
     CompletableFuture<Followed> followed = others.askVoter(BRIEF, request);
-    Futures.listen(loop, followed, _ -> {}, _ -> missedNanos = loop.nanoTime());
+    Futures.listen(loop, followed, _ -> {}, this::missed);
     return followed;
+  }
+
+  private void missed(Throwable why) {
+    missedNanos = loop.nanoTime();
+    LOG.info("for a minute, tiles follow only this node's own log: {}", why.getMessage());
   }
 
   /**
@@ -66,7 +78,11 @@ final class SliceSource {
             : Set.of());
   }
 
+  private boolean ownLogIsLed() {
+    return ownLogWasLedWithin.test(LED_WITHIN);
+  }
+
   private boolean isSparingTheLink() {
-    return !loop.hasPassed(REST, missedNanos) && ownLogMovedWithin.test(REST);
+    return !loop.hasPassed(REST, missedNanos) && ownLogIsLed();
   }
 }

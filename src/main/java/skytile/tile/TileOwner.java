@@ -5,7 +5,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.Replicas;
 import skytile.feed.Heartbeat;
 import skytile.feed.Survey;
-import skytile.ledger.Recorder;
+import skytile.log.ReplicatedLog;
 import skytile.store.Store;
 import skytile.world.World;
 
@@ -23,7 +23,7 @@ public final class TileOwner {
       Replicas replicas,
       Heartbeat heartbeat,
       Survey survey,
-      Recorder recorder,
+      ReplicatedLog log,
       Store store,
       TileSettings settings) {
     shards = new Shards(world.loop());
@@ -32,7 +32,7 @@ public final class TileOwner {
         new Upkeep(world, shards, settings, heartbeat::syncThrough, heartbeat::awaitsNewLeader);
     onDisk = store.shards();
     store.stampWith(survey.decided()::lineage);
-    SliceSource source = new SliceSource(world.loop(), peers, replicas, recorder::movedWithin);
+    SliceSource source = new SliceSource(world.loop(), peers, replicas, log::wasLedWithin);
     Follower follower =
         new Follower(world, survey.decided(), source, shards, settings.maxUnflushedBytes());
     Repairs repairs = new Repairs(world, survey.decided(), replicas, store, shards);

@@ -28,6 +28,7 @@ final class Upkeep {
   private static final Duration TICK = Duration.ofMillis(250);
   private static final int MERGE_STEPS_A_TURN = 16;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
+  private static final Duration HUNG_AFTER = Duration.ofMinutes(2);
 
   private final World world;
   private final Shards shards;
@@ -66,7 +67,7 @@ final class Upkeep {
    * have to stop. A disk that takes none has failed, and no slower pace would help it.
    */
   boolean isOverloaded() {
-    return shards.unflushedBytes() >= settings.overloadBytes() && !flush.isFailing;
+    return shards.unflushedBytes() >= settings.overloadBytes() && !flush.isStuck();
   }
 
   private List<Replica> toFlush() {
@@ -97,7 +98,7 @@ final class Upkeep {
 
   /** A large merge takes long, so it goes on in the next round, after the other shards' turns. */
   private void mergeAWhile(ShardStore store) {
-    for (int step = 0; step < MERGE_STEPS_A_TURN; step++) {
+    for (int step = 0; step < MERGE_STEPS_A_TURN && !isElection.getAsBoolean(); step++) {
       if (!store.merge()) {
         return;
       }
@@ -118,12 +119,17 @@ final class Upkeep {
 
     private boolean running;
     private boolean isFailing;
+    private long turnNanos;
 
     Chore(String name, Supplier<List<Replica>> due, Consumer<ShardStore> work, Runnable afterEach) {
       this.name = name;
       this.due = due;
       this.work = work;
       this.afterEach = afterEach;
+    }
+
+    boolean isStuck() {
+      return isFailing || (running && world.loop().hasPassed(HUNG_AFTER, turnNanos));
     }
 
     void begin() {
@@ -136,6 +142,7 @@ final class Upkeep {
     }
 
     private void next() {
+      turnNanos = world.loop().nanoTime();
       if (isElection.getAsBoolean()) {
         running = true;
         world.loop().schedule(TICK, this::next);

@@ -3,6 +3,7 @@ package skytile.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -296,6 +297,54 @@ class LeadTest {
       Voters.rest(Duration.ofSeconds(7));
 
       assertThat(leader.laggards(0)).containsExactly(slow);
+    }
+  }
+
+  @Test
+  void aVoterThatLacksFourMibHasRoomForAnOrdinaryExposureButNotACrowdedOne() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      RatisLog leader = voters.leader().log();
+      int slow = voters.others(voters.leader().id())[0];
+      voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
+      for (int mib = 0; mib < 4; mib++) {
+        voters.save("missed-" + mib, 1 << 20);
+      }
+
+      assertThat(leader.laggards(2 << 20)).isEmpty();
+      assertThat(leader.laggards(12 << 20)).containsExactly(slow);
+      assertThat(voters.node(slow).log().wasLedWithin(Duration.ofSeconds(15))).isTrue();
+    }
+  }
+
+  /**
+   * A full pipe in the place of the term's new file blocks its writer, and later fails its sync.
+   */
+  @Test
+  void aTermThatIsSlowToBeWrittenIsWaitedForAndOneThatFailsRestartsTheLog() throws Exception {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      int leader = voters.leader().id();
+      int[] others = voters.others(leader);
+      Session session = voters.node(others[0]).log().session().orElseThrow();
+      long term = session.term();
+      Path pipe = voters.segments(others[0]).getFirst().resolveSibling("raft-meta.tmp");
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      boolean endedWhileWriting;
+      try (RandomAccessFile full = new RandomAccessFile(pipe.toFile(), "rw")) {
+        byte[] capacity = new byte[64 << 10];
+        full.write(capacity);
+        voters.stop(leader);
+        voters.await("a new term", () -> session.term() > term);
+        Voters.rest(Duration.ofSeconds(13));
+        endedWhileWriting = session.ending().isDone();
+        voters.stop(others[1]); // or a later term would be written, and mend it
+        full.readFully(capacity);
+      }
+      assertThat(endedWhileWriting).isFalse();
+      voters.await("the restart", session.ending()::isDone);
+      voters.start(others[1]);
+      voters.assertNothingLost(others);
     }
   }
 

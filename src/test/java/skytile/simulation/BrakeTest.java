@@ -40,6 +40,17 @@ class BrakeTest {
   }
 
   @Test
+  void anExposureIsHeldOnlyIfTheVoterHasNoRoomForIt() {
+    site.log.spareRoomBytes = 1_100_000;
+    sendAndWait(1);
+    sendAndWait(2);
+    site.log.spareRoomBytes = 1_000_000;
+    sendAndWait(3);
+
+    assertThat(savedAfterSeconds).map(Math::round).containsExactly(0L, 0L, 5L);
+  }
+
+  @Test
   void exposuresThatComeMoreSlowlyThanThatDoNotWait() {
     for (int id = 1; id <= 3; id++) {
       send(id);

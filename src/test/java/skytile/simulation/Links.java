@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import skytile.world.Futures;
 import skytile.world.Network;
@@ -23,6 +24,7 @@ final class Links {
   private final boolean[][] cut;
   private final long[] extraNanos;
   private final Set<Integer> narrow = new HashSet<>();
+  BiConsumer<Integer, byte[]> onCall = (_, _) -> {};
   private double mishapRate;
   private CompletableFuture<byte[]> lastBulkReply = new CompletableFuture<>();
 
@@ -38,6 +40,7 @@ final class Links {
       @Override
       public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        onCall.accept(node, request);
         lastBulkReply = request.length > 500_000 ? reply : lastBulkReply;
         if (request.length > 50_000 && narrow.contains(Integer.parseInt(host))) {
           timeline.after(

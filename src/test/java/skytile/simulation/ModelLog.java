@@ -3,6 +3,7 @@ package skytile.simulation;
 import static skytile.simulation.Timeline.MILLI;
 import static skytile.simulation.Timeline.SECOND;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ final class ModelLog {
   private long majoritySeenAt = -SECOND;
   private int trims;
   boolean hasSlowSpare;
+  int spareRoomBytes;
 
   /** As when a needed follower answers heartbeats while its disk is busy: only reads go on. */
   boolean stallsEntries;
@@ -261,7 +263,7 @@ final class ModelLog {
 
     @Override
     public List<Integer> laggards(int comingBytes) {
-      return hasSlowSpare ? List.of(0) : List.of();
+      return hasSlowSpare && comingBytes > spareRoomBytes ? List.of(0) : List.of();
     }
 
     @Override
@@ -312,8 +314,8 @@ final class ModelLog {
     }
 
     @Override
-    public OptionalInt leader() {
-      return ModelLog.this.leader();
+    public boolean wasLedWithin(Duration duration) {
+      return leader.filter(head -> inTouchWith(head).contains(this)).isPresent();
     }
 
     @Override

@@ -50,6 +50,24 @@ class SlowTilesTest {
   }
 
   @Test
+  void aDiskThatWasFullAndIsNowSlowSlowsIt() {
+    troubled.disk.fillUp(0);
+    assertThat(burst(1, 2)).allMatch(seconds -> seconds < 2);
+    troubled.disk.heal();
+    site.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+    troubled.life.slowUpkeep(20 * Timeline.SECOND);
+    assertThat(burst(3, 10)).anyMatch(seconds -> seconds > 3);
+  }
+
+  @Test
+  void aDiskThatHangsStopsSlowingIt() {
+    troubled.life.slowUpkeep(100_000_000 * Timeline.SECOND);
+    assertThat(burst(1, 3)).anyMatch(seconds -> seconds > 3);
+    site.timeline.runUntil(() -> false, Duration.ofMinutes(2));
+    assertThat(burst(4, 8)).allMatch(seconds -> seconds < 2);
+  }
+
+  @Test
   void aNodeThatDiesOfItsSlowDiskNoLongerSlowsIt() {
     troubled.life.slowUpkeep(20 * Timeline.SECOND);
     long id = 1;

@@ -36,12 +36,12 @@ class SliceSourceTest {
   private final ManualClock clock = new ManualClock();
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> servers = new HashMap<>();
   private final Peers own = peers(0);
-  private boolean ownLogMoves = true;
+  private boolean ownLogIsLed = true;
   private boolean ownLogHasIt;
   private Duration transfer = Duration.ofSeconds(10);
   private int transfers;
   private final Replicas replicas = new Replicas(clock, own, () -> Optional.of(MAP));
-  private final SliceSource source = new SliceSource(clock, own, replicas, _ -> ownLogMoves);
+  private final SliceSource source = new SliceSource(clock, own, replicas, _ -> ownLogIsLed);
 
   @BeforeEach
   void serve() {
@@ -66,8 +66,16 @@ class SliceSourceTest {
   }
 
   @Test
+  void aSlowReadOfItsOwnLogIsMadeGoodByAQuickLink() {
+    own.handle(Follow.class, _ -> new CompletableFuture<>());
+    transfer = Duration.ofMillis(10);
+    assertThat(fetchFor(3)).isCompletedWithValue(SLICES);
+    assertThat(fetchFor(3)).isCompletedWithValue(SLICES);
+  }
+
+  @Test
   void aNarrowLinkIsLeftToTheLogAndTriedOnceAMinute() {
-    for (int tries = 0; tries < 20; tries++) {
+    for (int tries = 0; tries < 21; tries++) {
       assertThat(fetchFor(3)).isCompletedExceptionally();
     }
     assertThat(transfers).isEqualTo(1);
@@ -82,7 +90,7 @@ class SliceSourceTest {
   @Test
   void aNarrowLinkIsWaitedForOnceTheLogHasStopped() {
     assertThat(fetchFor(3)).isCompletedExceptionally();
-    ownLogMoves = false;
+    ownLogIsLed = false;
     assertThat(fetchFor(11)).isCompletedWithValue(SLICES);
   }
 
