@@ -6,8 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
@@ -39,8 +37,7 @@ public final class Heartbeat {
   private final Set<Integer> awaited = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final Pace pace = new Pace();
-  private Supplier<List<Report.Replica>> replicas = List::of;
-  private BooleanSupplier isOverloaded = () -> false;
+  private Optional<LocalTiles> tiles = Optional.empty();
   private boolean hasNews;
   private long sentNanos;
   private long askedEveryoneNanos;
@@ -62,10 +59,9 @@ public final class Heartbeat {
     this.askedEveryoneNanos = sentNanos;
   }
 
-  public void start(Supplier<List<Report.Replica>> localReplicas, BooleanSupplier hasOverload) {
-    isOverloaded = hasOverload;
-    replicas = localReplicas;
-    loop.every(TICK, this::tick);
+  public void start(LocalTiles local) {
+    tiles = Optional.of(local);
+    loop.every(TICK, () -> tick(local));
   }
 
   /** Calls back after each answer. */
@@ -136,8 +132,8 @@ public final class Heartbeat {
     return log.waitingFor();
   }
 
-  private void tick() {
-    behind = pace.isBehind(loop.nanoTime(), marks.lastPublished(), replicas.get());
+  private void tick(LocalTiles local) {
+    behind = pace.isBehind(loop.nanoTime(), marks.lastPublished(), local);
     if (answeredWithin(ASK_VOTERS_AFTER)) {
       if (loop.hasPassed(PERIOD, sentNanos)) {
         send(leader);
@@ -160,7 +156,11 @@ public final class Heartbeat {
     long version = mapEra == confirmedEra ? mapVersion() : 0;
     Report report =
         new Report(
-            peers.self(), version, log.waitingFor(), isOverloaded.getAsBoolean(), replicas.get());
+            peers.self(),
+            version,
+            log.waitingFor(),
+            tiles.filter(LocalTiles::isOverloaded).isPresent(),
+            tiles.map(LocalTiles::replicas).orElse(List.of()));
     Futures.listen(
         loop,
         peers.call(node, report, REPLY_LIMIT),

@@ -115,7 +115,7 @@ public final class Services {
         .loop()
         .execute(
             () -> {
-              heartbeat.start(owner.shards()::reports, owner::isOverloaded);
+              heartbeat.start(owner);
               controller.start();
             });
     recorder.start();

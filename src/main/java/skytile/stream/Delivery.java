@@ -1,5 +1,6 @@
 package skytile.stream;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -8,6 +9,9 @@ import skytile.feed.Survey;
 
 /** Takes one subscription through the decided exposures, span by span, on its executor. */
 final class Delivery {
+  private static final Duration HEARTBEAT = Duration.ofSeconds(10);
+  private static final Duration FITNESS_CHECK = Duration.ofSeconds(1);
+
   private final Survey survey;
   private final Subscription subscription;
   private final Subscriber subscriber;
@@ -26,7 +30,8 @@ final class Delivery {
 
   void begin() {
     steps.run(this::next);
-    subscription.everyHeartbeat(() -> steps.run(this::heartbeat));
+    subscription.every(HEARTBEAT, () -> steps.run(this::heartbeat));
+    subscription.every(FITNESS_CHECK, () -> steps.run(survey::requireFitToStream));
   }
 
   /** A heartbeat keeps the subscriber here, so a node that cannot serve it must send none. */

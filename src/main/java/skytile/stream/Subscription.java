@@ -10,8 +10,6 @@ import skytile.world.Scheduler;
 
 /** A stream that is open, and holds its place in the node's limits until it is closed. */
 public final class Subscription {
-  private static final Duration HEARTBEAT = Duration.ofSeconds(10);
-
   /**
    * A subscriber may take this long to come over from a failed node, and still counts as live. In
    * the replays' lane, each of that node's filters would cost a pass of its own.
@@ -71,22 +69,22 @@ public final class Subscription {
     return closed.isDone();
   }
 
-  /** Runs the task on the control thread every ten seconds, until the stream is closed. */
-  void everyHeartbeat(Runnable task) {
+  /** Runs the task on the control thread this often, until the stream is closed. */
+  void every(Duration period, Runnable task) {
     // The timer lets go of a closed stream at once, and so of its watchlist.
     AtomicReference<Runnable> held = new AtomicReference<>(task);
     Futures.whenDone(closed, () -> held.set(null));
-    beat(streams.loop(), held);
+    beat(streams.loop(), period, held);
   }
 
-  private static void beat(Scheduler loop, AtomicReference<Runnable> held) {
+  private static void beat(Scheduler loop, Duration period, AtomicReference<Runnable> held) {
     loop.schedule(
-        HEARTBEAT,
+        period,
         () -> {
           Runnable task = held.get();
           if (task != null) {
             task.run();
-            beat(loop, held);
+            beat(loop, period, held);
           }
         });
   }

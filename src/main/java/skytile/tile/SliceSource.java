@@ -66,7 +66,7 @@ final class SliceSource {
 
   /**
    * Alerts are larger still, so streams spare the link too, for the sound replicas that are
-   * furthest on. If those fall far behind, the node sends its subscribers away.
+   * furthest on. If those fall behind, the node sends its subscribers away.
    */
   void steerStreams(Collection<Replica> replicas, long furthest) {
     others.awaitLocally(
@@ -82,7 +82,7 @@ final class SliceSource {
     return ownLogWasLedWithin.test(LED_WITHIN);
   }
 
-  private boolean isSparingTheLink() {
+  boolean isSparingTheLink() {
     return !loop.hasPassed(REST, missedNanos) && ownLogIsLed();
   }
 }

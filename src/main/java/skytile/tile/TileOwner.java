@@ -4,16 +4,19 @@ import java.util.List;
 import skytile.cluster.Peers;
 import skytile.cluster.Replicas;
 import skytile.feed.Heartbeat;
+import skytile.feed.LocalTiles;
+import skytile.feed.Report;
 import skytile.feed.Survey;
 import skytile.log.ReplicatedLog;
 import skytile.store.Store;
 import skytile.world.World;
 
 /** A node's part as an owner of tiles: it keeps its replicas up with the log, whole and served. */
-public final class TileOwner {
+public final class TileOwner implements LocalTiles {
   private final Shards shards;
   private final Assignments assignments;
   private final Upkeep upkeep;
+  private final SliceSource source;
   private final List<Integer> onDisk;
   private boolean started;
 
@@ -32,7 +35,7 @@ public final class TileOwner {
         new Upkeep(world, shards, settings, heartbeat::syncThrough, heartbeat::awaitsNewLeader);
     onDisk = store.shards();
     store.stampWith(survey.decided()::lineage);
-    SliceSource source = new SliceSource(world.loop(), peers, replicas, log::wasLedWithin);
+    source = new SliceSource(world.loop(), peers, replicas, log::wasLedWithin);
     Follower follower =
         new Follower(world, survey.decided(), source, shards, settings.maxUnflushedBytes());
     Repairs repairs = new Repairs(world, survey.decided(), replicas, store, shards);
@@ -53,7 +56,17 @@ public final class TileOwner {
     upkeep.start();
   }
 
-  /** For the control thread. */
+  @Override
+  public List<Report.Replica> replicas() {
+    return shards.reports();
+  }
+
+  @Override
+  public boolean hasNarrowLink() {
+    return source.isSparingTheLink();
+  }
+
+  @Override
   public boolean isOverloaded() {
     return upkeep.isOverloaded();
   }

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
+import skytile.feed.FixedTiles;
 import skytile.feed.Heartbeat;
 import skytile.feed.Report;
 import skytile.ledger.Marks;
@@ -30,7 +31,7 @@ class HeartbeatTest {
     List<Peers> nodes = MEMBERS.stream().map(member -> node(member.id())).toList();
     Heartbeat heartbeat =
         new Heartbeat(life, nodes.getFirst(), new ModelLog(timeline, links, List.of()).of(0, life));
-    heartbeat.start(List::of, () -> false);
+    heartbeat.start(new FixedTiles(List.of(), false, false));
     life.every(Duration.ofMillis(100), heartbeat::reportSoon);
     timeline.runUntil(() -> false, Duration.ofSeconds(1));
     assertThat(heartbeat.marks().lastSaved()).isEqualTo(1);
