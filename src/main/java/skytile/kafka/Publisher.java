@@ -37,7 +37,7 @@ public final class Publisher {
   private final Streams streams;
   private final Progress progress;
 
-  /** Each subscription queues one step at a time, and a heartbeat every ten seconds. */
+  /** Each subscription queues one step at a time, a check every second, and its heartbeats. */
   private final BlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
 
   public Publisher(KafkaSettings settings, Peers peers, Survey survey, Streams streams) {

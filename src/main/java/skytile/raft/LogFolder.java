@@ -48,6 +48,7 @@ final class LogFolder {
   private static final String OWNER = "voter";
   private static final String SNAPSHOT = "snapshot";
   private static final String TERM_AND_VOTE = "raft-meta";
+  private static final String NEXT_TERM_AND_VOTE = TERM_AND_VOTE + ".tmp";
   private static final String VOTERS = "raft-meta.conf";
   private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,15})$");
 
@@ -124,10 +125,16 @@ final class LogFolder {
       write(base);
     }
     Disk ratis = new FolderDisk(segments);
+    ratis.delete(NEXT_TERM_AND_VOTE); // so a write from the last session can no longer land
     ratis.write(VOTERS, base.conf());
     String termAndVote = "term=" + entry.term() + "\nvotedFor=" + settings.self().id() + "\n";
     ratis.write(TERM_AND_VOTE, termAndVote.getBytes(UTF_8));
     return base;
+  }
+
+  /** Ratis writes a new file, and then renames it, or deletes it after a failure. */
+  boolean isWritingTerm() {
+    return Files.exists(segments.resolve(NEXT_TERM_AND_VOTE));
   }
 
   void record(long starts, Position floor) {

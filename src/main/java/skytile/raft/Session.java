@@ -234,14 +234,11 @@ final class Session {
   }
 
   /**
-   * Called once a second, since Ratis may fail to record a term and carry on. It writes under this
-   * lock, so a write that is only slow is waited for: on such a disk, a restart takes minutes.
+   * Called once a second, since Ratis may fail to record a term and carry on. A write that is only
+   * slow is waited for: on such a disk, a restart takes minutes.
    */
   void checkTerm() throws IOException {
-    boolean unwritten;
-    synchronized (division) {
-      unwritten = log().loadMetadata().getTerm() < term();
-    }
+    boolean unwritten = log().loadMetadata().getTerm() < term() && !parts.folder().isWritingTerm();
     unwrittenTermChecks = unwritten ? unwrittenTermChecks + 1 : 0;
     if (unwrittenTermChecks > MAX_UNWRITTEN_TERM_CHECKS) {
       end("the term cannot be written");

@@ -314,14 +314,18 @@ class LeadTest {
       assertThat(leader.laggards(2 << 20)).isEmpty();
       assertThat(leader.laggards(12 << 20)).containsExactly(slow);
       assertThat(voters.node(slow).log().wasLedWithin(Duration.ofSeconds(15))).isTrue();
+      voters.lose(call -> call.to() == slow);
+      voters.await("no leader", () -> !voters.node(slow).log().wasLedWithin(Duration.ofSeconds(1)));
     }
   }
 
   /**
    * A full pipe in the place of the term's new file blocks its writer, and later fails its sync.
    */
-  @Test
-  void aTermThatIsSlowToBeWrittenIsWaitedForAndOneThatFailsRestartsTheLog() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTermThatIsSlowToBeWrittenIsWaitedForAndOneThatFailsRestartsTheLog(boolean isCandidate)
+      throws Exception {
     try (Voters voters = new Voters(root, 3)) {
       voters.assertNothingLost(0, 1, 2);
       int leader = voters.leader().id();
@@ -334,6 +338,8 @@ class LeadTest {
       try (RandomAccessFile full = new RandomAccessFile(pipe.toFile(), "rw")) {
         byte[] capacity = new byte[64 << 10];
         full.write(capacity);
+        voters.lose(
+            call -> call.kind().equals("Vote") && call.from() == others[isCandidate ? 1 : 0]);
         voters.stop(leader);
         voters.await("a new term", () -> session.term() > term);
         Voters.rest(Duration.ofSeconds(13));
@@ -343,6 +349,7 @@ class LeadTest {
       }
       assertThat(endedWhileWriting).isFalse();
       voters.await("the restart", session.ending()::isDone);
+      voters.lose(_ -> false);
       voters.start(others[1]);
       voters.assertNothingLost(others);
     }

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.stream.Selection;
@@ -70,6 +72,25 @@ class SparedLinkTest {
     save(4);
     site.timeline.runUntil(() -> !ends.isEmpty(), Duration.ofSeconds(8));
     assertThat(ends).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 10", "true, 2"})
+  void aStreamIsCutSoonAfterItsNodeCountsAsBehind(boolean hasMissed, long lagSeconds) {
+    if (hasMissed) {
+      missAFetch();
+    }
+    rest(1);
+    subscribeTo(2, 3);
+    rest(1);
+    follower.life.slowDisk(100_000_000 * Timeline.SECOND);
+    save(Telescope.oneMebibyte(2));
+    long saved = site.timeline.now();
+    site.timeline.runUntil(() -> !ends.isEmpty(), Duration.ofSeconds(30));
+
+    assertThat(ends).singleElement().asString().contains("fallen behind");
+    assertThat((site.timeline.now() - saved) / Timeline.SECOND)
+        .isBetween(lagSeconds, lagSeconds + 1);
   }
 
   private void missAFetch() {
