@@ -63,16 +63,36 @@ A node sends an upload to the leader again when the connection breaks. The secon
 its way, so a request got 425 and was saved. The model that found it proposed to look for the first copy among those in flight. That leaves a copy
 which is still in the network, so instead any 425 or 429 becomes a 503 once a second copy has been sent.
 
-## What is still open
+## The tiles fall behind too
 
-[Run 10](fault-tests.md#run-10-every-voter-counts) left two cases, and neither is fixed.
+[Run 10](fault-tests.md#run-10-every-voter-counts) had waits of 95 and 96 s: five voters, two dead, and a third whose log had kept up on a slow
+disk while its tiles had not. Replicas stop at three times `flush-mib` of unflushed data, and the log, which the brake kept busy, left the
+flushes too little of the disk.
 
-- **A slow node's tiles fall behind although its log keeps up.** With five voters, two dead and a burst, some tiles had only that replica
-  left, and alerts waited 96 s. The leader already hears each replica's position, so the brake could count those too. The danger is that a
-  node under repair, or one slow node of a hundred, would then slow every burst.
-- **At 5 Mbit/s the brake lets go.** Our guess is that replies queue for over 5 s, so the voter counts as silent. The same rate on loopback, without
-  delay or loss, did not show it. Judging a voter by whether its log has advanced lately would not depend on heartbeats. With three voters this
-  case could break the minute as the contract states it, and no leader has been killed in it.
+| option | verdict |
+| --- | --- |
+| Count a replica's lag, which the leader already hears | Not built. The signal comes when memory is already full, so catching up would still go at the disk's pace. A repair would slow every burst too |
+| Let the last replica of a tile pass the bound on memory | Not built. It slows no burst, but the lag has no bound, so neither would the memory |
+| **A node says when it holds twice `flush-mib`** | Chosen. The tiles then have a third of their room left, and never lag. One slow node of a hundred fills up 33 times as slowly as one of three |
 
-Smaller gaps: the warning about a lagging voter starts its count again whenever the lag dips, so it may come never or for every upload. No test
-covers the 429 that becomes a 503, or that a newcomer to the voters does not count.
+Our first rig on one machine, a loop device capped at 20 operations and 2 MiB a second, did not show the fault at all: its log was
+slower than the real one's, so the tiles kept up. With `flush-mib=16` it did. One run each, with the leader killed for 90 s after 55 exposures:
+
+| code | the kill came after | worst wait |
+| --- | --- | --- |
+| `8a04998` | 180 s | 97.6 s |
+| with the signal | 314 s | 21.5 s |
+
+A disk whose flushes fail, or hang for two minutes, does not count, since no pace would help it. We had forgotten the hang; a review found it.
+
+## A slow write taken for a failed one
+
+A trial of that change on separate machines kept the tiles current, and **failed all the same, with a wait of 108 s**. The slow voter took over 10 s to
+sync its new term. Ratis may fail to write a term and carry on, so we restart the log when the term stays unwritten for 10 s. The restart, which reads and
+syncs every segment, had not ended 200 s later, and no leader could be elected without it. We did not learn which of its steps took so long.
+
+Our first fix looked at the term under Ratis's server lock, which a writer holds. That is true of a voter. A candidate writes under
+another lock, and a review saw the new test fail in 16 runs of 31. The check now asks whether Ratis's temporary file is there, and the test forces
+each role. A merge also gives way to an election between its steps now, and a restart no longer syncs each sound segment twice.
+
+At 5 Mbit/s the brake let go for other reasons, which have [their own entry](narrow-links.md).

@@ -1,0 +1,60 @@
+# A voter behind a narrow link
+
+## The problem
+
+In [run 10](fault-tests.md#run-10-every-voter-counts) a follower at 5 Mbit/s fell 335 MiB behind. We guessed that its replies queued and
+[the brake](brake.md) let go. That was true, and the smaller part. Its samples showed that its log had gained 20 MiB in 250 s, on a link that
+carries 150.
+
+A rate limit alone on loopback had shown nothing. So we joined two network namespaces by a small program that adds the delay of 200 to 300 ms
+and the 5% loss too, has a queue of 0.5 to 5 s, and counts bytes by port. `Soak` sends a burst, and the leader is killed for 100 s just after a
+crowded exposure of 15 to 18 MiB. At `8a04998` the waits were 138 and 116 s, and ended only because the dead leader came back.
+
+## Four causes, each hidden by the one before
+
+| cause | how we knew | change |
+| --- | --- | --- |
+| The tiles asked both other voters for the slices that their own log lacked: up to 25 MB from each, given up after 30 s and asked again | Half the link or more went to the peer port, even with no leader | The others get 3 s. After a miss, the tiles wait for their own log for a minute |
+| Heartbeats waited in the kernel behind 4 MiB of entries | Eleven exposures passed in a few seconds, while the voter's log was moving | Bulky requests have a connection of their own |
+| A lost packet on a full link still gave silences of over 5 s | The same, with a deep queue | A voter whose replies were slow counts for 30 s |
+| The node's streams fetched alerts from other replicas, 32 windows from each of two | Logging each bulky reply. The log got 0.1 MiB in 9 s | Its streams wait for its own replicas, and are cut once those are 2 s behind |
+
+A crowded exposure also waits until the voter lacks under 2 MiB, and not 8. That takes 6 MiB, or about 11 s, off the catching up.
+
+## What did not work
+
+- **A longer silence for a voter that was far behind at its last reply.** The brake keeps a voter just at that limit, so half the time it was not.
+  The time that a reply takes is the better sign, and a sound voter never gives it, so its death slows a burst for only 5 s.
+- **"Wait for the own log while it has moved in the last minute."** A review showed that this waits a minute for a log that has stopped. And the
+  log does not move while a new leader catches it up, which is when the link matters most. It now needs only to have heard a leader.
+- **Streams that wait for any local replica.** With a full disk they waited for ever, where another node could have answered.
+- **Leaving the rule for "behind" at 10 s.** With its link spared, the node kept up better, and so kept its subscribers. At 10 Mbit/s one
+  lost about 35 s there and then met the election, for a wait of 63 s.
+
+## What we chose not to build
+
+- **Acknowledge only once published, while a voter is slow.** That would keep the promise's words on any link. But no alert would come sooner,
+  and the wait that we report would shrink for nothing.
+- **Voters that always follow their own log.** It is simpler, but a slow disk would then delay tiles that the network could have served at once.
+
+## Where it ends
+
+Waits at the slowest subscriber, on that rig. Each is one run, and their queues differ.
+
+| link | `8a04998` | as the changes came | `6b2aa6f` |
+| --- | --- | --- | --- |
+| 5 Mbit/s | 138, 116 s | 48 to 112 s, in the ten runs that we let finish | **72 s** |
+| 10 Mbit/s | not run | 48, 63 s | 32, 44, **64 s** |
+
+The voter now catches up at about the link's rate, and that is the limit. It must take the last exposure whole before anything is committed:
+18 MiB need 30 s at 5 Mbit/s with nothing else on the link. So the manual says that the minute needs about 10 Mbit/s.
+[Run 11](fault-tests.md) has the figures from separate machines.
+
+Still open:
+
+- After the election, a subscriber may land on the narrow node, whose tiles are then current, and trickle until its client moves. We take that to be most of the 29 s that followed the election in the 64 s run.
+  A shorter first allowance after a cut would save about 10 s.
+- Any fetch that fails counts as a narrow link, also one that met a pause or a dead leader. For a minute the node then depends on its own log, even
+  if that hears heartbeats and cannot write, and on its own replicas, even if their reads hang.
+- Each minute's new try of the other voters cost about 12 MiB of the link in one run, most likely since the kernel sends what it holds after a call is cancelled.
+- A node fetches the tiles that it does not hold over the link whatever its width, so five voters are spared less than three.
