@@ -298,6 +298,55 @@ one for the lag "to count again" covers that case. Five faults were planted in `
 | A voter counts only while all are in touch | fails |
 | A newcomer that is not yet a voter counts | **passes**, and so does `VoterChangeTest`. That exception is new, and neither guards it |
 
+## Run 11: the brake follows the tiles
+
+At `c648207` the leader also slows uploads for a node whose disk cannot take its tiles, and a narrow link is left to the log. A model that wrote
+none of the code repeated three of run 10's clusters, once, with the same seeds, timetables, load and limits, on
+[run 8's rig](#run-8-skipping-and-the-brake). It added two of three voters on 2-core machines. In those, one follower's link has 200 to 300 ms of
+delay and 5% loss, the telescope queues 29 exposures, and the leader is killed for 100 s just after the 20th, which is crowded.
+
+**Both clusters of five voters broke the minute again, and by more.** So did the one at 5 Mbit/s, which is below what the promise asks of a link.
+Every answer on all five was right, and nothing was lost: 878 exposures under 12 faults, and 402,000 look-ups. No time was excused as an
+outage, and no node stopped by itself. The run ended there.
+
+| cluster | voters | exposures | no leader, s | in run 10 | longest upload, s | in run 10 | worst wait, s | in run 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Slow disk and a burst, a follower dead before it | 5 | 249 | 33.2 | 29.8 | 35.7 | 31.2 | **109.4** | **95.2** |
+| Slow disk and a burst, a follower dead 465 s into it | 5 | 251 | 31.3 | 38.5 | 36.0 | 39.9 | **116.8** | **96.3** |
+| Slow disk and a burst | 3 | 241 | 20.6 | 29.1 | 22.1 | 33.2 | 23.6 | 30.8 |
+| A link of 10 Mbit/s and a burst | 3 | 79 | 20.2 | | 21.3 | | 26.6 | |
+| A link of 5 Mbit/s and a burst | 3 | 58 | 50.8 | | 52.6 | | **61.4** | |
+
+**With five voters, alerts still waited for the dead leader's return.** Seven and twelve exposures waited over 60 s. Times are from the kill:
+
+| | follower dead before the burst | dead 465 s into it |
+| --- | --- | --- |
+| A new leader stands | 33 s | 31 s |
+| Exposure 223, saved just before the kill, is published | 108 s | 36 s |
+| The leader logs `exposures past N wait: no replica can answer` | 63 and 95 s, for 222 | 69 s, for 224 |
+| The killed leader is let in | 105 s | 101 s |
+| Subscribers have exposure 223 | 107 to 110 s | 112 to 117 s |
+| Exposures saved while publishing stood or crawled | 23 | 22 |
+| The slow node's shards that are catching up at the end, of 39 | 15 | 7 |
+
+- **The brake acted, and the slow node's tiles still fell behind.** The bursts took 738 and 716 s, where they had taken about 550. For three
+  minutes the median upload took 5.5 s, which is about the longest hold. At the end of those, the slow node cut its streams with `this node has
+  fallen behind the others`. Its log was never over 20 MiB behind.
+- **The new leader seems not to have braked.** It saved an exposure every 3 s, and first logged `uploads are slowed` after the old one was back.
+  Neither the logs nor the samples show each shard's position or the unflushed bytes, so they do not say why the slow replicas stood still.
+  No shard was logged as copied.
+- **A published exposure was not delivered for 76 s,** in the second cluster. So some replica of every shard had applied it, and yet no
+  subscriber got it until the old leader was back. We did not find out whether the streams were waiting for later exposures, or for the slow disk.
+- **Three voters kept the minute, at nearly twice the cost.** The burst took 1,192 s, where it had taken 636, and after its first two minutes
+  nearly every upload had the longest hold. All 64 tiles were healthy at the end, where none had been. Replays with a cone, a watchlist and a
+  region had run 10's bytes.
+- **The brake now holds behind a narrow link.** The follower's greatest lag was 20 MiB at 10 Mbit/s and 21 MiB at 5, where run 10 had 335. The first
+  20 exposures took 56 and 120 s. From acknowledgment to publication took at most 22.1 and 64.6 s. Streams follow decisions, so they can be a
+  little ahead of that mark. At 5 Mbit/s one exposure missed the minute, and 51 of its 61 s had no leader.
+- **Left out of run 10:** its seven clusters without a burst, its second seed of a burst on a slow disk, and its link of 20 Mbit/s. So this code
+  has not met power cuts, partitions, pauses, damaged or full disks, moved clocks, replaced voters or Kafka on separate machines.
+- **Not tried:** what run 10 did not try.
+
 ## On one machine
 
 | check | result |
