@@ -307,7 +307,7 @@ delay and 5% loss, the telescope queues 29 exposures, and the leader is killed f
 
 **Both clusters of five voters broke the minute again, and by more.** So did the one at 5 Mbit/s, which is below what the promise asks of a link.
 Every answer on all five was right, and nothing was lost: 878 exposures under 12 faults, and 402,000 look-ups. No time was excused as an
-outage, and no node stopped by itself. The run ended there.
+outage, and no node stopped by itself. [A second stage](#the-second-stage) followed, on the same code.
 
 | cluster | voters | exposures | no leader, s | in run 10 | longest upload, s | in run 10 | worst wait, s | in run 10 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -343,9 +343,63 @@ outage, and no node stopped by itself. The run ended there.
 - **The brake now holds behind a narrow link.** The follower's greatest lag was 20 MiB at 10 Mbit/s and 21 MiB at 5, where run 10 had 335. The first
   20 exposures took 56 and 120 s. From acknowledgment to publication took at most 22.1 and 64.6 s. Streams follow decisions, so they can be a
   little ahead of that mark. At 5 Mbit/s one exposure missed the minute, and 51 of its 61 s had no leader.
-- **Left out of run 10:** its seven clusters without a burst, its second seed of a burst on a slow disk, and its link of 20 Mbit/s. So this code
-  has not met power cuts, partitions, pauses, damaged or full disks, moved clocks, replaced voters or Kafka on separate machines.
-- **Not tried:** what run 10 did not try.
+
+### The second stage
+
+A model that wrote none of the code repeated six more of run 10's clusters, once, with the same seeds, timetables, load and limits.
+**All six kept every promise:** 1,394 exposures under 130 faults, 389,000 look-ups, and 54.1 million alerts in Kafka. No time was excused as an
+outage, and no node stopped by itself.
+
+| cluster | voters | exposures | no leader, s | in run 10 | longest upload, s | in run 10 | worst wait, s | in run 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Mixed faults, partitions, a destroyed machine, Kafka | 5 | 269 | 15.3 | 34.6 | 14.5 | 20.0 | 13.4 | 26.0 |
+| The same kinds | 3 | 268 | 14.4 | 13.1 | 12.1 | 12.4 | 17.2 | 20.3 |
+| Damaged and full disks, clocks, Kafka | 3 | 239 | 10.1 | 10.1 | 7.9 | 9.0 | 16.4 | 6.3 |
+| Voters replaced | 3 | 232 | 11.6 | 11.0 | 8.3 | 8.2 | 2.1 | 2.7 |
+| Slow disk | 5 | 192 | 34.5 | 28.3 | 39.5 | 28.8 | 20.3 | 29.2 |
+| Slow link and a burst | 3 | 194 | 11.5 | 20.4 | 17.7 | 20.8 | 32.8 | 26.2 |
+
+- **The brake's cost shows behind the slow link.** At 5 Mbit/s, 24 exposures took 134 s, where they had taken 11. So that cluster took 194 exposures
+  in the time of 256. At 20 Mbit/s, the 39 before the kill took 62 s, where they had taken 108.
+- All 321 replays that were answered under faults were right, and the replays with a cone, a watchlist and a region had run 10's bytes. The destroyed
+  machines were away for 120 s.
+- **Left out of run 10, in both stages:** three voters with a slow disk and no burst, five voters that are replaced, and the second seed of a burst
+  on a slow disk. **Not tried:** what run 10 did not try.
+
+### Why five voters wait
+
+The cluster with a follower dead before the burst ran once more, for diagnosis only; its verdict above stands. It failed alike, with a wait of
+103.4 s and every answer right. On the slow machine we sampled the disk's counters, the threads and, through a read-only Java agent, each replica's
+position. Times are from the start; the leader was killed at 774 s, and the load stopped at 888 s.
+
+| time, s | decided | the slow node's replicas | unflushed, MiB | tasks that wait for a worker | workers that wait for the disk |
+| --- | --- | --- | --- | --- | --- |
+| 252 | 78 | 78 | 149 | 0 | 1 of 132 samples, from 95 to 260 s |
+| 492 | 138 | 138 | 191 | 0, with peaks over 200 | 83 of 160, from 300 to 500 s |
+| 572 | 162 | 139 | 164 | 122 | 196 of 196, from 520 to 765 s |
+| 772 | 222 | 149 | 58 | 79 | |
+| 862 | 223 | 150 | 16 | 14 | 76 of 76, from 770 to 865 s |
+| 892 | 253 | 151 | 24 | 0 | |
+| 920 | 254 | 254 | | 0 | |
+
+**The replicas lagged, because cold reads of light curves took all four workers.** Slices are cut and appended by the same pool, in the same queue.
+From 502 s until the kill the replicas gained ten exposures, and so were 73 behind. Six shards had no other live replica, and were unavailable
+until the old leader returned. Within 30 s of the queue's draining the replicas had gained 103 exposures, on the same slow disk.
+
+- **The workers were in `pread`,** under `lightCurves` and `lightCurveBytes`, in 132 of 136 stacks. The disk gave 7 to 9 reads a second, of 0.7 to 1.1 s
+  each, beside 1.5 to 1.7 MiB a second of writes. Scrubs and merges read too. The log's scrub was resting in every dump after 520 s.
+- **The page cache was cold, with 12 GiB free.** It stayed between 313 and 522 MiB, while the data grew to 1.2 GiB. These virtual machines run a
+  kernel thread (DAMON) that drops file pages which have been idle for about a minute; we read its settings on another machine of this run. A machine
+  that keeps its cache might pass, but one whose histories outgrow its memory would meet the same.
+- **The brake cannot see it.** Unflushed bytes peaked at 206 MiB, under the 288 at which replicas stop. Once they starved, the figure fell below the 192
+  at which a node asks for the brake. That probably explains why the new leader did not brake.
+- **Not known:** whether anybody still waited for the queued reads. `Shards.read` names no deadline, and the replicas were too far behind for new
+  exposures. Two of our own commands added reads on the slow machine from 640 to 825 s, which is after the stall began.
+
+**What the sixth promise says of these.** It asks for a reachable majority of each tile's replicas. With two of five nodes dead, 17 or 19 of the 64
+shards have one replica of three, so both clusters of five are outside it, whatever the slow node does. They still fail `Soak`'s limit. **At
+5 Mbit/s the promise as first given is broken.** Two of each tile's three replicas were connected and had never restarted, and it names no least speed
+for a link; that condition is our own. About 7% of the parted streams' alerts took over 60 s.
 
 ## On one machine
 
