@@ -32,7 +32,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FOLDER",
       showDefaultValue = Visibility.NEVER,
-      description = "The folder of the backup or the export.")
+      description = "The backup's folder, or for export the one to write.")
   Path folder = Path.of("");
 
   /** Returns what to tell the user. */

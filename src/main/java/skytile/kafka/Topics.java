@@ -131,6 +131,8 @@ final class Topics implements AutoCloseable {
                 Map.of(
                     TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
                     inSync,
+                    TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
+                    "false",
                     TopicConfig.CLEANUP_POLICY_CONFIG,
                     TopicConfig.CLEANUP_POLICY_COMPACT,
                     TopicConfig.SEGMENT_BYTES_CONFIG,
@@ -140,6 +142,8 @@ final class Topics implements AutoCloseable {
                 Map.of(
                     TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
                     inSync,
+                    TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
+                    "false",
                     // Brokers that compact by default would keep only each object's last alert.
                     TopicConfig.CLEANUP_POLICY_CONFIG,
                     TopicConfig.CLEANUP_POLICY_DELETE,

@@ -9,14 +9,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An operator's broker that compacts topics by default, and allows transactions of a minute. */
+/**
+ * An operator's broker that compacts topics and elects out-of-sync leaders by default, and allows
+ * transactions of a minute.
+ */
 class BrokerSettingsTest {
   private static final String MINUTE = "60000";
 
@@ -27,7 +29,14 @@ class BrokerSettingsTest {
   static void start() throws Exception {
     broker =
         new StaleBroker(
-            dir, Map.of("log.cleanup.policy", "compact", "transaction.max.timeout.ms", MINUTE));
+            dir,
+            Map.of(
+                "log.cleanup.policy",
+                "compact",
+                "unclean.leader.election.enable",
+                "true",
+                "transaction.max.timeout.ms",
+                MINUTE));
   }
 
   @AfterAll
@@ -41,10 +50,16 @@ class BrokerSettingsTest {
     try (Transactions transactions = new Transactions(settings, new Progress(settings.topics()));
         Admin admin = settings.admin()) {
       transactions.begin();
-      ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "kept");
-      Config config = admin.describeConfigs(List.of(topic)).all().get().values().iterator().next();
-      assertThat(config.get("cleanup.policy").value()).isEqualTo("delete");
+      assertThat(setting(admin, "kept", "cleanup.policy")).isEqualTo("delete");
+      for (String topic : List.of("kept", Positions.TOPIC)) {
+        assertThat(setting(admin, topic, "unclean.leader.election.enable")).isEqualTo("false");
+      }
     }
+  }
+
+  private static String setting(Admin admin, String name, String key) throws Exception {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    return admin.describeConfigs(List.of(topic)).all().get().get(topic).get(key).value();
   }
 
   @Test
