@@ -73,7 +73,7 @@ flushes too little of the disk.
 | --- | --- |
 | Count a replica's lag, which the leader already hears | Not built. The signal comes when memory is already full, so catching up would still go at the disk's pace. A repair would slow every burst too |
 | Let the last replica of a tile pass the bound on memory | Not built. It slows no burst, but the lag has no bound, so neither would the memory |
-| **A node says when it holds twice `flush-mib`** | Chosen. The tiles then have a third of their room left, and never lag. One slow node of a hundred fills up 33 times as slowly as one of three |
+| **A node says when it holds twice `flush-mib`** | Chosen. The tiles then have a third of their room left. One slow node of a hundred fills up 33 times as slowly as one of three |
 
 Our first rig on one machine, a loop device capped at 20 operations and 2 MiB a second, did not show the fault at all: its log was
 slower than the real one's, so the tiles kept up. With `flush-mib=16` it did. One run each, with the leader killed for 90 s after 55 exposures:

@@ -48,7 +48,7 @@ Waits at the slowest subscriber, on that rig. Each is one run, and their queues 
 
 The voter now catches up at about the link's rate, and that is the limit. It must take the last exposure whole before anything is committed:
 18 MiB need 30 s at 5 Mbit/s with nothing else on the link. So the manual says that the minute needs about 10 Mbit/s.
-[Run 11](fault-tests.md) has the figures from separate machines.
+On separate machines, [run 11](fault-tests.md#run-11-the-brake-follows-the-tiles) gave 26.6 s at 10 Mbit/s, and **61.4 s** at 5.
 
 Still open:
 
@@ -58,3 +58,20 @@ Still open:
   if that hears heartbeats and cannot write, and on its own replicas, even if their reads hang.
 - Each minute's new try of the other voters cost about 12 MiB of the link in one run, most likely since the kernel sends what it holds after a call is cancelled.
 - A node fetches the tiles that it does not hold over the link whatever its width, so five voters are spared less than three.
+
+## What it costs a sound cluster
+
+`8a04998` and `c648207` ran `./skytile bench` in turn on 20 cores of a machine at a load of 11 to 34, with seeds 95 to 100. The old code went first in three
+pairs and the new in three. Every run passed its check. Figures are each run's median or total.
+
+| | `8a04998` | `c648207` |
+| --- | --- | --- |
+| ordinary, wait, ms | 78, 71, 79, 82, 92, 88 | 95, 65, 105, 96, 85, 87 |
+| ordinary, upload, ms | 37, 27, 36, 43, 46, 42 | 42, 35, 42, 50, 43, 51 |
+| crowded, wait, s | 0.51, 0.42, 0.60 | 0.62, 0.42, 0.55 |
+| crowded, upload, s | 0.13, 0.10, 0.14 | 0.15, 0.12, 0.16 |
+| backlog, s | 2.31, 2.16, 2.58, 2.77, 2.34, 2.62 | 2.62, 2.43, 3.56, 2.74, 2.35, 2.51 |
+| sustained, thousands a second | 645, 728, 625, 598, 639, 630 | 601, 847, 530, 638, 647, 621 |
+
+The waits and rates differ by no more than the load explains. Uploads were slower in eight pairs of nine, by about a sixth, which may be real. We have
+not traced it; the second connection is the change on that path.
