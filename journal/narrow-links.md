@@ -52,6 +52,7 @@ On separate machines, [run 11](fault-tests.md#run-11-the-brake-follows-the-tiles
 
 Still open:
 
+- The promise names no least speed for a link, so the 61.4 s break it as written, whatever the manual says.
 - After the election, a subscriber may land on the narrow node, whose tiles are then current, and trickle until its client moves. We take that to be most of the 29 s that followed the election in the 64 s run.
   A shorter first allowance after a cut would save about 10 s.
 - Any fetch that fails counts as a narrow link, also one that met a pause or a dead leader. For a minute the node then depends on its own log, even
