@@ -2,6 +2,7 @@ package skytile.kafka;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -124,30 +125,18 @@ final class Topics implements AutoCloseable {
   }
 
   private NewTopic draft(String name, int replicas) {
-    String inSync = String.valueOf(Math.min(2, replicas));
-    return name.equals(Positions.TOPIC)
-        ? new NewTopic(name, 1, (short) replicas)
-            .configs(
-                Map.of(
-                    TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
-                    inSync,
-                    TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
-                    "false",
-                    TopicConfig.CLEANUP_POLICY_CONFIG,
-                    TopicConfig.CLEANUP_POLICY_COMPACT,
-                    TopicConfig.SEGMENT_BYTES_CONFIG,
-                    String.valueOf(POSITION_SEGMENT_BYTES)))
-        : new NewTopic(name, settings.partitions(), (short) replicas)
-            .configs(
-                Map.of(
-                    TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
-                    inSync,
-                    TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
-                    "false",
-                    // Brokers that compact by default would keep only each object's last alert.
-                    TopicConfig.CLEANUP_POLICY_CONFIG,
-                    TopicConfig.CLEANUP_POLICY_DELETE,
-                    TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
-                    String.valueOf(KafkaSettings.MAX_RECORD_BYTES)));
+    Map<String, String> configs = new HashMap<>();
+    configs.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, String.valueOf(Math.min(2, replicas)));
+    configs.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+    if (name.equals(Positions.TOPIC)) {
+      configs.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+      configs.put(TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(POSITION_SEGMENT_BYTES));
+      return new NewTopic(name, 1, (short) replicas).configs(configs);
+    }
+    // Brokers that compact by default would keep only each object's last alert.
+    configs.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
+    configs.put(
+        TopicConfig.MAX_MESSAGE_BYTES_CONFIG, String.valueOf(KafkaSettings.MAX_RECORD_BYTES));
+    return new NewTopic(name, settings.partitions(), (short) replicas).configs(configs);
   }
 }

@@ -89,16 +89,16 @@ public final class Brake {
   private void poll() {
     isPollDue = false;
     release();
-    if (isHolding()) {
+    if (isHolding()
+        && loop.hasPassed(WARN_AFTER, waiting.element().sinceNanos())
+        && loop.hasPassed(WARN_EVERY, warnedNanos)) {
       warnOf(waiting.element());
     }
   }
 
   private void warnOf(Waiter held) {
     List<Integer> nodes = stragglers.apply(held.bytes());
-    if (!nodes.isEmpty()
-        && loop.hasPassed(WARN_AFTER, held.sinceNanos())
-        && loop.hasPassed(WARN_EVERY, warnedNanos)) {
+    if (!nodes.isEmpty()) {
       warnedNanos = loop.nanoTime();
       LOG.warn("uploads are slowed, because the disks or links of nodes {} cannot keep up", nodes);
     }

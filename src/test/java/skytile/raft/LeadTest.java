@@ -265,10 +265,7 @@ class LeadTest {
       voters.assertNothingLost(0, 1, 2);
       RatisLog leader = voters.leader().log();
       int slow = voters.others(voters.leader().id())[0];
-      voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
-      for (int mib = 0; mib < 9; mib++) {
-        voters.save("missed-" + mib, 1 << 20);
-      }
+      leaveBehind(voters, slow, 9);
       voters.await("the lag to count", () -> !leader.laggards(0).isEmpty());
       voters.delayReplies(call -> Duration.ofMillis(call.to() == slow ? 3000 : 0));
       for (int tenths = 0; tenths < 35; tenths++) {
@@ -287,10 +284,7 @@ class LeadTest {
       int[] others = voters.others(voters.leader().id());
       int slow = others[0];
       voters.stop(others[1]);
-      voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
-      for (int mib = 0; mib < 9; mib++) {
-        voters.save("missed-" + mib, 1 << 20);
-      }
+      leaveBehind(voters, slow, 9);
       voters.delayReplies(call -> Duration.ofMillis(call.to() == slow ? 2500 : 0));
       Voters.rest(Duration.ofSeconds(4));
       voters.stop(slow);
@@ -306,10 +300,7 @@ class LeadTest {
       voters.assertNothingLost(0, 1, 2);
       RatisLog leader = voters.leader().log();
       int slow = voters.others(voters.leader().id())[0];
-      voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
-      for (int mib = 0; mib < 4; mib++) {
-        voters.save("missed-" + mib, 1 << 20);
-      }
+      leaveBehind(voters, slow, 4);
 
       assertThat(leader.laggards(2 << 20)).isEmpty();
       assertThat(leader.laggards(12 << 20)).containsExactly(slow);
@@ -385,6 +376,14 @@ class LeadTest {
       voters.stop(voters.leader().id());
       voters.save("under the new leader", 1);
       assertThat(voters.leader().log().laggards(0)).isEmpty();
+    }
+  }
+
+  /** It goes on answering heartbeats. */
+  private static void leaveBehind(Voters voters, int slow, int mibs) {
+    voters.lose(call -> call.to() == slow && call.kind().equals("Entries"));
+    for (int mib = 0; mib < mibs; mib++) {
+      voters.save("missed-" + mib, 1 << 20);
     }
   }
 
