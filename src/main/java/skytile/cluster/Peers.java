@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -43,12 +44,12 @@ public final class Peers {
   /** The era of a node that has yet to learn whether the log holds all that it remembers. */
   public static final int UNSURE = -1;
 
-  private record Handler(Class<?> type, Function<Object, CompletableFuture<?>> answer) {}
+  private record Handler(Class<?> type, BiFunction<Object, Asker, CompletableFuture<?>> answer) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final Duration DEFAULT_LIMIT = Duration.ofSeconds(30);
   private static final int ANY_ERA = -2;
-  private static final byte VERSION = 2;
+  private static final byte VERSION = 3;
   private static final byte ANSWERED = 0;
   private static final byte UNAVAILABLE = 1;
   private static final byte BAD_INPUT = 2;
@@ -113,8 +114,15 @@ public final class Peers {
   /** Answers a kind of request, on the thread that brings it, which the handler must not block. */
   public <R, Q extends Request<R>> void handle(
       Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    handleWhileWanted(type, (request, _) -> handler.apply(request));
+  }
+
+  /** The same, for work that may queue for so long that its asker leaves. */
+  public <R, Q extends Request<R>> void handleWhileWanted(
+      Class<Q> type, BiFunction<Q, Asker, CompletableFuture<R>> handler) {
     handlers.put(
-        type.getSimpleName(), new Handler(type, request -> handler.apply(type.cast(request))));
+        type.getSimpleName(),
+        new Handler(type, (request, asker) -> handler.apply(type.cast(request), asker)));
   }
 
   /** Answers a kind of request on the control thread. */
@@ -129,7 +137,7 @@ public final class Peers {
 
   /**
    * Fails with the handler's {@link BadInput}, or else with {@link Unavailable}. Cancelling it
-   * frees what the network holds for it.
+   * frees what the network holds for it, and tells the handler that its {@link Asker} has left.
    */
   @SuppressWarnings("unchecked") // A handler's reply has the type that its request declares.
   public <R> CompletableFuture<R> call(int node, Request<R> request, Duration limit) {
@@ -142,7 +150,7 @@ public final class Peers {
         Futures.attempt(
             () ->
                 node == self
-                    ? run(request.getClass().getSimpleName(), _ -> request)
+                    ? run(request.getClass().getSimpleName(), _ -> request, result)
                     : send(node, from, request, result));
     Futures.listen(reply, value -> result.complete((R) value), result::completeExceptionally);
     return Futures.within(loop, limit, result, () -> "node " + node + " did not answer in time");
@@ -199,13 +207,18 @@ public final class Peers {
     if (from != ANY_ERA && from != era.getAsInt()) {
       return CompletableFuture.completedFuture(refusal(outOfEra()));
     }
-    return run(name, type -> Wire.decode(type, request, headerBytes(name.length())))
-        .thenApply(
-            reply -> Wire.encode(new byte[] {ANSWERED}, REPLY_TYPES.get(handler.type()), reply))
-        .exceptionally(failure -> refusal(Futures.cause(failure)));
+    Type replyType = REPLY_TYPES.get(handler.type());
+    CompletableFuture<byte[]> wanted = new CompletableFuture<>();
+    Futures.listen(
+        run(name, type -> Wire.decode(type, request, headerBytes(name.length())), wanted)
+            .thenApply(reply -> Wire.encode(new byte[] {ANSWERED}, replyType, reply)),
+        wanted::complete,
+        failure -> wanted.complete(refusal(failure)));
+    return wanted;
   }
 
-  private CompletableFuture<Object> run(String name, Function<Class<?>, Object> request) {
+  private CompletableFuture<Object> run(
+      String name, Function<Class<?>, Object> request, CompletableFuture<?> wanted) {
     Handler handler = handlers.get(name);
     if (handler == null) {
       return CompletableFuture.failedFuture(starting());
@@ -214,7 +227,7 @@ public final class Peers {
             () ->
                 handler
                     .answer()
-                    .apply(request.apply(handler.type()))
+                    .apply(request.apply(handler.type()), wanted::isDone)
                     .<Object>thenApply(reply -> reply))
         .exceptionally(
             failure -> {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import skytile.cluster.Asker;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.exposure.DetectionCodec;
@@ -26,12 +27,13 @@ public final class TileLookups {
   private TileLookups() {}
 
   public static void serve(Peers peers, Shards shards, Executor readers) {
-    peers.handle(
+    peers.handleWhileWanted(
         ReadLightCurve.class,
-        read ->
+        (read, asker) ->
             shards.read(
-                read.shard(), read.exposureId(), readers, store -> lightCurve(store, read)));
-    peers.handle(ListObjects.class, list -> objects(shards, readers, list));
+                read.shard(), read.exposureId(), asker, readers, store -> lightCurve(store, read)));
+    peers.handleWhileWanted(
+        ListObjects.class, (list, asker) -> objects(shards, readers, list, asker));
   }
 
   private static byte[] lightCurve(ShardStore store, ReadLightCurve read) {
@@ -42,7 +44,7 @@ public final class TileLookups {
   }
 
   private static CompletableFuture<long[]> objects(
-      Shards shards, Executor readers, ListObjects list) {
+      Shards shards, Executor readers, ListObjects list, Asker asker) {
     return Futures.all(
             list.shards().stream()
                 .map(
@@ -50,6 +52,7 @@ public final class TileLookups {
                         shards.read(
                             shard,
                             list.exposureId(),
+                            asker,
                             readers,
                             store -> store.anchors(list.ranges(), list.limit())))
                 .toList())

@@ -19,6 +19,7 @@ public final class RealWorld implements AutoCloseable {
   private final Consumer<Throwable> onBug;
   private final ScheduledThreadPoolExecutor control;
   private final ExecutorService workers;
+  private final ExecutorService readers;
   private final ExecutorService lookups;
   private final ExecutorService background;
 
@@ -33,20 +34,22 @@ public final class RealWorld implements AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     control = new ScheduledThreadPoolExecutor(1, threads(prefix + "control"), new DiscardPolicy());
     control.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    // Workers also wait for the disk, so even one core needs a few.
+    // Readers wait for the disk, and so do workers in a backlog, so even one core needs a few.
     workers = pool(prefix + "worker", Math.max(4, cores));
+    readers = pool(prefix + "reader", Math.max(4, cores));
     lookups = pool(prefix + "lookup", Math.clamp(cores / 4, 2, 8));
     background = pool(prefix + "background", Math.clamp(cores / 4, 3, 6));
   }
 
   public World world() {
-    return new World(new ControlThread(), workers, lookups, background, new SecureRandom());
+    return new World(
+        new ControlThread(), workers, readers, lookups, background, new SecureRandom());
   }
 
   /** Waits for the tasks that are due, and drops all later ones. */
   @Override
   public void close() {
-    List.of(control, workers, lookups, background).forEach(ExecutorService::close);
+    List.of(control, workers, readers, lookups, background).forEach(ExecutorService::close);
   }
 
   private ExecutorService pool(String name, int size) {

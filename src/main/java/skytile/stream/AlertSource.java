@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import skytile.alert.AlertColumns;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
+import skytile.cluster.Asker;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.exposure.Ids;
@@ -24,7 +25,8 @@ import skytile.world.World;
 
 /**
  * A tile owner's side of streaming: it lists and builds its shards' alerts. A request names all
- * that it needs, so any replica gives the same alerts.
+ * that it needs, so any replica gives the same alerts. A read is dropped at its turn if its asker
+ * has left, and any others who shared it ask again.
  */
 public final class AlertSource {
   /** Lists each shard's alerts in a range of exposures, once it has applied the last of them. */
@@ -79,21 +81,26 @@ public final class AlertSource {
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
     this.shards = shards;
-    peers.handle(ListAlerts.class, this::list);
-    peers.handle(SiftAlerts.class, this::sift);
-    peers.handle(BuildAlerts.class, this::build);
-    peers.handle(FindAlert.class, this::find);
+    peers.handleWhileWanted(ListAlerts.class, this::list);
+    peers.handleWhileWanted(SiftAlerts.class, this::sift);
+    peers.handleWhileWanted(BuildAlerts.class, this::build);
+    peers.handleWhileWanted(FindAlert.class, this::find);
   }
 
-  private CompletableFuture<List<Rows>> list(ListAlerts request) {
-    return Futures.all(request.shards().stream().map(shard -> list(shard, request)).toList());
+  private CompletableFuture<List<Rows>> list(ListAlerts request, Asker asker) {
+    return Futures.all(
+        request.shards().stream().map(shard -> list(shard, request, asker)).toList());
   }
 
-  private CompletableFuture<Rows> list(int shard, ListAlerts request) {
+  private CompletableFuture<Rows> list(int shard, ListAlerts request, Asker asker) {
     Supplier<CompletableFuture<Rows>> read =
         () ->
             shards.read(
-                shard, request.last(), executor(request.live()), store -> list(store, request));
+                shard,
+                request.last(),
+                asker,
+                executor(request.live()),
+                store -> list(store, request));
     return request.live()
         ? listings.get(new Listing(shard, request.first(), request.last(), request.share()), read)
         : read.get();
@@ -122,54 +129,62 @@ public final class AlertSource {
     return new Rows(objectIds, alerts.toLongArray(), curveBytes);
   }
 
-  private CompletableFuture<List<Rows>> sift(SiftAlerts request) {
+  private CompletableFuture<List<Rows>> sift(SiftAlerts request, Asker asker) {
     return sifter
         .compile(request.conditions(), executor(request.among().live()))
         .thenCompose(
             conditions ->
                 Futures.all(
                     request.among().shards().stream()
-                        .map(shard -> sift(shard, request, conditions))
+                        .map(shard -> sift(shard, request, conditions, asker))
                         .toList()));
   }
 
-  private CompletableFuture<Rows> sift(int shard, SiftAlerts request, List<Where> conditions) {
+  private CompletableFuture<Rows> sift(
+      int shard, SiftAlerts request, List<Where> conditions, Asker asker) {
     boolean live = request.among().live();
     Executor on = executor(live);
-    return list(shard, request.among())
+    return list(shard, request.among(), asker)
         .thenComposeAsync(
             rows ->
                 Sifter.sift(
-                    rows, request.recipe(), conditions, batch -> columns(shard, batch, live), on),
+                    rows,
+                    request.recipe(),
+                    conditions,
+                    batch -> columns(shard, batch, live, asker),
+                    on),
             on);
   }
 
-  private CompletableFuture<AlertColumns> columns(int shard, Batch batch, boolean live) {
+  private CompletableFuture<AlertColumns> columns(
+      int shard, Batch batch, boolean live, Asker asker) {
     Supplier<CompletableFuture<AlertColumns>> decode =
         () ->
-            read(shard, batch, live)
+            read(shard, batch, live, asker)
                 .thenApply(
                     built -> AlertColumns.decode(built.alerts().heads(), built.alerts().size()));
     return live ? columns.get(batch, decode) : decode.get();
   }
 
-  private CompletableFuture<List<Built>> build(BuildAlerts request) {
-    return Futures.all(request.orders().stream().map(order -> build(order, request)).toList());
+  private CompletableFuture<List<Built>> build(BuildAlerts request, Asker asker) {
+    return Futures.all(
+        request.orders().stream().map(order -> build(order, request, asker)).toList());
   }
 
-  private CompletableFuture<Built> build(Order order, BuildAlerts request) {
+  private CompletableFuture<Built> build(Order order, BuildAlerts request, Asker asker) {
     Batch batch = new Batch(order.rows(), request.recipe(), request.history());
     return request.live() && !request.history()
-        ? light.get(batch, () -> read(order.shard(), batch, true))
-        : read(order.shard(), batch, request.live());
+        ? light.get(batch, () -> read(order.shard(), batch, true, asker))
+        : read(order.shard(), batch, request.live(), asker);
   }
 
-  private CompletableFuture<Built> read(int shard, Batch batch, boolean live) {
+  private CompletableFuture<Built> read(int shard, Batch batch, boolean live, Asker asker) {
     Rows rows = batch.rows();
     Recipe recipe = Recipe.of(batch.recipe());
     return shards.read(
         shard,
         rows.exposureId(rows.size() - 1),
+        asker,
         executor(live),
         store -> {
           LightCurves curves = store.lightCurves(risingStrictly(rows.objectIds()));
@@ -178,7 +193,7 @@ public final class AlertSource {
         });
   }
 
-  private CompletableFuture<Optional<Long>> find(FindAlert request) {
+  private CompletableFuture<Optional<Long>> find(FindAlert request, Asker asker) {
     long exposureId = Ids.exposureOf(request.alertId());
     return Futures.all(
             request.shards().stream()
@@ -187,6 +202,7 @@ public final class AlertSource {
                         shards.read(
                             shard,
                             exposureId,
+                            asker,
                             world.lookups(),
                             store -> objectOf(store, exposureId, Ids.keyOf(request.alertId()))))
                 .toList())
@@ -205,7 +221,7 @@ public final class AlertSource {
   }
 
   private Executor executor(boolean live) {
-    return live ? world.workers() : world.background();
+    return live ? world.readers() : world.background();
   }
 
   private static long[] risingStrictly(long[] ids) {

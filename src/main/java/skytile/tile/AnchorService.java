@@ -2,6 +2,7 @@ package skytile.tile;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import skytile.cluster.Asker;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.world.Futures;
@@ -22,21 +23,22 @@ public final class AnchorService {
   private AnchorService() {}
 
   static void serve(World world, Peers peers, Shards shards) {
-    peers.handle(
+    peers.handleWhileWanted(
         Propose.class,
-        request ->
+        (request, asker) ->
             Futures.all(
                 request.shards().stream()
-                    .map(patches -> anchors(world, shards, request.asOf(), patches))
+                    .map(patches -> anchors(world, shards, request.asOf(), patches, asker))
                     .toList()));
   }
 
   private static CompletableFuture<long[]> anchors(
-      World world, Shards shards, long asOf, Patches patches) {
+      World world, Shards shards, long asOf, Patches patches, Asker asker) {
     return shards.read(
         patches.shard(),
         asOf,
-        world.workers(),
+        asker,
+        world.readers(),
         store -> store.anchors(patches.ranges(), Integer.MAX_VALUE));
   }
 }

@@ -36,16 +36,24 @@ public final class ShardPages {
   private ShardPages() {}
 
   static void serve(World world, Peers peers, Shards shards) {
-    peers.handle(
+    peers.handleWhileWanted(
         CopyCurves.class,
-        page ->
+        (page, asker) ->
             shards.read(
-                page.shard(), page.asOf(), world.background(), store -> curves(store, page)));
-    peers.handle(
+                page.shard(),
+                page.asOf(),
+                asker,
+                world.background(),
+                store -> curves(store, page)));
+    peers.handleWhileWanted(
         CopyVisits.class,
-        page ->
+        (page, asker) ->
             shards.read(
-                page.shard(), page.asOf(), world.background(), store -> visits(store, page)));
+                page.shard(),
+                page.asOf(),
+                asker,
+                world.background(),
+                store -> visits(store, page)));
   }
 
   public static VisitPage visits(ShardStore store, CopyVisits page) {

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.cluster.Asker;
 import skytile.feed.Report;
 import skytile.store.CorruptData;
 import skytile.store.ShardStore;
@@ -40,10 +41,11 @@ public final class Shards {
 
   /**
    * Runs the reader on a shard that has applied at least this exposure, or fails as {@code
-   * Unavailable}. Any thread may call.
+   * Unavailable}. It also fails so if its asker has left by its turn, since on a slow disk the
+   * reads that nobody waits for would take minutes. Any thread may call.
    */
   public <T> CompletableFuture<T> read(
-      int shard, long exposureId, Executor on, Function<ShardStore, T> reader) {
+      int shard, long exposureId, Asker asker, Executor on, Function<ShardStore, T> reader) {
     Replica replica = replicas.get(shard);
     if (replica == null) {
       return Futures.unavailable("shard " + shard + " is not on this node");
@@ -53,7 +55,14 @@ public final class Shards {
         ready
             .map(CompletableFuture::completedFuture)
             .orElseGet(() -> Futures.on(loop, () -> await(replica, exposureId)));
-    return store.thenApplyAsync(found -> checked(replica, found, reader), on);
+    return store.thenApplyAsync(
+        found -> {
+          if (asker.hasLeft()) {
+            throw new Unavailable("a read was dropped, because the node that asked first has left");
+          }
+          return checked(replica, found, reader);
+        },
+        on);
   }
 
   /** For the control thread. */

@@ -3,20 +3,24 @@ package skytile.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoop;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.world.Futures;
 
 /** The end of a connection that replies. */
 final class Answerer extends PeerConnection {
   private static final Logger LOG = LoggerFactory.getLogger(Answerer.class);
 
   private final Function<byte[], CompletableFuture<byte[]>> handler;
-  private final Set<Long> open = new HashSet<>();
+
+  /** Each call's future ends when its caller leaves. */
+  private final Map<Long, CompletableFuture<Void>> open = new HashMap<>();
 
   Answerer(EventLoop loop, Function<byte[], CompletableFuture<byte[]>> handler) {
     super(loop);
@@ -31,24 +35,24 @@ final class Answerer extends PeerConnection {
   @Override
   public void receive(Frame.Kind kind, long call, byte[] message) {
     if (kind == Frame.Kind.REQUEST) {
-      open.add(call);
-      handOn(message, () -> handle(call, message));
+      CompletableFuture<Void> left = new CompletableFuture<>();
+      open.put(call, left);
+      handOn(message, () -> handle(call, message, left));
     } else {
-      open.remove(call);
+      Optional.ofNullable(open.remove(call)).ifPresent(left -> left.complete(null));
       inbox.drop(call);
       outbox.drop(call);
     }
   }
 
-  private void handle(long call, byte[] request) {
-    var _ =
-        CompletableFuture.completedFuture(request)
-            .thenCompose(handler)
-            .whenCompleteAsync((reply, failure) -> answer(call, reply, failure), loop);
+  private void handle(long call, byte[] request, CompletableFuture<Void> left) {
+    CompletableFuture<byte[]> handled = Futures.attempt(() -> handler.apply(request));
+    Futures.whenDone(left, () -> handled.cancel(false));
+    var _ = handled.whenCompleteAsync((reply, failure) -> answer(call, reply, failure), loop);
   }
 
   private void answer(long call, byte[] reply, @Nullable Throwable failure) {
-    if (!open.remove(call)) {
+    if (open.remove(call) == null) {
       return;
     }
     if (failure != null) {
@@ -64,6 +68,7 @@ final class Answerer extends PeerConnection {
 
   @Override
   void ended(String reason) {
+    open.values().forEach(left -> left.complete(null));
     open.clear();
     LOG.debug("a connection from another node ended: {}", reason);
   }

@@ -11,6 +11,9 @@ public interface Network {
    */
   CompletableFuture<byte[]> call(String host, int port, byte[] request);
 
-  /** Starts to answer requests. The handler does not block, and its future does not fail. */
+  /**
+   * Starts to answer requests. The handler does not block, and its future does not fail. That
+   * future is cancelled if the network learns that the caller has left.
+   */
   void serve(Function<byte[], CompletableFuture<byte[]>> handler);
 }

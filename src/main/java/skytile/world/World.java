@@ -8,7 +8,8 @@ import java.util.random.RandomGenerator;
  * thread from one seed, so logic never blocks on a future, sleeps or starts a thread.
  *
  * @param loop the clock and the control thread
- * @param workers computing and disk reads that a live exposure waits for
+ * @param workers the computing that a live exposure waits for
+ * @param readers its reads of tiles, so that a slow disk keeps no upload or append from a worker
  * @param lookups a few threads for look-ups, so that they and exposures never queue behind each
  *     other
  * @param background a few threads for what can wait: replays, flushes, merges, scrubs and copies
@@ -17,6 +18,7 @@ import java.util.random.RandomGenerator;
 public record World(
     Scheduler loop,
     Executor workers,
+    Executor readers,
     Executor lookups,
     Executor background,
     RandomGenerator random) {}

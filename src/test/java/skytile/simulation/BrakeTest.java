@@ -18,7 +18,7 @@ class BrakeTest {
 
   @BeforeEach
   void fallBehind() {
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+    site.timeline.rest(Duration.ofSeconds(20));
     site.log.hasSlowSpare = true;
   }
 
@@ -54,7 +54,7 @@ class BrakeTest {
   void exposuresThatComeMoreSlowlyThanThatDoNotWait() {
     for (int id = 1; id <= 3; id++) {
       send(id);
-      site.timeline.runUntil(() -> false, Duration.ofSeconds(6));
+      site.timeline.rest(Duration.ofSeconds(6));
     }
     assertThat(savedAfterSeconds).hasSize(3).allMatch(seconds -> seconds < 0.5);
   }
@@ -78,7 +78,7 @@ class BrakeTest {
     List<Admission> answers = sendAtOnce(10);
     site.timeline.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(4));
     site.log.hasSlowSpare = true;
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(4));
+    site.timeline.rest(Duration.ofSeconds(4));
 
     assertThat(answers).filteredOn(Admission.Saved.class::isInstance).hasSizeBetween(4, 8);
   }
@@ -97,7 +97,7 @@ class BrakeTest {
     List<Admission> answers = new ArrayList<>();
     for (long id = count; id >= 1; id--) {
       Exposure exposure = Telescope.oneMebibyte(id);
-      site.timeline.runUntil(() -> false, Duration.ofMillis(id == 1 ? 200 : 0));
+      site.timeline.rest(Duration.ofMillis(id == 1 ? 200 : 0));
       site.insist(node -> node.survey().save(exposure, exposure.id() - 1, false), answers::add);
     }
     return answers;

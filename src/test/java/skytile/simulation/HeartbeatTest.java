@@ -33,13 +33,13 @@ class HeartbeatTest {
         new Heartbeat(life, nodes.getFirst(), new ModelLog(timeline, links, List.of()).of(0, life));
     heartbeat.start(new FixedTiles(List.of(), false, false));
     life.every(Duration.ofMillis(100), heartbeat::reportSoon);
-    timeline.runUntil(() -> false, Duration.ofSeconds(1));
+    timeline.rest(Duration.ofSeconds(1));
     assertThat(heartbeat.marks().lastSaved()).isEqualTo(1);
 
     leader = -1;
-    timeline.runUntil(() -> false, Duration.ofSeconds(10));
+    timeline.rest(Duration.ofSeconds(10));
     leader = 2;
-    timeline.runUntil(() -> false, Duration.ofSeconds(1));
+    timeline.rest(Duration.ofSeconds(1));
     assertThat(heartbeat.marks().lastSaved()).isEqualTo(2);
   }
 

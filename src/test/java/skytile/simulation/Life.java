@@ -16,6 +16,7 @@ final class Life implements Scheduler {
   private long clockOffset;
   private long extraDiskNanos;
   private long extraUpkeepNanos;
+  private boolean areReadsStuck;
   private boolean paused;
   private boolean dead;
   private boolean draining;
@@ -27,7 +28,12 @@ final class Life implements Scheduler {
 
   World world() {
     return new World(
-        this, pool(2 * MILLI), pool(2 * MILLI), this::inBackground, timeline.random.split());
+        this,
+        pool(2 * MILLI),
+        this::read,
+        pool(2 * MILLI),
+        this::inBackground,
+        timeline.random.split());
   }
 
   boolean isRunning() {
@@ -57,6 +63,11 @@ final class Life implements Scheduler {
     extraUpkeepNanos = extraNanos;
   }
 
+  /** No live read of a tile ends from now on. */
+  void hangReads() {
+    areReadsStuck = true;
+  }
+
   void jumpClock(long nanos) {
     clockOffset += nanos;
   }
@@ -76,6 +87,12 @@ final class Life implements Scheduler {
     if (!dead) {
       ready.add(task);
       drainSoon();
+    }
+  }
+
+  private void read(Runnable task) {
+    if (!areReadsStuck) {
+      pool(2 * MILLI).execute(task);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -112,23 +113,35 @@ final class Links {
           server
               .life()
               .execute(
-                  () ->
-                      Futures.listen(
-                          server.handler().apply(request),
-                          bytes ->
-                              carry(
-                                  to,
-                                  from,
-                                  reset,
-                                  () -> caller.execute(() -> reply.complete(bytes))),
-                          failure ->
-                              timeline.after(
-                                  0,
-                                  () -> {
-                                    throw new AssertionError(
-                                        "a handler's future does not fail", failure);
-                                  })));
+                  () -> {
+                    CompletableFuture<byte[]> answer = server.handler().apply(request);
+                    Futures.listen(
+                        answer,
+                        bytes ->
+                            carry(
+                                to, from, reset, () -> caller.execute(() -> reply.complete(bytes))),
+                        this::expectCancelled);
+                    Futures.listen(
+                        reply,
+                        _ -> {},
+                        _ ->
+                            carry(
+                                from,
+                                to,
+                                () -> {},
+                                () -> server.life().execute(() -> answer.cancel(false))));
+                  });
         });
+  }
+
+  private void expectCancelled(Throwable failure) {
+    if (!(failure instanceof CancellationException)) {
+      timeline.after(
+          0,
+          () -> {
+            throw new AssertionError("a handler's future does not fail", failure);
+          });
+    }
   }
 
   /** A lost message is never heard of again across a cut, and otherwise breaks its connection. */

@@ -57,7 +57,7 @@ public class LostEntriesTest {
     int length = site.log.length();
     Member old = survivor.member;
     put(new Member(old.id(), old.host(), old.port(), old.zone(), false));
-    site.timeline.runUntil(() -> false, Duration.ofMinutes(1));
+    site.timeline.rest(Duration.ofMinutes(1));
     assertThat(survivorsShards()).isEmpty();
     long lost = mapOf(survivor).version();
     site.machines.stream().filter(each -> !isVoter(each)).forEach(each -> each.life.pause(true));
@@ -102,7 +102,7 @@ public class LostEntriesTest {
         leader().services.peers().call(survivor.member.id(), new Recall()),
         outcome::add,
         _ -> outcome.add(false));
-    site.timeline.runUntil(() -> false, Duration.ofMillis(100));
+    site.timeline.rest(Duration.ofMillis(100));
     survivor.life.pause(false);
     run();
     return outcome.getFirst();
@@ -160,6 +160,6 @@ public class LostEntriesTest {
   }
 
   private void run() {
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(5));
+    site.timeline.rest(Duration.ofSeconds(5));
   }
 }

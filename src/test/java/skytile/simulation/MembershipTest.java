@@ -23,7 +23,7 @@ class MembershipTest {
     Member old = site.first.members().getFirst();
     Member drained = new Member(old.id(), old.host(), old.port(), old.zone(), false);
     newcomer.life.pause(true); // No shard moves to a silent node.
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(3));
+    site.timeline.rest(Duration.ofSeconds(3));
     assertThat(ask(survey -> survey.putMember(newcomer.member))).isEqualTo(true);
     assertThat(ask(survey -> survey.putMember(drained))).isEqualTo(true);
     assertThat(ask(survey -> survey.dropMember(3)))
@@ -32,7 +32,7 @@ class MembershipTest {
             refusal -> assertThat(refusal).hasMessageContaining("2 nodes cannot hold 3 replicas"));
 
     newcomer.life.pause(false);
-    site.timeline.runUntil(() -> false, Duration.ofMinutes(1));
+    site.timeline.rest(Duration.ofMinutes(1));
     assertThat(((ClusterMap) ask(Survey::freshMap)).replicas())
         .allSatisfy(nodes -> assertThat(nodes).containsExactlyInAnyOrder(1, 2, 3));
     site.close();

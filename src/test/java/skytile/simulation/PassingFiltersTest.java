@@ -42,7 +42,7 @@ class PassingFiltersTest {
   @BeforeEach
   void observe() {
     telescope.observeUpTo(8, Timeline.SECOND);
-    site.timeline.runUntil(() -> false, Duration.ofMinutes(1));
+    site.timeline.rest(Duration.ofMinutes(1));
     Peers peers = machine.services.peers();
     peers.handle(
         SiftAlerts.class,
@@ -84,7 +84,7 @@ class PassingFiltersTest {
   void replaysThatHaveLeftDoNotPileUpWork() {
     siftingTakes = Duration.ofSeconds(1);
     comeAndGo(telescope.exposures.getFirst().id());
-    site.timeline.runUntil(() -> false, Duration.ofMinutes(5));
+    site.timeline.rest(Duration.ofMinutes(5));
     assertThat(sifts).isBetween(1, 5); // one at a time, in the four seconds that they took
   }
 
@@ -99,7 +99,7 @@ class PassingFiltersTest {
   @Test
   void aStartInABurstThatIsOverIsAReplay() {
     long first = burst(8, Duration.ofSeconds(1));
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+    site.timeline.rest(Duration.ofSeconds(20));
     comeAndGo(first);
 
     assertThat(sifts).isGreaterThan(4);
@@ -118,7 +118,7 @@ class PassingFiltersTest {
     for (long id = first; id < first + count; id++) {
       Exposure next = Exposure.blank(id, 62_000, Band.R, 1);
       site.insist(node -> node.survey().save(next, next.id() - 1, false), _ -> {});
-      site.timeline.runUntil(() -> false, gap);
+      site.timeline.rest(gap);
     }
     return first;
   }
@@ -203,7 +203,7 @@ class PassingFiltersTest {
           site.timeline.after(stayNanos, subscription::close);
         },
         taker::failed);
-    site.timeline.runUntil(() -> false, Duration.ofNanos(stayNanos));
+    site.timeline.rest(Duration.ofNanos(stayNanos));
     return taker.alertIds();
   }
 

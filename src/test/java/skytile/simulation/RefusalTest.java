@@ -76,6 +76,6 @@ class RefusalTest {
   }
 
   private void rest(long millis) {
-    site.timeline.runUntil(() -> false, Duration.ofMillis(millis));
+    site.timeline.rest(Duration.ofMillis(millis));
   }
 }

@@ -88,7 +88,7 @@ final class Simulation {
     listen();
     watchStatus();
     telescope.observeUpTo(UNDER_FAULTS, SECOND);
-    timeline.runUntil(() -> false, Duration.ofSeconds(UNDER_FAULTS));
+    timeline.rest(Duration.ofSeconds(UNDER_FAULTS));
 
     faults.healMajority();
     telescope.observeUpTo(UNDER_FAULTS + AFTERWARDS, 100 * MILLI);
@@ -181,7 +181,9 @@ final class Simulation {
               site.ask(
                   site.machines.get(node),
                   services ->
-                      services.shards().read(shard, lastId, Runnable::run, Simulation::digest),
+                      services
+                          .shards()
+                          .read(shard, lastId, () -> false, Runnable::run, Simulation::digest),
                   digest -> {
                     contents.computeIfAbsent(shard, _ -> new ArrayList<>()).add(digest);
                     if (--left[0] == 0) {

@@ -38,7 +38,7 @@ class SlowLeaderTest {
   private static List<Admission> savePastTheLeader(Site site, Exposure exposure) {
     List<Integer> leader = new ArrayList<>();
     site.insist(node -> node.survey().status(), status -> leader.add(status.leader()));
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+    site.timeline.rest(Duration.ofSeconds(20));
     site.links.narrow(leader.getFirst());
 
     List<Admission> answer = new ArrayList<>();

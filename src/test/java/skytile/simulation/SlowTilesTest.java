@@ -25,7 +25,7 @@ class SlowTilesTest {
 
   @BeforeEach
   void settle() {
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+    site.timeline.rest(Duration.ofSeconds(20));
   }
 
   @AfterEach
@@ -39,7 +39,7 @@ class SlowTilesTest {
     assertThat(burst(1, 8)).anyMatch(seconds -> seconds > 3);
 
     troubled.life.slowUpkeep(0);
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+    site.timeline.rest(Duration.ofSeconds(20));
     assertThat(burst(9, 16)).allMatch(seconds -> seconds < 2);
   }
 
@@ -54,7 +54,7 @@ class SlowTilesTest {
     troubled.disk.fillUp(0);
     assertThat(burst(1, 2)).allMatch(seconds -> seconds < 2);
     troubled.disk.heal();
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+    site.timeline.rest(Duration.ofSeconds(20));
     troubled.life.slowUpkeep(20 * Timeline.SECOND);
     assertThat(burst(3, 10)).anyMatch(seconds -> seconds > 3);
   }
@@ -63,7 +63,7 @@ class SlowTilesTest {
   void aDiskThatHangsStopsSlowingIt() {
     troubled.life.slowUpkeep(100_000_000 * Timeline.SECOND);
     assertThat(burst(1, 3)).anyMatch(seconds -> seconds > 3);
-    site.timeline.runUntil(() -> false, Duration.ofMinutes(2));
+    site.timeline.rest(Duration.ofMinutes(2));
     assertThat(burst(4, 8)).allMatch(seconds -> seconds < 2);
   }
 
@@ -75,7 +75,7 @@ class SlowTilesTest {
       assertThat(++id).isLessThan(9);
     }
     troubled.life.kill();
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(2));
+    site.timeline.rest(Duration.ofSeconds(2));
     assertThat(burst(id + 1, id + 4)).allMatch(seconds -> seconds < 2);
   }
 
@@ -96,7 +96,7 @@ class SlowTilesTest {
     site.timeline.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(8));
     assertThat(answers).containsExactly(new Admission.Saved());
     double seconds = (double) (site.timeline.now() - sent) / Timeline.SECOND;
-    site.timeline.runUntil(() -> false, Duration.ofMillis(500));
+    site.timeline.rest(Duration.ofMillis(500));
     return seconds;
   }
 }

@@ -136,7 +136,7 @@ class SparedLinkTest {
   }
 
   private void rest(int seconds) {
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(seconds));
+    site.timeline.rest(Duration.ofSeconds(seconds));
   }
 
   private final class Taker implements Subscriber {

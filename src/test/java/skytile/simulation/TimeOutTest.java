@@ -44,7 +44,7 @@ class TimeOutTest {
   }
 
   private int electOneThatAnswers(CompletableFuture<Status> answer) {
-    site.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+    site.timeline.rest(Duration.ofSeconds(20));
     int leader = site.log.leader().orElseThrow();
     site.machines.get(leader).services.peers().handle(Questions.GetStatus.class, _ -> answer);
     return leader;

@@ -59,6 +59,10 @@ final class Timeline {
     return true;
   }
 
+  void rest(Duration time) {
+    runUntil(() -> false, time);
+  }
+
   /** Differs between any two runs that did not take the same steps at the same times. */
   long trace() {
     return trace;

@@ -15,7 +15,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -73,6 +76,27 @@ class TlsNetworkTest {
         assertThat(replies.get(i).get(60, SECONDS)).isEqualTo(requests.get(i));
       }
     }
+  }
+
+  @Test
+  void aHandlerLearnsThatItsCallerHasGivenUpOrGone() throws Exception {
+    BlockingQueue<CompletableFuture<byte[]>> answers = new LinkedBlockingQueue<>();
+    serve(
+        _ -> {
+          CompletableFuture<byte[]> answer = new CompletableFuture<>();
+          answers.add(answer);
+          return answer;
+        });
+    CompletableFuture<byte[]> call = client.call(HOST, port, HELLO);
+    CompletableFuture<byte[]> givenUp = answers.take();
+    var _ = client.call(HOST, port, HELLO);
+    CompletableFuture<byte[]> gone = answers.take();
+
+    call.cancel(false);
+    assertThatThrownBy(() -> givenUp.get(60, SECONDS)).isInstanceOf(CancellationException.class);
+    assertThat(gone).isNotDone();
+    client.close();
+    assertThatThrownBy(() -> gone.get(60, SECONDS)).isInstanceOf(CancellationException.class);
   }
 
   @Test

@@ -1,0 +1,128 @@
+package skytile.tile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import skytile.alert.Recipe;
+import skytile.cluster.Charter;
+import skytile.cluster.Member;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
+import skytile.feed.Slicer;
+import skytile.lookup.TileLookups;
+import skytile.store.SegmentStore;
+import skytile.store.ShardStore;
+import skytile.stream.AlertSource;
+import skytile.stream.AlertSource.BuildAlerts;
+import skytile.stream.AlertSource.ListAlerts;
+import skytile.stream.AlertSource.SiftAlerts;
+import skytile.stream.Rows;
+import skytile.stream.Share;
+import skytile.world.ManualClock;
+import skytile.world.Network;
+import skytile.world.SimulatedDisk;
+import skytile.world.World;
+
+/** Node 0 holds one alert on its disk, and its reads wait in a queue. */
+class AbandonedReadsTest {
+  private static final long OBJECT = 77;
+  private static final List<Member> MEMBERS = List.of(new Member(0, "0", 7400, "", true));
+
+  private final ManualClock clock = new ManualClock();
+  private final SimulatedDisk disk = new SimulatedDisk(1);
+  private final Queue<Runnable> reads = new ArrayDeque<>();
+  private final Network network = new Direct();
+  private final Peers other = new Peers(1, MEMBERS, clock, network);
+  private final Peers owner = new Peers(0, MEMBERS, clock, network);
+
+  @BeforeEach
+  void serve() {
+    ShardStore store = new SegmentStore(disk).open(0);
+    Charter charter = new Charter(10, 2, 1, 1);
+    store.append(
+        List.of(
+            Slicer.cut(charter, Exposure.blank(1, 61_000, Band.R, 1), new long[] {OBJECT})
+                .getFirst()
+                .orElseThrow()),
+        1);
+    store.flush();
+    Shards shards = new Shards(clock);
+    shards.add(0).store = Optional.of(store);
+    World world =
+        new World(clock, clock, reads::add, reads::add, reads::add, new SplittableRandom(1));
+    AnchorService.serve(world, owner, shards);
+    new AlertSource(world, owner, shards);
+    TileLookups.serve(owner, shards, world.lookups());
+    ShardPages.serve(world, owner, shards);
+  }
+
+  static Stream<Arguments> requests() {
+    Rows rows = new Rows(new long[] {OBJECT}, new long[] {Ids.alertId(1, 0)}, new int[] {50});
+    List<AlertSource.Order> orders = List.of(new AlertSource.Order(0, rows));
+    ListAlerts live = new ListAlerts(List.of(0), 1, 1, Share.WHOLE, true);
+    return Stream.of(
+            new AnchorService.Propose(1, List.of(new AnchorService.Patches(0, new long[] {0, 99}))),
+            live,
+            new AlertSource.FindAlert(List.of(0), Ids.alertId(1, 0)),
+            new TileLookups.ReadLightCurve(0, 1, OBJECT),
+            new TileLookups.ListObjects(List.of(0), 1, new long[] {0, 99}, 9),
+            new ShardPages.CopyCurves(0, 1, 0, 9),
+            new ShardPages.CopyVisits(0, 1, 1, 9),
+            new ListAlerts(List.of(0), 1, 1, Share.WHOLE, false),
+            new SiftAlerts(live, Recipe.CURRENT, List.of("flux = 0")),
+            new BuildAlerts(orders, Recipe.CURRENT, true, true),
+            new BuildAlerts(orders, Recipe.CURRENT, false, true))
+        .flatMap(request -> Stream.of(true, false).map(isLocal -> Arguments.of(request, isLocal)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("requests")
+  void onlyAReadThatIsStillWantedReachesTheDisk(Request<?> request, boolean isLocal) {
+    Peers asker = isLocal ? owner : other;
+    long before = disk.readBytes();
+    asker.call(0, request).cancel(false);
+    drain();
+    assertThat(disk.readBytes()).isEqualTo(before);
+
+    CompletableFuture<?> wanted = asker.call(0, request);
+    drain();
+    assertThat(wanted).isCompleted();
+    assertThat(disk.readBytes()).isGreaterThan(before);
+  }
+
+  private void drain() {
+    assertThat(reads).isNotEmpty();
+    while (!reads.isEmpty()) {
+      reads.remove().run();
+    }
+  }
+
+  /** Leads to the last node that was made. */
+  private static final class Direct implements Network {
+    private Function<byte[], CompletableFuture<byte[]>> server;
+
+    @Override
+    public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
+      return server.apply(request);
+    }
+
+    @Override
+    public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {
+      server = handler;
+    }
+  }
+}
