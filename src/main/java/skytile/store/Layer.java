@@ -9,7 +9,7 @@ import skytile.world.Extents;
  */
 sealed interface Layer permits MemoryLayer, Run {
   /** A cursor over the objects that have a piece here. */
-  Cursor objects();
+  Cursor objects(Wanted wanted);
 
   /** Copies pieces that a cursor found, and checks them. */
   void read(Extents pieces, int[] checksums, byte[] into);

@@ -29,7 +29,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     // Newest first, so that the largest list is copied only once.
     for (Layer layer : layers.reversed()) {
       LongArrayList found = new LongArrayList();
-      Layer.Cursor cursor = layer.objects();
+      Layer.Cursor cursor = layer.objects(Wanted.ranges(ranges));
       for (int range = 0; range < ranges.length && found.size() < limit; range += 2) {
         long from = ranges[range];
         while (found.size() < limit && cursor.seek(from) && cursor.key() < ranges[range + 1]) {
@@ -59,7 +59,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   int[] lightCurveBytes(long[] objectIds) {
     int[] lengths = new int[objectIds.length];
     for (Layer layer : layers) {
-      Layer.Cursor cursor = layer.objects();
+      Layer.Cursor cursor = layer.objects(Wanted.keys(objectIds));
       for (int object = 0; object < objectIds.length && cursor.seek(objectIds[object]); object++) {
         if (cursor.key() == objectIds[object]) {
           lengths[object] = Math.addExact(lengths[object], cursor.length());
@@ -126,7 +126,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     static Pieces find(Layer layer, long[] objectIds) {
       Extents extents = new Extents(objectIds.length);
       int[] checksums = new int[objectIds.length];
-      Layer.Cursor cursor = layer.objects();
+      Layer.Cursor cursor = layer.objects(Wanted.keys(objectIds));
       for (int object = 0; object < objectIds.length && cursor.seek(objectIds[object]); object++) {
         if (cursor.key() == objectIds[object]) {
           checksums[extents.size()] = cursor.checksum();

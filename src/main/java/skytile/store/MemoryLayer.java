@@ -70,7 +70,7 @@ record MemoryLayer(LightCurves curves, List<Visit> visits, long memoryBytes) imp
   }
 
   @Override
-  public Cursor objects() {
+  public Cursor objects(Wanted wanted) {
     return new Cursor() {
       private int at;
 

@@ -47,7 +47,7 @@ final class Merge implements AutoCloseable {
   }
 
   private List<TableCursor> cursors() {
-    return inputs.stream().map(run -> run.cursor(table)).toList();
+    return inputs.stream().map(run -> run.scan(table)).toList();
   }
 
   /** Writes about this many bytes, and says whether all is now written. */

@@ -79,13 +79,18 @@ final class Run implements Layer {
     }
   }
 
-  TableCursor cursor(int table) {
-    return new TableCursor(file, roots.get(table));
+  /** A cursor for one who reads the whole table. */
+  TableCursor scan(int table) {
+    return cursor(table, Wanted.ALL);
+  }
+
+  private TableCursor cursor(int table, Wanted wanted) {
+    return new TableCursor(file, roots.get(table), wanted);
   }
 
   @Override
-  public Cursor objects() {
-    return cursor(CURVES);
+  public Cursor objects(Wanted wanted) {
+    return cursor(CURVES, wanted);
   }
 
   @Override
@@ -103,7 +108,7 @@ final class Run implements Layer {
 
   @Override
   public boolean visits(long first, long last, Predicate<Visit> taker) {
-    TableCursor cursor = cursor(VISITS);
+    TableCursor cursor = cursor(VISITS, Wanted.UNKNOWN);
     for (long next = first; next <= last && cursor.seek(next); next = cursor.key() + 1) {
       if (cursor.key() > last || !taker.test(VisitCodec.decode(cursor.key(), cursor.value()))) {
         return false;

@@ -30,7 +30,7 @@ final class Scrub {
         moveTo(run.number());
       }
       while (run.number() == runNumber) {
-        left = check(run.cursor(table), left);
+        left = check(run.scan(table), left);
         if (left <= 0) {
           return;
         }

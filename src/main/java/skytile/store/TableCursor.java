@@ -9,6 +9,7 @@ final class TableCursor implements Layer.Cursor {
 
   private final RunFile file;
   private final Block root;
+  private final LeafReader leaves;
   private Block directory = Block.EMPTY;
   private Block leaf = Block.EMPTY;
   private int inRoot;
@@ -17,9 +18,10 @@ final class TableCursor implements Layer.Cursor {
   private byte[] window = {};
   private long windowPosition;
 
-  TableCursor(RunFile file, Block root) {
+  TableCursor(RunFile file, Block root, Wanted wanted) {
     this.file = file;
     this.root = root;
+    this.leaves = new LeafReader(file, wanted);
   }
 
   @Override
@@ -41,7 +43,7 @@ final class TableCursor implements Layer.Cursor {
       inDirectory = 0;
     }
     inDirectory = directory.ceiling(key, inDirectory);
-    leaf = file.child(directory, inDirectory);
+    leaf = leaves.leaf(directory, inDirectory);
     inLeaf = 0;
     return true;
   }
@@ -76,8 +78,8 @@ final class TableCursor implements Layer.Cursor {
     long position = position();
     int length = length();
     if (position + length > windowPosition + window.length) {
-      long restOfLeaf = leaf.position(leaf.size()) - position;
-      window = file.read(position, (int) Math.max(length, Math.min(WINDOW_BYTES, restOfLeaf)));
+      long beforeLeaves = directory.position(0) - position;
+      window = file.read(position, (int) Math.max(length, Math.min(WINDOW_BYTES, beforeLeaves)));
       windowPosition = position;
     }
     int offset = (int) (position - windowPosition);

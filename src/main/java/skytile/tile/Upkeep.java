@@ -30,6 +30,11 @@ final class Upkeep {
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final Duration HUNG_AFTER = Duration.ofMinutes(2);
 
+  /** A scrub rests this many times as long as it read, or it would fill a slow disk's time. */
+  private static final int SCRUB_REST_FACTOR = 9;
+
+  private static final long MAX_SCRUB_REST_NANOS = Duration.ofMinutes(1).toNanos();
+
   private final World world;
   private final Shards shards;
   private final TileSettings settings;
@@ -40,6 +45,7 @@ final class Upkeep {
   private long flushedNanos;
   private boolean mergeMayBeDue = true;
   private int scrubTurn;
+  private volatile long scrubDueNanos;
 
   Upkeep(
       World world,
@@ -56,9 +62,9 @@ final class Upkeep {
 
   void start() {
     flushedNanos = world.loop().nanoTime();
-    long scrubBytes = settings.scrubBytesPerSecond() * TICK.toMillis() / 1000;
+    scrubDueNanos = flushedNanos;
     Chore merge = new Chore("merge", this::toMerge, this::mergeAWhile, () -> {});
-    Chore scrub = new Chore("scrub", this::toScrub, store -> store.scrub(scrubBytes), () -> {});
+    Chore scrub = new Chore("scrub", this::toScrub, this::scrubAWhile, () -> {});
     world.loop().every(TICK, () -> List.of(flush, merge, scrub).forEach(Chore::begin));
   }
 
@@ -93,7 +99,17 @@ final class Upkeep {
 
   private List<Replica> toScrub() {
     List<Replica> whole = shards.all().stream().filter(replica -> !replica.damaged).toList();
-    return whole.isEmpty() ? whole : List.of(whole.get(Math.floorMod(scrubTurn++, whole.size())));
+    return whole.isEmpty() || world.loop().nanoTime() - scrubDueNanos < 0
+        ? List.of()
+        : List.of(whole.get(Math.floorMod(scrubTurn++, whole.size())));
+  }
+
+  private void scrubAWhile(ShardStore store) {
+    long startNanos = world.loop().nanoTime();
+    store.scrub(settings.scrubBytesPerSecond() * TICK.toMillis() / 1000);
+    long endNanos = world.loop().nanoTime();
+    scrubDueNanos =
+        endNanos + Math.min(SCRUB_REST_FACTOR * (endNanos - startNanos), MAX_SCRUB_REST_NANOS);
   }
 
   /** A large merge takes long, so it goes on in the next round, after the other shards' turns. */

@@ -30,7 +30,33 @@ class StoreCostTest {
     assertThat(bytesToReadAField(2_000_000)).isLessThan(bytesToReadAField(20_000) * 11 / 10);
   }
 
-  private long bytesToReadAField(int catalog) {
+  /** A hundred leaves hold these objects. */
+  @Test
+  void aFieldsIndexTakesAFewReadsAndOneObjectsOnlyItsOwnLeaf() {
+    try (ShardStore opened = catalogOf(100_000).open(100_000)) {
+      long[] field = LongStream.range(0, 25_600).toArray();
+      long[] patches = LongStream.range(0, 2560).map(bound -> 10 * bound).toArray();
+      assertThat(readsOf(() -> opened.anchors(new long[] {0, 25_600}, Integer.MAX_VALUE)))
+          .isLessThan(7);
+      assertThat(readsOf(() -> opened.anchors(patches, Integer.MAX_VALUE))).isLessThan(7);
+      assertThat(readsOf(() -> opened.lightCurveBytes(field))).isLessThan(7);
+      assertThat(readsOf(() -> opened.lightCurves(field))).isLessThan(7);
+      assertThat(readsOf(() -> opened.scrub(17L * 25_600))).isLessThan(20);
+
+      long before = disk.readBytes();
+      assertThat(opened.lightCurves(new long[] {300, 20_000}).bytes()).hasSize(2);
+      assertThat(disk.readBytes() - before).isLessThan(3 * Block.bytesFor(256));
+    }
+  }
+
+  private long readsOf(Runnable work) {
+    long before = disk.reads();
+    work.run();
+    return disk.reads() - before;
+  }
+
+  /** Its shard has that number too. */
+  private Store catalogOf(int catalog) {
     Store store = new SegmentStore(disk);
     try (Store.Replacement replacement = store.replace(catalog)) {
       int[] ends = new int[catalog];
@@ -39,6 +65,11 @@ class StoreCostTest {
       replacement.addLightCurves(new LightCurves(ids, new byte[catalog], ends));
       replacement.commit(1).close();
     }
+    return store;
+  }
+
+  private long bytesToReadAField(int catalog) {
+    Store store = catalogOf(catalog);
     long before = disk.readBytes();
     try (ShardStore opened = store.open(catalog)) {
       long[] field = opened.anchors(new long[] {10_000, 13_000}, Integer.MAX_VALUE);

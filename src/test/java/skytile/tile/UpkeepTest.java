@@ -2,15 +2,24 @@ package skytile.tile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skytile.node.RealWorld;
 import skytile.store.SegmentStore;
 import skytile.store.ShardStore;
+import skytile.world.ManualClock;
 import skytile.world.SimulatedDisk;
 import skytile.world.World;
 
@@ -61,6 +70,38 @@ class UpkeepTest {
       awaitSynced(store, 1);
     }
     assertThat(bugs).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 480", "1, 12", "20, 2"})
+  void aScrubLeavesMostOfASlowDisksTimeToOthers(int secondsEach, int mostInTwoMinutes) {
+    ManualClock clock = new ManualClock();
+    AtomicInteger scrubs = new AtomicInteger();
+    InvocationHandler slowStore =
+        (_, method, _) -> {
+          if (method.getName().equals("scrub")) {
+            scrubs.incrementAndGet();
+            clock.advance(Duration.ofSeconds(secondsEach));
+          }
+          return method.getName().equals("merge") ? false : (Object) 0L;
+        };
+    Shards shards = new Shards(clock);
+    shards.add(0).store =
+        Optional.of(
+            (ShardStore)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {ShardStore.class}, slowStore));
+    Queue<Runnable> chores = new ArrayDeque<>();
+    World world = new World(clock, clock, clock, clock, chores::add, new SplittableRandom(1));
+    new Upkeep(
+            world, shards, new TileSettings(1 << 20, Duration.ZERO, 1 << 20), () -> 0, () -> false)
+        .start();
+
+    while (!clock.hasPassed(Duration.ofSeconds(120), 0)) {
+      Optional.ofNullable(chores.poll()).ifPresent(Runnable::run);
+      clock.advance(Duration.ofMillis(50));
+    }
+    assertThat(scrubs).hasValueBetween(mostInTwoMinutes - 1, mostInTwoMinutes);
   }
 
   private static void awaitSynced(ShardStore store, long id) throws InterruptedException {

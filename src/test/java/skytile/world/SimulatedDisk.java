@@ -24,6 +24,7 @@ public final class SimulatedDisk implements Disk {
   private long changesUntilFailure = Long.MAX_VALUE;
   private long writtenBytes;
   private long readBytes;
+  private long reads;
   private int openFiles;
   private int boot;
 
@@ -120,6 +121,11 @@ public final class SimulatedDisk implements Disk {
 
   public synchronized long readBytes() {
     return readBytes;
+  }
+
+  /** How often a reader has waited for this disk. */
+  public synchronized long reads() {
+    return reads;
   }
 
   public synchronized int openFiles() {
@@ -273,6 +279,7 @@ public final class SimulatedDisk implements Disk {
     public void read(Extents extents, byte[] into) {
       synchronized (SimulatedDisk.this) {
         checkOpen();
+        reads++;
         for (int extent = 0; extent < extents.size(); extent++) {
           failIf(extents.end(extent) > file.size, "the file ends early");
           readBytes += extents.length(extent);
