@@ -10,6 +10,9 @@ final class Contact {
   /** A link that is full and loses packets has long silences, in which a burst would run away. */
   private static final Duration SLOW_FOR = Duration.ofSeconds(30);
 
+  /** Such a silence must not cost the lead, either: the voter behind that link might win it. */
+  private static final Duration SLOWLY_IN_TOUCH = Duration.ofSeconds(15);
+
   private long heardNanos;
   private long slowUntilNanos;
   private boolean hasReplied;
@@ -32,8 +35,9 @@ final class Contact {
     return Duration.ofNanos(nowNanos - heardNanos);
   }
 
-  boolean isInTouch(long nowNanos) {
-    return silence(nowNanos).compareTo(IN_TOUCH) < 0;
+  synchronized boolean isInTouch(long nowNanos) {
+    boolean wasSlow = heardNanos - slowUntilNanos < 0;
+    return silence(nowNanos).compareTo(wasSlow ? SLOWLY_IN_TOUCH : IN_TOUCH) < 0;
   }
 
   /** Otherwise it has failed. One that was prompt until it fell silent is given up sooner. */

@@ -15,7 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
@@ -59,6 +59,7 @@ final class Replicator extends LogAppenderBase {
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
   private final Map<Long, CompletableFuture<?>> open = new HashMap<>();
   private final Contact contact = new Contact(System.nanoTime());
+  private final Packing packing = new Packing();
   private long nextIndex;
   private long calls;
   private long round;
@@ -168,7 +169,7 @@ final class Replicator extends LogAppenderBase {
       var reply = call(new Calls.Heartbeat(self(), request), BEAT_PATIENCE);
       onReply(
           reply,
-          answer -> {
+          (answer, _) -> {
             confirmedRead = Math.max(confirmedRead, read);
             session.quorum().settleReads();
             if (answer.getResult() != SUCCESS && sentIn == round) {
@@ -189,15 +190,17 @@ final class Replicator extends LogAppenderBase {
     }
     List<LogEntryProto> entries = probing ? List.of() : readFrom(first);
     long last = first - 1 + entries.size();
-    var reply = call(new Calls.Entries(self(), request(previous, entries)), ENTRIES_PATIENCE);
+    Calls.Entries call = Calls.Entries.of(self(), request(previous, entries), packing);
+    int bytes = call.bytes().length;
+    var reply = call(call, ENTRIES_PATIENCE);
     nextIndex = last + 1;
     long sentIn = round;
-    long sentNanos = System.nanoTime();
     onReply(
         reply,
-        answer -> {
+        (answer, nanos) -> {
           if (sentIn == round && answer.getResult() == SUCCESS) {
-            fitWindow(System.nanoTime() - sentNanos);
+            fitWindow(nanos);
+            packing.replied(bytes, nanos);
             matched(last);
           } else if (sentIn == round) {
             mismatch(answer);
@@ -293,14 +296,19 @@ final class Replicator extends LogAppenderBase {
     return session.parts().peers().call(node, request, patience);
   }
 
-  /** Runs the step on this thread, if the follower answers and takes this node for its leader. */
-  private void onReply(CompletableFuture<byte[]> reply, Consumer<AppendEntriesReplyProto> step) {
+  /**
+   * Runs the step on this thread, with the nanoseconds that the call took, if the follower answers
+   * and takes this node for its leader.
+   */
+  private void onReply(
+      CompletableFuture<byte[]> reply, ObjLongConsumer<AppendEntriesReplyProto> step) {
     long sentNanos = System.nanoTime();
     Futures.listen(
         reply,
         bytes -> {
           follower.updateLastRpcResponseTime();
-          contact.replied(sentNanos, System.nanoTime());
+          long nowNanos = System.nanoTime();
+          contact.replied(sentNanos, nowNanos);
           events.add(
               () -> {
                 var answer = Protos.parse(AppendEntriesReplyProto.parser(), bytes);
@@ -311,7 +319,7 @@ final class Replicator extends LogAppenderBase {
                   pause();
                 } else {
                   getLeaderState().onFollowerCommitIndex(follower, answer.getFollowerCommit());
-                  step.accept(answer);
+                  step.accept(answer, nowNanos - sentNanos);
                 }
               });
         },

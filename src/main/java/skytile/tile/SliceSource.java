@@ -21,7 +21,8 @@ import skytile.world.Scheduler;
  * Where this node's replicas get their slices: from its own log, or from another voter's if that is
  * ahead. On a narrow link, slices from others would crowd out the entries of its own log, which
  * hold the same detections and which a commit may come to need. So while that log is led, the
- * others get a short time to answer, and are left alone for a while if they miss it. The control
+ * others get a short time to answer, and are left alone for a while if they miss it. A new try
+ * costs megabytes, so that while begins again whenever the log brings something late. The control
  * thread owns this.
  */
 final class SliceSource {
@@ -36,7 +37,8 @@ final class SliceSource {
   private final Peers peers;
   private final Replicas others;
   private final Predicate<Duration> ownLogWasLedWithin;
-  private long missedNanos;
+  private long restingSinceNanos;
+  private boolean ownLogIsLate;
 
   SliceSource(
       Scheduler loop, Peers peers, Replicas others, Predicate<Duration> ownLogWasLedWithin) {
@@ -44,12 +46,14 @@ final class SliceSource {
     this.peers = peers;
     this.others = others;
     this.ownLogWasLedWithin = ownLogWasLedWithin;
-    missedNanos = loop.nanoTime() - REST.toNanos();
+    restingSinceNanos = loop.nanoTime() - REST.toNanos();
   }
 
   CompletableFuture<Followed> fetch(Follow request) {
     if (isSparingTheLink()) {
-      return peers.call(peers.self(), request, Patience.USUAL.limit());
+      CompletableFuture<Followed> own = peers.call(peers.self(), request, Patience.USUAL.limit());
+      Futures.listen(loop, own, _ -> ownLogAnswered(), _ -> ownLogIsLate = true);
+      return own;
     }
     if (!ownLogIsLed()) {
       return others.askVoter(Patience.USUAL, request);
@@ -60,8 +64,15 @@ final class SliceSource {
   }
 
   private void missed(Throwable why) {
-    missedNanos = loop.nanoTime();
-    LOG.info("for a minute, tiles follow only this node's own log: {}", why.getMessage());
+    restingSinceNanos = loop.nanoTime();
+    LOG.info("for now, tiles follow only this node's own log: {}", why.getMessage());
+  }
+
+  private void ownLogAnswered() {
+    if (ownLogIsLate) {
+      restingSinceNanos = loop.nanoTime();
+    }
+    ownLogIsLate = false;
   }
 
   /**
@@ -83,6 +94,6 @@ final class SliceSource {
   }
 
   boolean isSparingTheLink() {
-    return !loop.hasPassed(REST, missedNanos) && ownLogIsLed();
+    return !loop.hasPassed(REST, restingSinceNanos) && ownLogIsLed();
   }
 }

@@ -7,12 +7,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import skytile.log.ReplicatedLog;
 
 /** One node's state: the names of its entries. It checks that no two nodes ever differ. */
 final class Copy implements ReplicatedLog.Listener {
+  private static final int NAME_BYTES = 100;
+
   private final Map<Long, String> everywhere;
   private final NavigableMap<Long, String> names = new ConcurrentSkipListMap<>();
   private volatile long term;
@@ -22,9 +25,11 @@ final class Copy implements ReplicatedLog.Listener {
     this.everywhere = everywhere;
   }
 
+  /** Past its name it is noise, so that it is as large on the wire as in the log. */
   static byte[] entry(String name, int bytes) {
     byte[] entry = new byte[Math.max(bytes, name.length() + 1)];
-    Arrays.fill(entry, (byte) '\n');
+    new SplittableRandom(name.hashCode()).nextBytes(entry);
+    Arrays.fill(entry, 0, Math.min(entry.length, NAME_BYTES), (byte) '\n');
     System.arraycopy(name.getBytes(UTF_8), 0, entry, 0, name.length());
     return entry;
   }
@@ -65,7 +70,7 @@ final class Copy implements ReplicatedLog.Listener {
 
   @Override
   public void apply(long index, byte[] entry) {
-    String name = new String(entry, 0, Math.min(entry.length, 100), UTF_8).strip();
+    String name = new String(entry, 0, Math.min(entry.length, NAME_BYTES), UTF_8).strip();
     assertThat(names.ceilingKey(index)).as("indexes rise").isNull();
     assertThat(everywhere.computeIfAbsent(index, _ -> name)).as("entry " + index).isEqualTo(name);
     names.put(index, name);

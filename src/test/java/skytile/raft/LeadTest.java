@@ -7,7 +7,9 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -185,6 +187,30 @@ class LeadTest {
       voters.assertNothingLost(0, 1, 2);
       assertThat(IntStream.range(11, sentNanos.size()))
           .anyMatch(i -> sentNanos.get(i) - sentNanos.get(i - 11) < sync.toNanos());
+    }
+  }
+
+  @Test
+  void aSlowFollowerIsSentPackedEntriesAndAQuickOnePlain() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      int slow = voters.others(voters.leader().id())[0];
+      voters.slow(slow, 2 << 20);
+      Set<Integer> sentPlain = ConcurrentHashMap.newKeySet();
+      voters.lose(
+          call -> {
+            if (call.bytes().length > ReplicatedLog.MAX_ENTRY_BYTES / 2
+                && !call.as(Calls.Entries.class).isPacked()) {
+              sentPlain.add(call.to());
+            }
+            return false;
+          });
+
+      for (int i = 0; i < 3 || (sentPlain.isEmpty() && i < 60); i++) {
+        voters.save("bulk-" + i, ReplicatedLog.MAX_ENTRY_BYTES);
+      }
+      voters.assertNothingLost(0, 1, 2);
+      assertThat(sentPlain).isNotEmpty().doesNotContain(slow);
     }
   }
 

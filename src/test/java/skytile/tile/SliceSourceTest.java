@@ -88,6 +88,23 @@ class SliceSourceTest {
   }
 
   @Test
+  void aNarrowLinkIsNotTriedWhileTheLogKeepsBringingSlicesLate() {
+    for (int exposure = 0; exposure < 10; exposure++) {
+      ownLogHasIt = false;
+      assertThat(fetchFor(15)).isCompletedExceptionally();
+      ownLogHasIt = true;
+      assertThat(fetchFor(15)).isCompletedWithValue(SLICES);
+    }
+    assertThat(transfers).isEqualTo(1);
+
+    for (int exposure = 0; exposure < 2; exposure++) {
+      assertThat(source.isSparingTheLink()).isTrue();
+      assertThat(fetchFor(30)).isCompletedWithValue(SLICES);
+    }
+    assertThat(source.isSparingTheLink()).as("after a minute on time").isFalse();
+  }
+
+  @Test
   void aNarrowLinkIsWaitedForOnceTheLogHasStopped() {
     assertThat(fetchFor(3)).isCompletedExceptionally();
     ownLogIsLed = false;
