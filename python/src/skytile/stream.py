@@ -96,6 +96,7 @@ class Stream(Iterator[Alert]):
                         return
                 except CUTS as cut:
                     self._nodes.pass_over(cut)
+                    self._trickle.moved()
                     time.sleep(_PAUSE_AFTER_CUT_SECONDS)
                 connection.response.close()
                 connection = self._connect(self._outage)

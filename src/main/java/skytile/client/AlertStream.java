@@ -138,10 +138,11 @@ public final class AlertStream implements AutoCloseable {
 
   private void moveOn(IOException cause, int tries, long deadlineNanos)
       throws InterruptedException {
-    String what = node() + ": " + cause;
+    String what = node() + ": " + Distrust.explain(cause);
     disconnect();
     container = null;
     failures++;
+    trickle.moved();
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new Unavailable("no node serves the alert stream; the last was " + what);
     }

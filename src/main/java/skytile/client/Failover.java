@@ -6,14 +6,18 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import skytile.world.BadInput;
+import skytile.world.Futures;
 
 /**
  * Puts a request that is safe to repeat to one node after another, until one gives a final reply. A
@@ -27,6 +31,7 @@ final class Failover {
   private final HttpClient http;
   private final List<URI> nodes;
   private volatile int preferred;
+  private volatile boolean hasHadAReply;
 
   Failover(HttpClient http, List<URI> nodes) {
     this.http = http;
@@ -37,6 +42,7 @@ final class Failover {
    * Returns the first final reply, or the last other one once patience runs out.
    *
    * @param witness hears of every request's end, also of those that are abandoned
+   * @throws BadInput if no node has ever replied, and none has a certificate that is trusted
    */
   Reply ask(
       Function<URI, HttpRequest> request,
@@ -47,6 +53,7 @@ final class Failover {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
     Map<URI, CompletableFuture<?>> open = new HashMap<>();
+    Set<URI> distrusted = new HashSet<>();
     int first = preferred;
     Reply last = Reply.none(nodes.get(first), "silent for " + patience.toSeconds() + " s");
     try {
@@ -61,6 +68,12 @@ final class Failover {
         }
         open.remove(reply.node());
         witness.accept(reply);
+        if (reply.status() != 0) {
+          hasHadAReply = true;
+        } else if (!hasHadAReply && Distrust.isCauseOf(reply)) {
+          distrusted.add(reply.node());
+          BadInput.require(!distrusted.containsAll(nodes), reply.node() + ": " + reply.message());
+        }
         if (reply.isFinal()) {
           preferred = nodes.indexOf(reply.node());
           return reply;
@@ -88,8 +101,7 @@ final class Failover {
             (response, failure) ->
                 replies.add(
                     response == null
-                        ? Reply.none(
-                            node, failure.getCause() == null ? failure : failure.getCause())
+                        ? Reply.none(node, Distrust.explain(Futures.cause(failure)))
                         : new Reply(
                             node, response.statusCode(), response.headers(), response.body())));
   }

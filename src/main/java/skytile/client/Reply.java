@@ -16,9 +16,8 @@ import skytile.world.Unavailable;
 public record Reply(URI node, int status, HttpHeaders headers, byte[] body) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  static Reply none(URI node, Object cause) {
-    return new Reply(
-        node, 0, HttpHeaders.of(Map.of(), (_, _) -> true), cause.toString().getBytes(UTF_8));
+  static Reply none(URI node, String cause) {
+    return new Reply(node, 0, HttpHeaders.of(Map.of(), (_, _) -> true), cause.getBytes(UTF_8));
   }
 
   /** Whether asking again, or asking another node, would be pointless. */

@@ -7,34 +7,46 @@ import java.time.Duration;
  * its subscribers, and it is never silent. So waits inside an exposure add up, and waits between
  * exposures, which show that the stream keeps up, count against them.
  *
- * <p>A long replay, or the reader's own narrow link, looks the same and is no better elsewhere. So
- * each move doubles the allowance, until the stream has kept up again.
+ * <p>After a failure the stream is late already, and its next node is whichever answers first. So
+ * that node is on trial, with a third of the allowance, until the stream has caught up there. A
+ * long replay, or the reader's own narrow link, looks the same and is no better elsewhere. So each
+ * move doubles the next trial.
  */
 final class Trickle {
-  private final long leastAllowanceNanos;
+  private final long usualNanos;
+  private long trialNanos;
   private long allowanceNanos;
   private long waitedNanos;
 
   Trickle(Duration allowance) {
-    leastAllowanceNanos = allowance.toNanos();
-    allowanceNanos = leastAllowanceNanos;
+    usualNanos = allowance.toNanos();
+    caughtUp();
   }
 
   void waited(long nanos, boolean insideAnExposure) {
-    waitedNanos += insideAnExposure ? nanos : -nanos;
-    if (waitedNanos < 0) {
-      waitedNanos = 0;
-      allowanceNanos = leastAllowanceNanos;
+    if (insideAnExposure) {
+      waitedNanos += nanos;
+    } else if (nanos < waitedNanos) {
+      waitedNanos -= nanos;
+    } else if (waitedNanos > 0) {
+      caughtUp();
     }
   }
 
-  /** If so, the count begins again. */
   boolean callsForAMove() {
-    if (waitedNanos <= allowanceNanos) {
-      return false;
-    }
+    return waitedNanos > allowanceNanos;
+  }
+
+  /** The connection is gone, for this reason or another. */
+  void moved() {
+    trialNanos *= callsForAMove() ? 2 : 1;
+    allowanceNanos = trialNanos;
     waitedNanos = 0;
-    allowanceNanos *= 2;
-    return true;
+  }
+
+  private void caughtUp() {
+    allowanceNanos = usualNanos;
+    trialNanos = usualNanos / 3;
+    waitedNanos = 0;
   }
 }

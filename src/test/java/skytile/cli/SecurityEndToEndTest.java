@@ -34,6 +34,7 @@ import skytile.security.NodeIdentity;
 import skytile.security.Tls;
 import skytile.settings.Settings;
 import skytile.transport.TlsNetwork;
+import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /** Who is let in, tried on a real node that serves HTTPS. */
@@ -81,6 +82,14 @@ class SecurityEndToEndTest {
     assertThat(said + Files.readString(cluster.local().node(0).logFile()))
         .doesNotContain(
             Stream.of(old, fresh, admin).map(each -> each.token().orElseThrow()).toList());
+  }
+
+  @Test
+  void aClientThatDoesNotTrustTheCertificateIsToldWhatToGive() {
+    Endpoints all = cluster.endpoints();
+    assertThatThrownBy(() -> save(new Endpoints(all.nodes(), all.token(), Optional.empty()), 9))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContainingAll("certificate is not trusted", "--ca");
   }
 
   @Test

@@ -257,12 +257,28 @@ class ClientTest {
       trickle.waited(1, true);
       if (trickle.callsForAMove()) {
         moves.add(time);
+        trickle.moved();
       }
     }
-    assertThat(moves).containsExactly(16, 47, 108);
-    trickle.waited(30, false);
+    assertThat(moves).containsExactly(16, 27, 48, 89);
+    trickle.waited(40, false);
     trickle.waited(16, true);
     assertThat(trickle.callsForAMove()).isTrue();
+  }
+
+  @Test
+  void aNodeIsOnTrialAfterACutUntilTheStreamHasCaughtUpThere() {
+    Trickle trickle = new Trickle(Duration.ofNanos(15));
+    trickle.moved();
+    trickle.waited(30, false);
+    trickle.waited(5, true);
+    assertThat(trickle.callsForAMove()).isFalse();
+    trickle.waited(1, true);
+    assertThat(trickle.callsForAMove()).isTrue();
+
+    trickle.waited(6, false);
+    trickle.waited(15, true);
+    assertThat(trickle.callsForAMove()).isFalse();
   }
 
   @Test
