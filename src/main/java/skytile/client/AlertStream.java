@@ -40,6 +40,7 @@ public final class AlertStream implements AutoCloseable {
   private final Bookmark position;
   private final Ends ends = new Ends();
   private final Trickle trickle;
+  private final Distrust distrust;
   private int failures;
   private @Nullable Container container;
   private volatile @Nullable WatchedInput body;
@@ -48,6 +49,7 @@ public final class AlertStream implements AutoCloseable {
   AlertStream(HttpClient http, List<URI> nodes, Subscription subscription) {
     this.http = http;
     this.nodes = nodes;
+    this.distrust = new Distrust(nodes);
     this.subscription = subscription;
     this.position = new Bookmark(subscription);
     this.trickle = new Trickle(subscription.silence());
@@ -56,7 +58,7 @@ public final class AlertStream implements AutoCloseable {
   /**
    * Waits for the next event. Empty once the stream has reached its {@code until}, or is closed.
    *
-   * @throws BadInput if a node refuses the subscription
+   * @throws BadInput if a node refuses the subscription, or none is trusted
    * @throws Unavailable if no node has served it for the subscription's patience
    */
   public Optional<StreamEvent> next() throws InterruptedException {
@@ -138,11 +140,12 @@ public final class AlertStream implements AutoCloseable {
 
   private void moveOn(IOException cause, int tries, long deadlineNanos)
       throws InterruptedException {
-    String what = node() + ": " + Distrust.explain(cause);
+    String what = node() + ": " + distrust.failed(node(), cause);
     disconnect();
     container = null;
     failures++;
     trickle.moved();
+    distrust.requireANodeToTrust();
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new Unavailable("no node serves the alert stream; the last was " + what);
     }
@@ -171,6 +174,7 @@ public final class AlertStream implements AutoCloseable {
     HttpResponse<InputStream> response = awaitHead(request.build());
     WatchedInput input = new WatchedInput(response.body(), subscription.silence());
     body = input;
+    distrust.replied();
     if (response.statusCode() != 200) {
       Reply reply =
           new Reply(node(), response.statusCode(), response.headers(), input.readAllBytes());

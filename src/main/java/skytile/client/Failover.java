@@ -6,17 +6,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import skytile.world.BadInput;
 import skytile.world.Futures;
 
 /**
@@ -30,19 +27,19 @@ final class Failover {
 
   private final HttpClient http;
   private final List<URI> nodes;
+  private final Distrust distrust;
   private volatile int preferred;
-  private volatile boolean hasHadAReply;
 
   Failover(HttpClient http, List<URI> nodes) {
     this.http = http;
     this.nodes = nodes;
+    this.distrust = new Distrust(nodes);
   }
 
   /**
    * Returns the first final reply, or the last other one once patience runs out.
    *
    * @param witness hears of every request's end, also of those that are abandoned
-   * @throws BadInput if no node has ever replied, and none has a certificate that is trusted
    */
   Reply ask(
       Function<URI, HttpRequest> request,
@@ -53,7 +50,6 @@ final class Failover {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
     Map<URI, CompletableFuture<?>> open = new HashMap<>();
-    Set<URI> distrusted = new HashSet<>();
     int first = preferred;
     Reply last = Reply.none(nodes.get(first), "silent for " + patience.toSeconds() + " s");
     try {
@@ -69,11 +65,9 @@ final class Failover {
         open.remove(reply.node());
         witness.accept(reply);
         if (reply.status() != 0) {
-          hasHadAReply = true;
-        } else if (!hasHadAReply && Distrust.isCauseOf(reply)) {
-          distrusted.add(reply.node());
-          BadInput.require(!distrusted.containsAll(nodes), reply.node() + ": " + reply.message());
+          distrust.replied();
         }
+        distrust.requireANodeToTrust();
         if (reply.isFinal()) {
           preferred = nodes.indexOf(reply.node());
           return reply;
@@ -101,7 +95,7 @@ final class Failover {
             (response, failure) ->
                 replies.add(
                     response == null
-                        ? Reply.none(node, Distrust.explain(Futures.cause(failure)))
+                        ? Reply.none(node, distrust.failed(node, Futures.cause(failure)))
                         : new Reply(
                             node, response.statusCode(), response.headers(), response.body())));
   }

@@ -62,7 +62,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public void start(Listener listener) {
-    Packing.load();
     Feed feed = new Feed(listener, this::stopNode);
     Keeper keeper = new Keeper(new Parts(settings, peers, folder, highWater, feed), inquiry);
     Thread thread = Thread.ofPlatform().name("log-keeper").daemon().unstarted(() -> keep(keeper));

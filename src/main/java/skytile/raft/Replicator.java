@@ -337,6 +337,7 @@ final class Replicator extends LogAppenderBase {
             events.add(
                 () -> {
                   if (sentIn == round && call.isCompletedExceptionally()) {
+                    packing.failed();
                     pause();
                   }
                   open.remove(number);

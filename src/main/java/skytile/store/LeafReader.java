@@ -21,7 +21,9 @@ final class LeafReader {
     this.wanted = wanted;
   }
 
-  /** Checks only this leaf, so that damage in another fails no read that can do without it. */
+  /**
+   * Checks only this leaf, so that a flipped bit in another fails no read that can do without it.
+   */
   Block leaf(Block directory, int entry) {
     long position = directory.position(entry);
     while (next < held.size() && held.position(next) < position) {

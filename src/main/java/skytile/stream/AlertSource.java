@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import skytile.alert.AlertColumns;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
@@ -25,8 +25,7 @@ import skytile.world.World;
 
 /**
  * A tile owner's side of streaming: it lists and builds its shards' alerts. A request names all
- * that it needs, so any replica gives the same alerts. A read is dropped at its turn if its asker
- * has left, and any others who shared it ask again.
+ * that it needs, so any replica gives the same alerts.
  */
 public final class AlertSource {
   /** Lists each shard's alerts in a range of exposures, once it has applied the last of them. */
@@ -93,17 +92,18 @@ public final class AlertSource {
   }
 
   private CompletableFuture<Rows> list(int shard, ListAlerts request, Asker asker) {
-    Supplier<CompletableFuture<Rows>> read =
-        () ->
+    Function<Asker, CompletableFuture<Rows>> read =
+        askers ->
             shards.read(
                 shard,
                 request.last(),
-                asker,
+                askers,
                 executor(request.live()),
                 store -> list(store, request));
     return request.live()
-        ? listings.get(new Listing(shard, request.first(), request.last(), request.share()), read)
-        : read.get();
+        ? listings.get(
+            new Listing(shard, request.first(), request.last(), request.share()), asker, read)
+        : read.apply(asker);
   }
 
   private static Rows list(ShardStore store, ListAlerts request) {
@@ -158,12 +158,12 @@ public final class AlertSource {
 
   private CompletableFuture<AlertColumns> columns(
       int shard, Batch batch, boolean live, Asker asker) {
-    Supplier<CompletableFuture<AlertColumns>> decode =
-        () ->
-            read(shard, batch, live, asker)
+    Function<Asker, CompletableFuture<AlertColumns>> decode =
+        askers ->
+            read(shard, batch, live, askers)
                 .thenApply(
                     built -> AlertColumns.decode(built.alerts().heads(), built.alerts().size()));
-    return live ? columns.get(batch, decode) : decode.get();
+    return live ? columns.get(batch, asker, decode) : decode.apply(asker);
   }
 
   private CompletableFuture<List<Built>> build(BuildAlerts request, Asker asker) {
@@ -174,7 +174,7 @@ public final class AlertSource {
   private CompletableFuture<Built> build(Order order, BuildAlerts request, Asker asker) {
     Batch batch = new Batch(order.rows(), request.recipe(), request.history());
     return request.live() && !request.history()
-        ? light.get(batch, () -> read(order.shard(), batch, true, asker))
+        ? light.get(batch, asker, askers -> read(order.shard(), batch, true, askers))
         : read(order.shard(), batch, request.live(), asker);
   }
 

@@ -1,14 +1,18 @@
 package skytile.stream;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import skytile.cluster.Asker;
 import skytile.world.Futures;
 
 /**
@@ -18,6 +22,8 @@ import skytile.world.Futures;
  * may use it.
  */
 final class SharedCache<K, V> {
+  private static final Asker STAYS = () -> false;
+
   private final LongSupplier maxWeight;
   private final ToLongFunction<V> weigh;
   private final Consumer<V> free;
@@ -36,9 +42,16 @@ final class SharedCache<K, V> {
     private final CompletableFuture<V> value = new CompletableFuture<>();
     private @Nullable V loaded;
     private int holders;
+    private final List<Asker> askers = new ArrayList<>();
 
     CompletableFuture<V> value() {
       return value;
+    }
+
+    private boolean haveAllLeft() {
+      synchronized (SharedCache.this) {
+        return askers.stream().allMatch(Asker::hasLeft);
+      }
     }
 
     void release() {
@@ -50,21 +63,29 @@ final class SharedCache<K, V> {
   }
 
   Lease lease(K key, Supplier<CompletableFuture<V>> load) {
+    return lease(key, STAYS, _ -> load.get());
+  }
+
+  private Lease lease(K key, Asker asker, Function<Asker, CompletableFuture<V>> load) {
     Lease entry;
     synchronized (this) {
       Optional<Lease> present = leaseIfPresent(key);
-      if (present.isPresent()) {
-        return present.get();
+      entry = present.orElseGet(Lease::new);
+      if (entry.loaded == null) {
+        entry.askers.add(asker);
       }
-      entry = new Lease();
+      if (present.isPresent()) {
+        return entry;
+      }
       entry.holders = 1;
       entries.put(key, entry);
     }
     Futures.listen(
-        Futures.attempt(load),
+        Futures.attempt(() -> load.apply(entry::haveAllLeft)),
         value -> {
           synchronized (this) {
             entry.loaded = value;
+            entry.askers.clear();
             weight += weigh.applyAsLong(value);
             evict();
           }
@@ -89,7 +110,12 @@ final class SharedCache<K, V> {
 
   /** For values that need no freeing, or to load one ahead of its use. */
   CompletableFuture<V> get(K key, Supplier<CompletableFuture<V>> load) {
-    Lease lease = lease(key, load);
+    return get(key, STAYS, _ -> load.get());
+  }
+
+  /** The same, for a load that may be dropped. Its asker has left once all who share it have. */
+  CompletableFuture<V> get(K key, Asker asker, Function<Asker, CompletableFuture<V>> load) {
+    Lease lease = lease(key, asker, load);
     lease.release();
     return lease.value;
   }

@@ -58,7 +58,7 @@ public final class Shards {
     return store.thenApplyAsync(
         found -> {
           if (asker.hasLeft()) {
-            throw new Unavailable("a read was dropped, because the node that asked first has left");
+            throw new Unavailable("a read was dropped, because its asker had left");
           }
           return checked(replica, found, reader);
         },

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -29,6 +30,7 @@ final class SliceSource {
   private static final Logger LOG = LoggerFactory.getLogger(SliceSource.class);
   private static final Patience BRIEF = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(3));
   private static final Duration REST = Duration.ofMinutes(1);
+  private static final Duration LATE = Duration.ofSeconds(1);
 
   /** Longer than an election, after which the log needs the link most. */
   private static final Duration LED_WITHIN = Duration.ofSeconds(15);
@@ -38,7 +40,7 @@ final class SliceSource {
   private final Replicas others;
   private final Predicate<Duration> ownLogWasLedWithin;
   private long restingSinceNanos;
-  private boolean ownLogIsLate;
+  private OptionalLong refusedSinceNanos = OptionalLong.empty();
 
   SliceSource(
       Scheduler loop, Peers peers, Replicas others, Predicate<Duration> ownLogWasLedWithin) {
@@ -52,7 +54,7 @@ final class SliceSource {
   CompletableFuture<Followed> fetch(Follow request) {
     if (isSparingTheLink()) {
       CompletableFuture<Followed> own = peers.call(peers.self(), request, Patience.USUAL.limit());
-      Futures.listen(loop, own, _ -> ownLogAnswered(), _ -> ownLogIsLate = true);
+      Futures.listen(loop, own, _ -> ownLogAnswered(), _ -> ownLogRefused());
       return own;
     }
     if (!ownLogIsLed()) {
@@ -69,10 +71,14 @@ final class SliceSource {
   }
 
   private void ownLogAnswered() {
-    if (ownLogIsLate) {
+    if (refusedSinceNanos.isPresent() && loop.hasPassed(LATE, refusedSinceNanos.getAsLong())) {
       restingSinceNanos = loop.nanoTime();
     }
-    ownLogIsLate = false;
+    refusedSinceNanos = OptionalLong.empty();
+  }
+
+  private void ownLogRefused() {
+    refusedSinceNanos = OptionalLong.of(refusedSinceNanos.orElse(loop.nanoTime()));
   }
 
   /**

@@ -18,15 +18,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.Outcome;
+import skytile.client.Subscription;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.security.Authority;
@@ -87,9 +90,14 @@ class SecurityEndToEndTest {
   @Test
   void aClientThatDoesNotTrustTheCertificateIsToldWhatToGive() {
     Endpoints all = cluster.endpoints();
-    assertThatThrownBy(() -> save(new Endpoints(all.nodes(), all.token(), Optional.empty()), 9))
-        .isInstanceOf(BadInput.class)
-        .hasMessageContainingAll("certificate is not trusted", "--ca");
+    try (Client client = new Client(new Endpoints(all.nodes(), all.token(), Optional.empty()));
+        AlertStream stream = client.alerts(Subscription.live())) {
+      for (ThrowingCallable request : List.<ThrowingCallable>of(client::status, stream::next)) {
+        assertThatThrownBy(request)
+            .isInstanceOf(BadInput.class)
+            .hasMessageContainingAll("is not trusted", "--ca");
+      }
+    }
   }
 
   @Test

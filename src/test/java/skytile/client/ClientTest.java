@@ -216,32 +216,40 @@ class ClientTest {
 
   @Test
   void aStreamLeavesANodeThatTricklesAndGoesOnFromItsLastAlert() throws Exception {
-    byte[] whole =
-        FakeNode.container(
-            FakeNode.EITHER, LongStream.range(0, 100).mapToObj(i -> alert(FIRST + i)).toList(), 1);
-    HttpHandler trickling =
-        exchange -> {
-          FakeNode.begin(exchange, 200, Map.of(), new byte[0]);
-          for (int at = 0; at < whole.length; at += 20) {
-            exchange.getResponseBody().write(whole, at, Math.min(20, whole.length - at));
-            exchange.getResponseBody().flush();
-            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
-          }
-        };
-    cluster(trickling, FakeNode.answering(200, Map.of(), stream(progress(7))));
-    Subscription hasty =
-        new Subscription(
-            Map.of("from", "7", "until", "7"),
-            Optional.empty(),
-            0,
-            Duration.ofSeconds(2),
-            PATIENCE);
-
-    try (AlertStream stream = client.alerts(hasty)) {
+    cluster(trickling(), FakeNode.answering(200, Map.of(), stream(progress(7))));
+    try (AlertStream stream = client.alerts(ofExposureSeven(Duration.ofSeconds(2)))) {
       List<StreamEvent.Alert> got = stream.nextAlerts();
       assertThat(got).hasSizeLessThan(50);
       assertThat(nodes.get(1).queries.getFirst()).contains("after=" + got.getLast().alertId());
     }
+  }
+
+  /** The trickle lasts about ten seconds, which the usual allowance would bear. */
+  @Test
+  void afterAFailureItLeavesSooner() throws Exception {
+    cluster(json(503, "{}"), trickling(), FakeNode.answering(200, Map.of(), stream(progress(7))));
+    try (AlertStream stream = client.alerts(ofExposureSeven(Duration.ofSeconds(15)))) {
+      assertThat(stream.nextAlerts()).hasSizeBetween(1, 90);
+    }
+  }
+
+  private static Subscription ofExposureSeven(Duration silence) {
+    return new Subscription(
+        Map.of("from", "7", "until", "7"), Optional.empty(), 0, silence, PATIENCE);
+  }
+
+  private static HttpHandler trickling() throws IOException {
+    byte[] whole =
+        FakeNode.container(
+            FakeNode.EITHER, LongStream.range(0, 100).mapToObj(i -> alert(FIRST + i)).toList(), 1);
+    return exchange -> {
+      FakeNode.begin(exchange, 200, Map.of(), new byte[0]);
+      for (int at = 0; at < whole.length; at += 20) {
+        exchange.getResponseBody().write(whole, at, Math.min(20, whole.length - at));
+        exchange.getResponseBody().flush();
+        LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+      }
+    };
   }
 
   @Test

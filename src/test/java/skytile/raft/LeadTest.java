@@ -206,7 +206,7 @@ class LeadTest {
             return false;
           });
 
-      for (int i = 0; i < 3 || (sentPlain.isEmpty() && i < 60); i++) {
+      for (int i = 0; i < 12 || (sentPlain.isEmpty() && i < 60); i++) {
         voters.save("bulk-" + i, ReplicatedLog.MAX_ENTRY_BYTES);
       }
       voters.assertNothingLost(0, 1, 2);

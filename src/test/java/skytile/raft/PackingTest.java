@@ -31,18 +31,22 @@ class PackingTest {
   }
 
   @Test
-  void onlyAQuickReplyToBulkEndsItAndAnySlowOneBringsItBack() {
+  void onlyAQuickReplyToBulkEndsItAndASlowOneOrNoneBringsItBack() {
     long quick = Duration.ofMillis(20).toNanos();
     Packing packing = new Packing();
     assertThat(packing.isWorthIt(1000)).isFalse();
     packing.replied(1000, quick);
     assertThat(packing.isWorthIt(MIB)).isTrue();
 
-    packing.replied(MIB, quick);
+    packing.replied(MIB / 8, quick);
     packing.replied(1000, quick);
     assertThat(packing.isWorthIt(MIB)).isFalse();
 
     packing.replied(1000, Duration.ofSeconds(1).toNanos());
+    assertThat(packing.isWorthIt(MIB)).isTrue();
+
+    packing.replied(MIB, quick);
+    packing.failed();
     assertThat(packing.isWorthIt(MIB)).isTrue();
   }
 }

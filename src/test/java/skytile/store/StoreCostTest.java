@@ -45,7 +45,9 @@ class StoreCostTest {
 
       long before = disk.readBytes();
       assertThat(opened.lightCurves(new long[] {300, 20_000}).bytes()).hasSize(2);
-      assertThat(disk.readBytes() - before).isLessThan(3 * Block.bytesFor(256));
+      assertThat(disk.readBytes() - before).isLessThan(3L * Block.bytesFor(256));
+      assertThat(opened.anchors(new long[] {300, 301, 20_000, 20_001}, 9)).hasSize(2);
+      assertThat(disk.readBytes() - before).isLessThan(6L * Block.bytesFor(256));
     }
   }
 

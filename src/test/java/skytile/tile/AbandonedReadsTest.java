@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -40,6 +41,7 @@ import skytile.world.World;
 /** Node 0 holds one alert on its disk, and its reads wait in a queue. */
 class AbandonedReadsTest {
   private static final long OBJECT = 77;
+  private static final ListAlerts LIVE = new ListAlerts(List.of(0), 1, 1, Share.WHOLE, true);
   private static final List<Member> MEMBERS = List.of(new Member(0, "0", 7400, "", true));
 
   private final ManualClock clock = new ManualClock();
@@ -73,17 +75,16 @@ class AbandonedReadsTest {
   static Stream<Arguments> requests() {
     Rows rows = new Rows(new long[] {OBJECT}, new long[] {Ids.alertId(1, 0)}, new int[] {50});
     List<AlertSource.Order> orders = List.of(new AlertSource.Order(0, rows));
-    ListAlerts live = new ListAlerts(List.of(0), 1, 1, Share.WHOLE, true);
     return Stream.of(
             new AnchorService.Propose(1, List.of(new AnchorService.Patches(0, new long[] {0, 99}))),
-            live,
+            LIVE,
             new AlertSource.FindAlert(List.of(0), Ids.alertId(1, 0)),
             new TileLookups.ReadLightCurve(0, 1, OBJECT),
             new TileLookups.ListObjects(List.of(0), 1, new long[] {0, 99}, 9),
             new ShardPages.CopyCurves(0, 1, 0, 9),
             new ShardPages.CopyVisits(0, 1, 1, 9),
             new ListAlerts(List.of(0), 1, 1, Share.WHOLE, false),
-            new SiftAlerts(live, Recipe.CURRENT, List.of("flux = 0")),
+            new SiftAlerts(LIVE, Recipe.CURRENT, List.of("flux = 0")),
             new BuildAlerts(orders, Recipe.CURRENT, true, true),
             new BuildAlerts(orders, Recipe.CURRENT, false, true))
         .flatMap(request -> Stream.of(true, false).map(isLocal -> Arguments.of(request, isLocal)));
@@ -102,6 +103,26 @@ class AbandonedReadsTest {
     drain();
     assertThat(wanted).isCompleted();
     assertThat(disk.readBytes()).isGreaterThan(before);
+  }
+
+  @ParameterizedTest
+  @MethodSource("requests")
+  void oneWhoStaysIsAnsweredThoughAnotherAskedFirstAndLeft(Request<?> request, boolean isLocal) {
+    CompletableFuture<?> first = (isLocal ? owner : other).call(0, request);
+    CompletableFuture<?> second = other.call(0, request);
+    first.cancel(false);
+    drain();
+    assertThat(second).isCompleted();
+  }
+
+  @Test
+  void aSiftStopsAfterItsListingIfItsAskerHasLeftByThen() {
+    var _ = owner.call(0, LIVE);
+    drain();
+    long before = disk.readBytes();
+    other.call(0, new SiftAlerts(LIVE, Recipe.CURRENT, List.of("flux = 0"))).cancel(false);
+    drain();
+    assertThat(disk.readBytes()).isEqualTo(before);
   }
 
   private void drain() {

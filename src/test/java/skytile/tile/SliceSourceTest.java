@@ -99,9 +99,13 @@ class SliceSourceTest {
 
     for (int exposure = 0; exposure < 2; exposure++) {
       assertThat(source.isSparingTheLink()).isTrue();
+      ownLogHasIt = false;
+      assertThat(fetchFor(0)).isCompletedExceptionally();
+      clock.advance(Duration.ofMillis(900));
+      ownLogHasIt = true;
       assertThat(fetchFor(30)).isCompletedWithValue(SLICES);
     }
-    assertThat(source.isSparingTheLink()).as("after a minute on time").isFalse();
+    assertThat(source.isSparingTheLink()).as("after a minute nearly on time").isFalse();
   }
 
   @Test

@@ -73,8 +73,8 @@ class UpkeepTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 480", "1, 12", "20, 2"})
-  void aScrubLeavesMostOfASlowDisksTimeToOthers(int secondsEach, int mostInTwoMinutes) {
+  @CsvSource({"0, 479", "1, 12", "20, 2"})
+  void aScrubLeavesMostOfASlowDisksTimeToOthers(int secondsEach, int inTwoMinutes) {
     ManualClock clock = new ManualClock();
     AtomicInteger scrubs = new AtomicInteger();
     InvocationHandler slowStore =
@@ -101,7 +101,7 @@ class UpkeepTest {
       Optional.ofNullable(chores.poll()).ifPresent(Runnable::run);
       clock.advance(Duration.ofMillis(50));
     }
-    assertThat(scrubs).hasValueBetween(mostInTwoMinutes - 1, mostInTwoMinutes);
+    assertThat(scrubs).hasValue(inTwoMinutes);
   }
 
   private static void awaitSynced(ShardStore store, long id) throws InterruptedException {
