@@ -36,6 +36,8 @@ public final class Replicas {
         new Patience(Duration.ofSeconds(2), Duration.ofSeconds(30));
   }
 
+  private record Call(int shards, CompletableFuture<?> reply) {}
+
   private static final Duration PAUSE_WHEN_ALL_REFUSE = Duration.ofMillis(50);
 
   private final Scheduler loop;
@@ -126,14 +128,13 @@ public final class Replicas {
 
     /** Completes the result from nodes that are not in {@code asked}. */
     private void round(
-        List<Integer> shards,
-        Map<Integer, CompletableFuture<R>> asked,
-        CompletableFuture<List<R>> result) {
+        List<Integer> shards, Map<Integer, Call> asked, CompletableFuture<List<R>> result) {
       Map<Integer, List<Integer>> batches = new TreeMap<>();
       Optional<ClusterMap> known = map.get();
       for (int shard : shards) {
         Optional<Integer> next = known.flatMap(m -> best(holders.apply(m, shard), asked));
         if (next.isEmpty()) {
+          narrowLastCall(stillOpen(asked), shards.size());
           Futures.unlessDone(
               loop, PAUSE_WHEN_ALL_REFUSE, result, () -> round(shards, stillOpen(asked), result));
           return;
@@ -150,15 +151,15 @@ public final class Replicas {
     }
 
     private CompletableFuture<List<R>> askNode(
-        int node, List<Integer> shards, Map<Integer, CompletableFuture<R>> asked) {
+        int node, List<Integer> shards, Map<Integer, Call> asked) {
       CompletableFuture<List<R>> result = new CompletableFuture<>();
       CompletableFuture<R> call = peers.call(node, request.apply(shards), patience.limit());
       AtomicBoolean passedOver = new AtomicBoolean();
       Runnable passOver =
           () -> {
             if (!result.isDone() && passedOver.compareAndSet(false, true)) {
-              Map<Integer, CompletableFuture<R>> more = new HashMap<>(asked);
-              more.put(node, call);
+              Map<Integer, Call> more = new HashMap<>(asked);
+              more.put(node, new Call(shards.size(), call));
               round(shards, more, result);
             }
           };
@@ -178,6 +179,18 @@ public final class Replicas {
       return result;
     }
 
+    /**
+     * If all others have refused these shards, the slow node's call is given up for one that asks
+     * for no more than them. Its other shards have been asked elsewhere, and would only delay it.
+     */
+    private void narrowLastCall(Map<Integer, Call> open, int shards) {
+      if (open.size() == 1) {
+        open.values().stream()
+            .filter(call -> call.shards() > shards)
+            .forEach(call -> call.reply().cancel(false));
+      }
+    }
+
     private Optional<Integer> best(List<Integer> nodes, Map<Integer, ?> asked) {
       return nodes.stream()
           .filter(node -> !asked.containsKey(node))
@@ -186,9 +199,9 @@ public final class Replicas {
                   .thenComparing(node -> node != peers.self()));
     }
 
-    private Map<Integer, CompletableFuture<R>> stillOpen(Map<Integer, CompletableFuture<R>> asked) {
-      Map<Integer, CompletableFuture<R>> open = new HashMap<>(asked);
-      open.values().removeIf(CompletableFuture::isDone);
+    private Map<Integer, Call> stillOpen(Map<Integer, Call> asked) {
+      Map<Integer, Call> open = new HashMap<>(asked);
+      open.values().removeIf(call -> call.reply().isDone());
       return open;
     }
   }

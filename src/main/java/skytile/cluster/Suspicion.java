@@ -56,7 +56,9 @@ final class Suspicion {
             silent.add(node);
             onDoubt.run();
           } else if (left.isNegative()) {
-            slowSinceNanos.put(node, loop.nanoTime());
+            Runnable markSlow = () -> slowSinceNanos.put(node, loop.nanoTime());
+            markSlow.run();
+            Futures.whenDone(call, markSlow);
             onDoubt.run();
           } else {
             ping(node);

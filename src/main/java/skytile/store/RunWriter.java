@@ -17,7 +17,7 @@ final class RunWriter implements AutoCloseable {
   private static final int BUFFER_BYTES = 256 << 10;
 
   /** Syncing as it goes keeps a large run from piling up writes in front of the log's. */
-  private static final long SYNC_BYTES = 32 << 20;
+  private static final long SYNC_BYTES = 8 << 20;
 
   /** Keeps a leaf's offsets far from overflowing. */
   private static final int MAX_LEAF_VALUE_BYTES = 64 << 20;

@@ -8,5 +8,5 @@ package skytile.store;
  * @param mergeStepBytes what one call of {@link ShardStore#merge} writes before it returns
  */
 record Tuning(int leafEntries, int directoryEntries, long mergeStepBytes) {
-  static final Tuning DEFAULT = new Tuning(256, 128, 32 << 20);
+  static final Tuning DEFAULT = new Tuning(256, 128, 8 << 20);
 }

@@ -26,7 +26,7 @@ import skytile.world.World;
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration TICK = Duration.ofMillis(250);
-  private static final int MERGE_STEPS_A_TURN = 16;
+  private static final int MERGE_STEPS_A_TURN = 64;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final Duration HUNG_AFTER = Duration.ofMinutes(2);
 

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,8 +32,8 @@ import skytile.stream.AlertSource.ListAlerts;
 import skytile.stream.AlertSource.SiftAlerts;
 import skytile.stream.Rows;
 import skytile.stream.Share;
+import skytile.world.DirectLinks;
 import skytile.world.ManualClock;
-import skytile.world.Network;
 import skytile.world.SimulatedDisk;
 import skytile.world.World;
 
@@ -47,9 +46,9 @@ class AbandonedReadsTest {
   private final ManualClock clock = new ManualClock();
   private final SimulatedDisk disk = new SimulatedDisk(1);
   private final Queue<Runnable> reads = new ArrayDeque<>();
-  private final Network network = new Direct();
-  private final Peers other = new Peers(1, MEMBERS, clock, network);
-  private final Peers owner = new Peers(0, MEMBERS, clock, network);
+  private final DirectLinks links = new DirectLinks();
+  private final Peers other = new Peers(1, MEMBERS, clock, links.of(1));
+  private final Peers owner = new Peers(0, MEMBERS, clock, links.of(0));
 
   @BeforeEach
   void serve() {
@@ -129,21 +128,6 @@ class AbandonedReadsTest {
     assertThat(reads).isNotEmpty();
     while (!reads.isEmpty()) {
       reads.remove().run();
-    }
-  }
-
-  /** Leads to the last node that was made. */
-  private static final class Direct implements Network {
-    private Function<byte[], CompletableFuture<byte[]>> server;
-
-    @Override
-    public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
-      return server.apply(request);
-    }
-
-    @Override
-    public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {
-      server = handler;
     }
   }
 }

@@ -4,12 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Charter;
@@ -20,9 +17,9 @@ import skytile.cluster.Replicas;
 import skytile.feed.SliceService.Follow;
 import skytile.feed.SliceService.Followed;
 import skytile.ledger.Lineage;
+import skytile.world.DirectLinks;
 import skytile.world.Futures;
 import skytile.world.ManualClock;
-import skytile.world.Network;
 
 /** Node 0 is a voter whose log is behind that of node 1. */
 class SliceSourceTest {
@@ -34,7 +31,7 @@ class SliceSourceTest {
       new ClusterMap(1, new Charter(10, 2, 1, 2), MEMBERS, List.of(0, 1), List.of(List.of(0, 1)));
 
   private final ManualClock clock = new ManualClock();
-  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> servers = new HashMap<>();
+  private final DirectLinks links = new DirectLinks();
   private final Peers own = peers(0);
   private boolean ownLogIsLed = true;
   private boolean ownLogHasIt;
@@ -149,20 +146,6 @@ class SliceSourceTest {
   }
 
   private Peers peers(int id) {
-    return new Peers(
-        id,
-        MEMBERS,
-        clock,
-        new Network() {
-          @Override
-          public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
-            return servers.get(host).apply(request);
-          }
-
-          @Override
-          public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {
-            servers.put(String.valueOf(id), handler);
-          }
-        });
+    return new Peers(id, MEMBERS, clock, links.of(id));
   }
 }

@@ -97,7 +97,7 @@ class UpkeepTest {
             world, shards, new TileSettings(1 << 20, Duration.ZERO, 1 << 20), () -> 0, () -> false)
         .start();
 
-    while (!clock.hasPassed(Duration.ofSeconds(120), 0)) {
+    while (!clock.hasPassed(Duration.ofMinutes(2), 0)) {
       Optional.ofNullable(chores.poll()).ifPresent(Runnable::run);
       clock.advance(Duration.ofMillis(50));
     }
