@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -36,7 +37,7 @@ public final class Replicas {
         new Patience(Duration.ofSeconds(2), Duration.ofSeconds(30));
   }
 
-  private record Call(int shards, CompletableFuture<?> reply) {}
+  private record Call(List<Integer> shards, CompletableFuture<?> reply) {}
 
   private static final Duration PAUSE_WHEN_ALL_REFUSE = Duration.ofMillis(50);
 
@@ -108,6 +109,8 @@ public final class Replicas {
     private final BiFunction<ClusterMap, Integer, List<Integer>> holders;
     private final Patience patience;
     private final Function<List<Integer>, ? extends Request<R>> request;
+    private final Set<Integer> answered = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> stranded = ConcurrentHashMap.newKeySet();
     private volatile String lastRefusal = "none answered";
 
     Inquiry(
@@ -134,7 +137,7 @@ public final class Replicas {
       for (int shard : shards) {
         Optional<Integer> next = known.flatMap(m -> best(holders.apply(m, shard), asked));
         if (next.isEmpty()) {
-          narrowLastCall(stillOpen(asked), shards.size());
+          narrowLastCall(stillOpen(asked), shards);
           Futures.unlessDone(
               loop, PAUSE_WHEN_ALL_REFUSE, result, () -> round(shards, stillOpen(asked), result));
           return;
@@ -159,13 +162,16 @@ public final class Replicas {
           () -> {
             if (!result.isDone() && passedOver.compareAndSet(false, true)) {
               Map<Integer, Call> more = new HashMap<>(asked);
-              more.put(node, new Call(shards.size(), call));
+              more.put(node, new Call(shards, call));
               round(shards, more, result);
             }
           };
       Futures.listen(
           call,
-          reply -> result.complete(List.of(reply)),
+          reply -> {
+            answered.addAll(shards);
+            result.complete(List.of(reply));
+          },
           failure -> {
             if (failure instanceof BadInput) {
               result.completeExceptionally(failure);
@@ -180,14 +186,18 @@ public final class Replicas {
     }
 
     /**
-     * If all others have refused these shards, the slow node's call is given up for one that asks
-     * for no more than them. Its other shards have been asked elsewhere, and would only delay it.
+     * Gives up the one open call for these shards, which no other replica will answer for, once
+     * most of it has been answered elsewhere and the rest is as they are. Its node is then asked
+     * for the rest alone. Sooner than that, asking again would lose more than it gains.
      */
-    private void narrowLastCall(Map<Integer, Call> open, int shards) {
+    private void narrowLastCall(Map<Integer, Call> open, List<Integer> shards) {
       if (open.size() == 1) {
-        open.values().stream()
-            .filter(call -> call.shards() > shards)
-            .forEach(call -> call.reply().cancel(false));
+        stranded.addAll(shards);
+        Call last = open.values().iterator().next();
+        List<Integer> rest = last.shards().stream().filter(it -> !answered.contains(it)).toList();
+        if (2 * rest.size() <= last.shards().size() && stranded.containsAll(rest)) {
+          last.reply().cancel(false);
+        }
       }
     }
 

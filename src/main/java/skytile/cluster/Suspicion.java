@@ -11,12 +11,13 @@ import skytile.world.Scheduler;
 /**
  * Tells a node that is busy with our request from one that has stopped. A late answer prompts a
  * ping: a node that misses it is <em>silent</em> until it is heard again, and one that answers
- * pings but outlasts the caller's patience is <em>slow</em> for a while. Either only changes whom
- * we ask first, so a wrong guess costs some repeated work. Any thread may use it.
+ * pings but outlasts the caller's patience is <em>slow</em> until a while after that call. Either
+ * only changes whom we ask first, so a wrong guess costs some repeated work. Any thread may use it.
  */
 final class Suspicion {
   private static final Duration PROBE = Duration.ofMillis(120);
   private static final Duration SLOW_FOR = Duration.ofSeconds(10);
+  private static final Duration RENEW_SLOW = Duration.ofSeconds(1);
   private static final Duration PING_LIMIT = Duration.ofSeconds(3);
 
   private final Scheduler loop;
@@ -56,15 +57,18 @@ final class Suspicion {
             silent.add(node);
             onDoubt.run();
           } else if (left.isNegative()) {
-            Runnable markSlow = () -> slowSinceNanos.put(node, loop.nanoTime());
-            markSlow.run();
-            Futures.whenDone(call, markSlow);
+            slowUntilDone(node, call);
             onDoubt.run();
           } else {
             ping(node);
             probe(node, call, left.minus(PROBE), true, onDoubt);
           }
         });
+  }
+
+  private void slowUntilDone(int node, CompletableFuture<?> call) {
+    slowSinceNanos.put(node, loop.nanoTime());
+    Futures.unlessDone(loop, RENEW_SLOW, call, () -> slowUntilDone(node, call));
   }
 
   private void ping(int node) {

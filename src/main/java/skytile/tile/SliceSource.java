@@ -67,6 +67,7 @@ final class SliceSource {
 
   private void missed(Throwable why) {
     restingSinceNanos = loop.nanoTime();
+    refusedSinceNanos = OptionalLong.empty();
     LOG.info("for now, tiles follow only this node's own log: {}", why.getMessage());
   }
 

@@ -21,7 +21,7 @@ import skytile.world.World;
 /**
  * Flushes, merges and scrubs this node's replicas in the background, one shard at a time each. It
  * rests during an election: on a slow disk, a vote's syncs would wait behind its writes until the
- * vote no longer counts.
+ * vote no longer counts. Merges rest a minute longer, while the alerts that waited are read.
  */
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
@@ -35,6 +35,8 @@ final class Upkeep {
 
   private static final long MAX_SCRUB_REST_NANOS = Duration.ofMinutes(1).toNanos();
 
+  private static final Duration MERGES_WAIT = Duration.ofMinutes(1);
+
   private final World world;
   private final Shards shards;
   private final TileSettings settings;
@@ -44,6 +46,7 @@ final class Upkeep {
       new Chore("flush", this::toFlush, ShardStore::flush, () -> mergeMayBeDue = true);
   private long flushedNanos;
   private boolean mergeMayBeDue = true;
+  private volatile long electionNanos;
   private int scrubTurn;
   private volatile long scrubDueNanos;
 
@@ -63,9 +66,19 @@ final class Upkeep {
   void start() {
     flushedNanos = world.loop().nanoTime();
     scrubDueNanos = flushedNanos;
+    electionNanos = flushedNanos - MERGES_WAIT.toNanos();
     Chore merge = new Chore("merge", this::toMerge, this::mergeAWhile, () -> {});
     Chore scrub = new Chore("scrub", this::toScrub, this::scrubAWhile, () -> {});
-    world.loop().every(TICK, () -> List.of(flush, merge, scrub).forEach(Chore::begin));
+    world
+        .loop()
+        .every(
+            TICK,
+            () -> {
+              if (isElection.getAsBoolean()) {
+                electionNanos = world.loop().nanoTime();
+              }
+              List.of(flush, merge, scrub).forEach(Chore::begin);
+            });
   }
 
   /**
@@ -89,12 +102,19 @@ final class Upkeep {
   }
 
   private List<Replica> toMerge() {
+    if (!mayMerge()) {
+      return List.of();
+    }
     List<Replica> due =
         mergeMayBeDue
             ? shards.all().stream().filter(replica -> !replica.damaged).toList()
             : List.of();
     mergeMayBeDue = false;
     return due;
+  }
+
+  private boolean mayMerge() {
+    return world.loop().hasPassed(MERGES_WAIT, electionNanos);
   }
 
   private List<Replica> toScrub() {
@@ -114,7 +134,7 @@ final class Upkeep {
 
   /** A large merge takes long, so it goes on in the next round, after the other shards' turns. */
   private void mergeAWhile(ShardStore store) {
-    for (int step = 0; step < MERGE_STEPS_A_TURN && !isElection.getAsBoolean(); step++) {
+    for (int step = 0; step < MERGE_STEPS_A_TURN && mayMerge(); step++) {
       if (!store.merge()) {
         return;
       }

@@ -89,6 +89,7 @@ class SliceSourceTest {
     for (int exposure = 0; exposure < 10; exposure++) {
       ownLogHasIt = false;
       assertThat(fetchFor(15)).isCompletedExceptionally();
+      assertThat(fetchFor(0)).isCompletedExceptionally();
       ownLogHasIt = true;
       assertThat(fetchFor(15)).isCompletedWithValue(SLICES);
     }

@@ -6,13 +6,13 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,33 +75,61 @@ class UpkeepTest {
   @ParameterizedTest
   @CsvSource({"0, 479", "1, 12", "20, 2"})
   void aScrubLeavesMostOfASlowDisksTimeToOthers(int secondsEach, int inTwoMinutes) {
-    ManualClock clock = new ManualClock();
-    AtomicInteger scrubs = new AtomicInteger();
-    InvocationHandler slowStore =
-        (_, method, _) -> {
-          if (method.getName().equals("scrub")) {
-            scrubs.incrementAndGet();
-            clock.advance(Duration.ofSeconds(secondsEach));
-          }
-          return method.getName().equals("merge") ? false : (Object) 0L;
-        };
-    Shards shards = new Shards(clock);
-    shards.add(0).store =
-        Optional.of(
-            (ShardStore)
-                Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {ShardStore.class}, slowStore));
-    Queue<Runnable> chores = new ArrayDeque<>();
-    World world = new World(clock, clock, clock, clock, chores::add, new SplittableRandom(1));
-    new Upkeep(
-            world, shards, new TileSettings(1 << 20, Duration.ZERO, 1 << 20), () -> 0, () -> false)
-        .start();
+    Watched upkeep = new Watched(Duration.ofSeconds(secondsEach));
+    assertThat(upkeep.callsIn(Duration.ofMinutes(2)))
+        .filteredOn("scrub"::equals)
+        .hasSize(inTwoMinutes);
+  }
 
-    while (!clock.hasPassed(Duration.ofMinutes(2), 0)) {
-      Optional.ofNullable(chores.poll()).ifPresent(Runnable::run);
-      clock.advance(Duration.ofMillis(50));
+  @Test
+  void mergesRestUntilAMinuteAfterAnElection() {
+    Watched upkeep = new Watched(Duration.ZERO);
+    upkeep.hasMoreToMerge = true;
+    assertThat(upkeep.callsIn(Duration.ofSeconds(1))).contains("merge");
+
+    upkeep.isElection = true;
+    upkeep.callsIn(Duration.ofSeconds(1));
+    upkeep.isElection = false;
+    assertThat(upkeep.callsIn(Duration.ofSeconds(59))).contains("scrub").doesNotContain("merge");
+    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("merge");
+  }
+
+  /** The upkeep of one store that only notes its calls, on a clock of its own. */
+  private static final class Watched {
+    private final ManualClock clock = new ManualClock();
+    private final Queue<Runnable> chores = new ArrayDeque<>();
+    private final List<String> calls = new ArrayList<>();
+    boolean isElection;
+    boolean hasMoreToMerge;
+
+    Watched(Duration scrubTakes) {
+      InvocationHandler store =
+          (_, method, _) -> {
+            calls.add(method.getName());
+            if (method.getName().equals("scrub")) {
+              clock.advance(scrubTakes);
+            }
+            return method.getName().equals("merge") ? hasMoreToMerge : (Object) 0L;
+          };
+      Shards shards = new Shards(clock);
+      shards.add(0).store =
+          Optional.of(
+              (ShardStore)
+                  Proxy.newProxyInstance(
+                      getClass().getClassLoader(), new Class<?>[] {ShardStore.class}, store));
+      World world = new World(clock, clock, clock, clock, chores::add, new SplittableRandom(1));
+      TileSettings settings = new TileSettings(1 << 20, Duration.ZERO, 1 << 20);
+      new Upkeep(world, shards, settings, () -> 0, () -> isElection).start();
     }
-    assertThat(scrubs).hasValue(inTwoMinutes);
+
+    List<String> callsIn(Duration time) {
+      calls.clear();
+      for (long start = clock.nanoTime(); !clock.hasPassed(time, start); ) {
+        Optional.ofNullable(chores.poll()).ifPresent(Runnable::run);
+        clock.advance(Duration.ofMillis(50));
+      }
+      return List.copyOf(calls);
+    }
   }
 
   private static void awaitSynced(ShardStore store, long id) throws InterruptedException {
