@@ -65,7 +65,7 @@ final class Follower {
       }
     }
     boolean hasRoom = shards.unflushedBytes() < maxUnflushedBytes;
-    source.steerStreams(hasRoom ? shards.all() : List.of(), front);
+    source.steerStreams(hasRoom ? shards.all() : List.of(), live.busy ? live.after : front);
     if (hasRoom) {
       long furthest = front;
       live.follow(behind.stream().filter(replica -> replica.applied() == furthest).toList());
@@ -76,13 +76,16 @@ final class Follower {
   private final class Lane {
     private boolean busy;
 
+    /** Where its replicas stood when it last began. They do not all move on at the same moment. */
+    private long after;
+
     void follow(List<Replica> replicas) {
       if (busy || replicas.isEmpty()) {
         return;
       }
       busy = true;
       replicas.forEach(replica -> replica.busy = true);
-      long after = replicas.stream().mapToLong(Replica::applied).min().orElseThrow();
+      after = replicas.stream().mapToLong(Replica::applied).min().orElseThrow();
       CompletableFuture<Boolean> held =
           source
               .fetch(

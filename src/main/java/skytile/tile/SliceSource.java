@@ -90,7 +90,7 @@ final class SliceSource {
     others.awaitLocally(
         isSparingTheLink()
             ? replicas.stream()
-                .filter(it -> it.applied() == furthest && !it.damaged && !it.stranded)
+                .filter(it -> it.applied() >= furthest && !it.damaged && !it.stranded)
                 .map(it -> it.shard)
                 .collect(toUnmodifiableSet())
             : Set.of());

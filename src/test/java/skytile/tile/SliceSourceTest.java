@@ -120,6 +120,7 @@ class SliceSourceTest {
     assertThat(fetchFor(3)).isCompletedExceptionally();
 
     assertThat(streamUsesTheLink(replica, 0)).isFalse();
+    assertThat(streamUsesTheLink(replica, -1)).isFalse();
     assertThat(streamUsesTheLink(replica, 1)).isTrue();
     replica.stranded = true;
     assertThat(streamUsesTheLink(replica, 0)).isTrue();
