@@ -97,14 +97,10 @@ each role. A merge also gives way to an election between its steps now, and a re
 
 At 5 Mbit/s the brake let go for other reasons, which have [their own entry](narrow-links.md).
 
-## What is still open
+## The cause that we had only inferred
 
 [Run 11](fault-tests.md#run-11-the-brake-follows-the-tiles) failed on the same two clusters, with 109 and 117 s. So full memory was a cause that we could
 produce, and not shown to be the one that mattered: we had inferred it from the code, and measured nothing on the slow node. Thread dumps then showed
-that **reads starve the appends**. Those machines drop idle pages from their cache within minutes, so every worker waits for a light curve on the slow
-disk, and cuts and appends queue behind them. The replicas were 73 exposures behind at the kill. The brake cannot see it, because the unflushed bytes fall.
-The cold cache may also be why the log's restart took so long.
-
-- **Next to try:** threads of their own for cuts and appends, and dropping reads whose callers have given up. Neither is built. A last replica that
-  must read crowded histories at 20 operations a second may miss the minute even then.
-- **Then ask again whether the signal from the tiles pays.** It nearly doubled a burst's time with three voters and a slow disk, from 636 to 1,192 s.
+that **reads starved the appends**, which the brake cannot see, because the unflushed bytes fall. That has [its own entry](slow-last-replica.md).
+The cold cache may also be why the log's restart took so long. The signal from the tiles nearly doubled a burst's time with three voters and a slow
+disk, from 636 to 1,192 s.

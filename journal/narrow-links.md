@@ -37,7 +37,7 @@ A crowded exposure also waits until the voter lacks under 2 MiB, and not 8. That
   and the wait that we report would shrink for nothing.
 - **Voters that always follow their own log.** It is simpler, but a slow disk would then delay tiles that the network could have served at once.
 
-## Where it ends
+## What that gave
 
 Waits at the slowest subscriber, on that rig. Each is one run, and their queues differ.
 
@@ -46,21 +46,47 @@ Waits at the slowest subscriber, on that rig. Each is one run, and their queues 
 | 5 Mbit/s | 138, 116 s | 48 to 112 s, in the ten runs that we let finish | **72 s** |
 | 10 Mbit/s | not run | 48, 63 s | 32, 44, **64 s** |
 
-The voter now catches up at about the link's rate, and that is the limit. It must take the last exposure whole before anything is committed:
-18 MiB need 30 s at 5 Mbit/s with nothing else on the link. So the manual says that the minute needs about 10 Mbit/s.
-On separate machines, [run 11](fault-tests.md#run-11-the-brake-follows-the-tiles) gave 26.6 s at 10 Mbit/s, and **61.4 s** at 5.
+The voter now caught up at about the link's rate. It must take the last exposure whole before anything is committed: 18 MiB need 30 s at 5 Mbit/s
+with nothing else on the link. On separate machines, [run 11](fault-tests.md#run-11-the-brake-follows-the-tiles) gave 26.6 s at 10 Mbit/s, and **61.4 s**
+at 5, which broke the promise.
+
+## Fewer bytes, and a shorter stay
+
+We had written that little was left to gain. That was wrong twice. Run 11's samples show that the slow log gained only 5 MiB in the first 25 s after
+the kill, just as the tiles made their once-a-minute try of the other voters. And nobody had tried to compress the entries.
+
+| 1 MiB pieces of | Zstandard | every eighth byte together, then Zstandard | the same, then deflate |
+| --- | --- | --- | --- |
+| a crowded simulated exposure | 0.75 | 0.55 | 0.55 |
+| its object ids | 0.88 | 0.73 | 0.69 |
+| real ZTF detections | 0.77 | 0.63 | 0.60 |
+| ms a MiB, for the first | 3.1 | 1.5 | 15 |
+
+We took Zstandard, and a review showed that a voter then could not start without room to unpack its library. So it is the JDK's deflate, at 15 to 19 ms a
+MiB on the leader, and only for a follower that has not shown itself quick. The log on disk is unchanged. The try of the other voters is now put off for
+as long as the own log keeps bringing slices a second late. `TCP_NOTSENT_LOWAT` would make a try cheap instead, but needs Netty's native transport.
+
+**The first run with those waited 121 s,** and showed a loop that we had not seen. During a long election every node cuts its streams, and afterwards
+subscribers land on whichever answers first. Those on the narrow node filled its link, so the leader heard nothing for 5 s and resigned, and the narrow
+node won the lead. The subscribers meanwhile bore the trickle for 15, 30 and 60 s. Exposures were published within the minute, and not delivered.
+
+| option | verdict |
+| --- | --- |
+| A node that takes its link for narrow refuses streams | Not built. Between two nodes, each looks narrow to the other, and one wrong guess would turn away every reader that knows a single address |
+| **After a cut, a client gives the next node 5 s, then 10 and 20** | Chosen. It needs no node to know anything |
+| **A leader bears 15 s of silence from a voter that was lately slow** | Chosen. If that leader is really cut off, its subscribers stay 10 s longer |
+
+At 5 Mbit/s on the rig, five runs with queues of 0.5, 0.5, 1, 2 and 5 s then waited 47, 34, 28, 32 and 57 s, still with Zstandard. `170eef1` gave 50 s in one run
+with a queue of 2 s. [Run 12](fault-tests.md) has the final code on separate machines.
 
 Still open:
 
-- The promise names no least speed for a link, so the 61.4 s break it as written, whatever the manual says.
-- After the election, a subscriber may land on the narrow node, whose tiles are then current, and trickle until its client moves. We take that to be most of the 29 s that followed the election in the 64 s run.
-  A shorter first allowance after a cut would save about 10 s.
+- Any design that needs a majority has some least speed. Ours is untried below 5 Mbit/s, where a crowded exposure's 10 MiB take over 17 s by themselves.
 - Any fetch that fails counts as a narrow link, also one that met a pause or a dead leader. For a minute the node then depends on its own log, even
   if that hears heartbeats and cannot write, and on its own replicas, even if their reads hang.
-- Each minute's new try of the other voters cost about 12 MiB of the link in one run, most likely since the kernel sends what it holds after a call is cancelled.
 - A node fetches the tiles that it does not hold over the link whatever its width, so five voters are spared less than three.
 
-## What it costs a sound cluster
+## What the first changes cost a sound cluster
 
 `8a04998` and `c648207` ran `./skytile bench` in turn on 20 cores of a machine at a load of 11 to 34, with seeds 95 to 100. The old code went first in three
 pairs and the new in three. Every run passed its check. Figures are each run's median or total.
