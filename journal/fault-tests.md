@@ -401,6 +401,46 @@ shards have one replica of three, so both clusters of five are outside it, whate
 5 Mbit/s the promise as first given is broken.** Two of each tile's three replicas were connected and had never restarted, and it names no least speed
 for a link; that condition is our own. About 7% of the parted streams' alerts took over 60 s.
 
+## Run 12: readers and compressed entries
+
+At `62760cb` reads of tiles have their own threads, and a slow follower's entries are compressed. A model that wrote none of the code ran eight
+clusters, once each. Three ran on separate machines, with run 11's seeds, timetables, load and limits, but **every server and the brokers had 2
+cores**, where run 11 had 4 except behind the narrow link. The mixed one also got 16 more faults, fixed beforehand: pauses, partitions and power cuts.
+
+Five ran on 24 cores of one busy machine, whose load was 37 to 64 on 32. Two of those had run 11's seeds and timetables, less clock changes, full
+disks, power cuts and faults of links and disks. The other three had an emulated link or a throttled loop device, seed 14, and an earlier queue;
+behind the links the leader was killed at exposure 19. So their figures do not compare with run 11's.
+
+**Five voters with two dead and a slow disk still miss the minute.** The other seven kept every promise, the one at 5 Mbit/s by under 2 s. Every
+answer was right, and nothing was lost: 1,449 exposures under 78 faults, 537,000 look-ups, and 35.5 million alerts in Kafka. No time was excused as
+an outage.
+
+| cluster | machines | voters | exposures | no leader, s | longest upload, s | worst wait, s | in run 11 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A link of 5 Mbit/s and a burst | separate | 3 | 73 | 25.3 | 25.8 | 58.2 | **61.4** |
+| Power cuts, partitions, pauses, bad disks, clocks, Kafka | separate | 3 | 240 | 15.7 | 13.3 | 17.5 | 16.4 |
+| Slow disk and a burst, a follower dead before it | separate | 5 | 258 | 48.9 | 58.3 | **76.2** | **109.4** |
+| A link of 10 Mbit/s and a burst | one | 3 | 74 | 7 to 17 | 15.3 | 25.9 | |
+| A link of 20 Mbit/s and a burst | one | 3 | 68 | 8 to 18 | 13.1 | 35.5 | |
+| Slow disk and a burst | one | 3 | 235 | 32 to 42 | 45.6 | 41.5 | |
+| Voters replaced | one | 3 | 232 | 14.4 | 12.3 | 2.1 | 2.1 |
+| Kills, pauses, damaged disks, Kafka | one | 5 | 269 | 2.4 | 6.1 | 2.4 | |
+
+- **The five voters' shorter wait is no gain.** This time the leader died after it had saved exposure 223 and before the telescope had the answer, so
+  48 s count as upload and not as wait. Counted from the kill, that exposure was published at 64 s, and subscribers had it at 100 to 124 s, where
+  run 11 had 108 and 107 to 110. None had it before the killed leader listened again, at 97 s. Eight exposures waited over 60 s, and so did 2.0 to 3.4% of
+  the full and parted streams' alerts. Some tiles had one live replica of three until the leader was let in at 107 s, so the sixth promise's
+  condition was not met. The follower stayed dead throughout. The burst took 789 s until the kill, where it had taken 738.
+- **A slow disk still delays the election.** In that cluster the two sound voters logged no answer from the slow one from 22 to 47 s after the kill.
+  With three voters on one machine, the promise's condition held, and the wait for a leader was most of the 41.5 s. That burst took 1,230 s.
+- **At 5 Mbit/s the election is no longer most of the wait.** The exposure before the kill was published after 25.9 s, where it had taken 64.6. But the sound
+  node had cut its streams after 15 s without a leader, and subscribers that moved behind the narrow link left it only 35 to 55 s after the kill. The 18
+  queued exposures before the kill took 42 s, where 20 had taken 120, and the follower's greatest lag was 17 MiB.
+- **A power cut of the leader alone** gave waits of 13.9 to 15.8 s, three times. Kafka's consumer had each exposure within 31.9 s, at worst after a power cut
+  of its brokers. All 186 replays that were answered under faults were right, and those with a cone, a watchlist and a region had run 11's bytes.
+- **Left out of run 11:** five voters whose follower dies during the burst, five with a slow disk and no burst, and the mixed three with nodes
+  for filters. So no machine was destroyed, and no minority was cut off for long. **Not tried:** what run 11 did not try.
+
 ## On one machine
 
 | check | result |
