@@ -77,10 +77,12 @@ node won the lead. The subscribers meanwhile bore the trickle for 15, 30 and 60 
 | **A leader bears 15 s of silence from a voter that was lately slow** | Chosen. If that leader is really cut off, its subscribers stay 10 s longer |
 
 At 5 Mbit/s on the rig, five runs with queues of 0.5, 0.5, 1, 2 and 5 s then waited 47, 34, 28, 32 and 57 s, still with Zstandard. `170eef1` gave 50 s in one run
-with a queue of 2 s. [Run 12](fault-tests.md) has the final code on separate machines.
+with a queue of 2 s. On separate machines, [run 12](fault-tests.md#run-12-readers-and-compressed-entries) gave **58.2 s**, with publication at 25.9.
 
 Still open:
 
+- A subscriber can still lose 30 s on the narrow node. The Java client judges a trickle only between blocks, and only once an exposure's first alert has
+  come, and there one block can take many seconds. We have not traced whether that is the cause.
 - Any design that needs a majority has some least speed. Ours is untried below 5 Mbit/s, where a crowded exposure's 10 MiB take over 17 s by themselves.
 - Any fetch that fails counts as a narrow link, also one that met a pause or a dead leader. For a minute the node then depends on its own log, even
   if that hears heartbeats and cannot write, and on its own replicas, even if their reads hang.

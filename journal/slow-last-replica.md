@@ -20,7 +20,8 @@ worst wait. A wait of over 90 s ended only because the dead leader came back.
 | `62760cb`: that call is narrowed only once half of it is answered elsewhere; merges rest for a minute after an election | | | **109 s** |
 
 The runs scatter by more than some of the steps, most likely with the moment at which the cache is dropped. The last ran at a load of about 50.
-[Run 12](fault-tests.md) has the final code on separate machines.
+On separate machines, [run 12](fault-tests.md#run-12-readers-and-compressed-entries) published the exposure 64 s after the kill, where run 11 had 108,
+but **its subscribers had it no sooner.** So we have shown that the tiles keep up and that reads are larger, and no gain in the wait after the full burst.
 
 ## What we learnt
 
@@ -43,7 +44,7 @@ all the shards for which it was first choice, where about six were needed.
 
 ## What is left
 
-The disk is now the limit, and we do not see a minute that holds there. An election with the slow voter takes about 30 s: 15 for its vote, which
+The disk is at its cap throughout on our rig, and we do not see a minute that holds there. An election with the slow voter takes about 30 s: 15 for its vote, which
 waits behind other syncs, and the rest to take the last exposure. Six shards of a crowded field with 18 visits hold about 30 MB of history, which
 is 15 s more at best, before the index and the next exposures' anchors.
 

@@ -227,6 +227,8 @@ class RoutesEndToEndTest {
   void withoutAMajorityNothingIsAnsweredButHealth() throws Exception {
     cluster.kill(1);
     cluster.kill(2);
+    assertThat(get(0, "/readyz").status()).isEqualTo(503);
+    assertThat(get(0, "/healthz").status()).isEqualTo(200);
     Answer status = get(0, "/v1/status");
     assertThat(status.status()).isEqualTo(503);
     assertThat(status.json().get("nodes").findValuesAsText("reachable")).endsWith("false", "false");
