@@ -441,6 +441,10 @@ an outage.
 - **Left out of run 11:** five voters whose follower dies during the burst, five with a slow disk and no burst, and the mixed three with nodes
   for filters. So no machine was destroyed, and no minority was cut off for long. **Not tried:** what run 11 did not try.
 
+`baeb2b5` came after that run. A simulation test had shown that streams could use a narrow link while an append was half done, and the fix acts only while a
+node spares its link. It has not run on separate machines. On one, the model that wrote it ran four clusters, once each, and all kept every promise:
+5 Mbit/s with queues of 0.5 and 2 s (worst waits of 45.2 and 39.9 s), 10 Mbit/s (22.9 s), and the five voters with Kafka and 23 faults (4.9 s).
+
 ## On one machine
 
 | check | result |

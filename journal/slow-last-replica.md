@@ -42,6 +42,21 @@ all the shards for which it was first choice, where about six were needed.
 | **Narrow it once half of it has been answered elsewhere** | Chosen, because those cases are inside the promise and this one is not. In the model none of the named cases is slower. Of its seeds, 2 newly time out, and a few more no longer do |
 | Stop merges while live reads are slow | Not built. On a disk that is always slow they would never run, and reads would get slower still |
 
+## What it costs a sound cluster
+
+`170eef1` and `baeb2b5` ran `./skytile bench` in turn on 30 cores, with seeds 101 to 103, and every run passed its check. The second also has
+[the compressed entries](narrow-links.md#fewer-bytes-and-a-shorter-stay). We did not time a cold cache again.
+
+| | `170eef1` | `baeb2b5` |
+| --- | --- | --- |
+| ordinary, wait, ms | 74, 85, 86 | 81, 82, 74 |
+| crowded, wait, s | 0.50, 0.55, 0.52 | 0.60, 0.56, 0.52 |
+| crowded, upload, s | 0.12, 0.14, 0.13 | 0.15, 0.13, 0.12 |
+| backlog, s | 2.40, 2.38, 2.09 | 2.09, 2.01, 2.06 |
+| sustained, thousands a second | 635, 688, 698 | 758, 797, 714 |
+
+Backlogs and sustained loads were faster in each pair. A crowded wait was longer in two, by 0.10 and 0.02 s.
+
 ## What is left
 
 The disk is at its cap throughout on our rig, and we do not see a minute that holds there. An election with the slow voter takes about 30 s: 15 for its vote, which
