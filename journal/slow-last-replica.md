@@ -45,7 +45,8 @@ all the shards for which it was first choice, where about six were needed.
 ## What it costs a sound cluster
 
 `170eef1` and `baeb2b5` ran `./skytile bench` in turn on 30 cores, with seeds 101 to 103, and every run passed its check. The second also has
-[the compressed entries](narrow-links.md#fewer-bytes-and-a-shorter-stay). We did not time a cold cache again.
+[the compressed entries](narrow-links.md#fewer-bytes-and-a-shorter-stay). From a cold cache, and beside other work, an ordinary exposure took 0.29 s in one run
+of the first, and 0.23 and 0.32 s in two of the second.
 
 | | `170eef1` | `baeb2b5` |
 | --- | --- | --- |
