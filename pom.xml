@@ -14,6 +14,8 @@
     <module>core</module>
     <module>client</module>
     <module>server</module>
+    <module>observatory</module>
+    <module>lab</module>
     <module>tools</module>
   </modules>
 

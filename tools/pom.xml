@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>skytile</groupId><artifactId>skytile</artifactId><version>${revision}</version></parent>
   <artifactId>skytile-tools</artifactId>
-  <description>The command line, and all that runs beside the nodes</description>
+  <description>The command line, and the tests that need a whole cluster</description>
 
   <properties>
     <!-- The simulation and the verifier run in the tests' own JVM. -->
@@ -16,10 +16,8 @@
     <dependency><groupId>skytile</groupId><artifactId>skytile-server</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-client</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
-    <!-- The embedded brokers -->
-    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka_2.13</artifactId><version>${kafka.version}</version></dependency>
-    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-server</artifactId><version>${kafka.version}</version></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-observatory</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-lab</artifactId><version>${project.version}</version></dependency>
     <!-- Tests -->
     <dependency><groupId>skytile</groupId><artifactId>skytile-core</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-server</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>

@@ -51,7 +51,7 @@ class PackageOrderTest {
   @Test
   void noTwoTopLevelClassesShareAName() {
     assertThat(
-            Stream.of("core", "client", "server", "tools")
+            Stream.of("core", "client", "server", "observatory", "lab", "tools")
                 .map(module -> new File(module, "src"))
                 .flatMap(src -> FileUtils.listFiles(src, new String[] {"java"}, true).stream())
                 .map(File::getName)
