@@ -49,6 +49,17 @@ public final class Futures {
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }
 
+  /** The results before the first failure, once all have ended. It fails if the very first does. */
+  public static <T> CompletableFuture<List<T>> untilFailure(List<CompletableFuture<T>> futures) {
+    return all(futures)
+        .exceptionallyCompose(
+            _ ->
+                futures.getFirst().isCompletedExceptionally()
+                    ? all(futures.subList(0, 1))
+                    : all(
+                        futures.stream().takeWhile(it -> !it.isCompletedExceptionally()).toList()));
+  }
+
   /** Calls back on whichever thread ends the future. */
   public static <T> void listen(
       CompletableFuture<T> future, Consumer<? super T> onValue, Consumer<Throwable> onFailure) {

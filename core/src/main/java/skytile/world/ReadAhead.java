@@ -9,6 +9,9 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the kernel which parts of a file are about to be read. It then fetches just those, all at
@@ -16,7 +19,8 @@ import java.nio.channels.FileChannel;
  * far beyond it as the disk's settings allow, which may be megabytes.
  *
  * <p>Java gives out no file descriptors, so the advice goes through a mapping that is never
- * touched. Advice changes no data, so it is harmless if it fails, or races with {@link #close}.
+ * touched. Advice changes no data, so a race with {@link #close} is harmless, and a refusal is only
+ * logged.
  */
 final class ReadAhead implements AutoCloseable {
   /** Reading through this much costs a disk about as much as a seek. */
@@ -25,13 +29,20 @@ final class ReadAhead implements AutoCloseable {
   /** Linux may cut one piece of advice short at its read-ahead size, which by default is this. */
   private static final int PIECE_BYTES = 128 << 10;
 
-  /** The largest page of the usual processors. Advice starts at the start of one. */
-  private static final long PAGE_BYTES = 16 << 10;
+  /**
+   * Advice must start at the start of one of the kernel's pages, which may be as large as 64 KiB.
+   */
+  static final long PAGE_BYTES = Math.max(16 << 10, pageBytes());
 
   private static final int WILL_NEED = 3;
   private static final MethodHandle ADVISE =
       Libc.function(
           "posix_madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReadAhead.class);
+
+  /** How often this process's advice was refused. Only the first time is logged. */
+  static final AtomicLong REFUSALS = new AtomicLong();
 
   private final Arena arena;
   private final MemorySegment mapping;
@@ -55,7 +66,11 @@ final class ReadAhead implements AutoCloseable {
       if (firstPage < endPage && !advised.has(firstPage, endPage)) {
         long end = Math.min(size, endPage * PAGE_BYTES);
         for (long at = firstPage * PAGE_BYTES; at < end; at += PIECE_BYTES) {
-          advise(mapping.address() + at, Math.min(PIECE_BYTES, end - at));
+          int error = advise(mapping.address() + at, Math.min(PIECE_BYTES, end - at));
+          if (error != 0 && arena.scope().isAlive() && REFUSALS.getAndIncrement() == 0) {
+            LOG.warn(
+                "the kernel refuses to read ahead (errno {}), so cold fields will be slow", error);
+          }
         }
         advised.add(firstPage, endPage);
       }
@@ -68,9 +83,18 @@ final class ReadAhead implements AutoCloseable {
     return mapping.asSlice(position, length).isLoaded();
   }
 
-  private static void advise(long start, long length) {
+  /** Gives 0, or the number of the kernel's error. */
+  static int advise(long start, long length) {
     try {
-      int _ = (int) ADVISE.invokeExact(start, length, WILL_NEED);
+      return (int) ADVISE.invokeExact(start, length, WILL_NEED);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static int pageBytes() {
+    try {
+      return (int) Libc.function("getpagesize", FunctionDescriptor.of(JAVA_INT)).invokeExact();
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }

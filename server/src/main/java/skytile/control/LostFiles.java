@@ -109,6 +109,10 @@ final class LostFiles {
     long mark = damaged.stream().filter(id -> id <= inTiles).max(Long::compare).orElse(0L);
     Optional<Long> firstLost = damaged.stream().filter(id -> id > inTiles).findFirst();
     firstLost.ifPresent(id -> requireNoneUnreadable(ledger.held(id - 1, id, 1, 0), unreadableAt));
+    if (firstLost.filter(id -> mayBeRedone(map, ledger.held(id - 1, id, 1, 0), lost)).isPresent()) {
+      return Futures.unavailable(
+          "the decision of exposure " + firstLost.get() + " is being worked out again");
+    }
     long lastKept = firstLost.map(id -> id - 1).orElse(Long.MAX_VALUE);
     BadInput.require(
         reports.furthestApplied(map) <= lastKept,
@@ -130,6 +134,21 @@ final class LostFiles {
                         + " with `skytile resend`")
             .orElse("no exposure is lost. Replicas that lack those up to " + mark + " copy them");
     return stateMachine.record(new Command.Cut(cuts, mark, lastKept)).thenApply(_ -> outcome);
+  }
+
+  /** Whether only a decision is lost, and no voter has yet failed for long to work it out. */
+  private boolean mayBeRedone(ClusterMap map, List<HeldExposure> exposures, Set<FileName> lost) {
+    List<FileName> lacked =
+        exposures.stream()
+            .flatMap(held -> held.files().stream())
+            .map(Payload.InFile::name)
+            .filter(lost::contains)
+            .toList();
+    return !lacked.isEmpty()
+        && lacked.stream()
+            .allMatch(
+                name ->
+                    name.kind() == FileName.Kind.DECISIONS && !reports.isUnobtainable(map, name));
   }
 
   private static void requireNoneUnreadable(

@@ -80,6 +80,13 @@ final class NodeReports {
         .orElse(0);
   }
 
+  /** Whether a voter has just said that it has long failed to get this file. */
+  boolean isUnobtainable(ClusterMap map, FileName name) {
+    return map.voters().stream()
+        .flatMap(node -> fresh(node).stream())
+        .anyMatch(last -> last.report().files().unobtainable().contains(name));
+  }
+
   /** Whether a voter has just said that its disk is nearly full. */
   boolean isShortOfSpace(ClusterMap map) {
     return map.voters().stream()

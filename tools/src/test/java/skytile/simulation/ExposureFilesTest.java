@@ -20,6 +20,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Recipe;
 import skytile.cluster.Request;
 import skytile.exposure.Band;
@@ -29,6 +31,7 @@ import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.node.Services;
 import skytile.save.access.ClusterStatus;
+import skytile.save.access.LeaderRequests.GiveUpLostFiles;
 import skytile.save.files.FileName;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.Receipt;
@@ -333,25 +336,53 @@ class ExposureFilesTest {
     assertThat(names(leader)).hasSize(2).allMatch(name -> name.contains("s-2-"));
   }
 
-  @Test
-  void aLostDecisionIsWorkedOutAgain() {
-    saveSmall(1);
-    rest(10);
-    site.machines.forEach(it -> it.disk.fillUp(0));
-    saveSmall(2);
-    saveSmall(3);
-    rest(2);
-    List<String> before = names(leader);
-    restartAll(
-        () -> {
-          site.machines.forEach(it -> it.exposures.delete(named(it, "decisions-2-")));
-          site.machines.forEach(it -> it.disk.heal());
-        });
-    rest(5);
+  @ParameterizedTest
+  @ValueSource(strings = {"2", "3", "4", "23", "24", "34", "234"})
+  void lostDecisionsAreWorkedOutAgain(String lost) {
+    List<String> before = loseUnflushedDecisions(lost);
+    rest(10 + 5 * lost.length());
 
     assertThat(status().nodes()).allMatch(ClusterStatus.Node::reachable);
     assertThat(site.machines).allMatch(it -> names(it).equals(before));
-    assertThat(third.services.shards().reports()).allMatch(replica -> replica.applied() == 3);
+    assertThat(third.services.shards().reports()).allMatch(replica -> replica.applied() == 4);
+  }
+
+  @Test
+  void goOnGivesUpNoExposureWhoseDecisionIsBeingWorkedOutAgain() {
+    loseUnflushedDecisions("3");
+    List<Object> answers = new ArrayList<>();
+    for (int tenth = 0; tenth < 150; tenth++) {
+      site.ask(
+          leader,
+          node -> node.peers().call(site.log.leader().orElse(0), new GiveUpLostFiles()),
+          answers::add,
+          answers::add);
+      site.timeline.rest(Duration.ofMillis(100));
+    }
+
+    assertThat(answers).anyMatch(it -> it.toString().contains("worked out again"));
+    assertThat(status().marks()).isEqualTo(new Marks(4, 4, 4, 0));
+    assertThat(third.services.shards().reports()).allMatch(replica -> replica.applied() == 4);
+  }
+
+  /** Exposures 2 to 4 are in no tile's files. It gives the files' names before the loss. */
+  private List<String> loseUnflushedDecisions(String ids) {
+    saveSmall(1);
+    rest(10);
+    site.machines.forEach(it -> it.disk.fillUp(0));
+    for (long id = 2; id <= 4; id++) {
+      saveSmall(id);
+      rest(1);
+    }
+    List<String> before = names(leader);
+    site.machines.forEach(it -> it.life.kill());
+    for (Machine machine : site.machines) {
+      ids.chars()
+          .forEach(id -> machine.exposures.delete(named(machine, "decisions-" + (char) id + "-")));
+      machine.disk.heal();
+    }
+    site.machines.forEach(site::start);
+    return before;
   }
 
   /** On nearly full disks there is no slack, so the mark rises after each exposure. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import skytile.cluster.Charter;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -127,15 +128,17 @@ public final class SliceService {
     Charter charter = ledger.map().orElseThrow().charter();
     long through = Math.min(ledger.lastDecided(), request.within().exposureId());
     List<HeldExposure> batch = ledger.held(request.after(), through, MAX_EXPOSURES, MAX_DETECTIONS);
-    Lineage reached = ledger.register().lineage(batch.getLast().exposure().id());
-    return Futures.all(
-            batch.stream()
-                .map(held -> cut(charter, held, ledger.register().lineage(held.exposure().id())))
+    List<Lineage> places =
+        batch.stream().map(held -> ledger.register().lineage(held.exposure().id())).toList();
+    // Those before a lost decision are served, since it is worked out again from the tiles.
+    return Futures.untilFailure(
+            IntStream.range(0, batch.size())
+                .mapToObj(i -> cut(charter, batch.get(i), places.get(i)))
                 .toList())
         .thenApply(
             exposures ->
                 new Followed.Slices(
-                    reached,
+                    places.get(exposures.size() - 1),
                     request.shards().stream()
                         .map(
                             shard ->
