@@ -5,11 +5,28 @@ import java.util.function.Function;
 
 /** Requests and replies between the nodes of one cluster. Either may be lost, late or reordered. */
 public interface Network {
+  /** A class of calls, which never queue behind those of another. The earlier ones go first. */
+  enum Lane {
+    /** Heartbeats and other calls whose replies are small. */
+    CONTROL,
+    /** The bulk that saving, deciding and appending wait for. */
+    SAVING,
+    /** What live subscribers and mirrors wait for. */
+    DELIVERY,
+    /** Look-ups, replays and copies. */
+    QUERIES;
+
+    /** For an exposure's alerts, which a live subscriber or a replay may ask for. */
+    public static Lane ofStream(boolean isLive) {
+      return isLive ? DELIVERY : QUERIES;
+    }
+  }
+
   /**
    * Sends a request, without blocking. The future fails if the connection cannot be made or breaks,
    * and may otherwise stay open for ever: the caller cancels it at its own timeout.
    */
-  CompletableFuture<byte[]> call(String host, int port, byte[] request);
+  CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request);
 
   /**
    * Starts to answer requests. The handler does not block, and its future does not fail. That

@@ -7,13 +7,18 @@ import java.util.random.RandomGenerator;
  * Time, threads and chance, as a node's logic sees them. The simulation runs all of them on one
  * thread from one seed, so logic never blocks on a future, sleeps or starts a thread.
  *
+ * <p>Work has three classes, which share no pool: <em>saving and deciding</em> (workers, readers,
+ * files and background), on which no subscriber can put anything; <em>live delivery</em>; and
+ * <em>queries</em>.
+ *
  * @param loop the clock and the control thread
- * @param workers the computing that a live exposure waits for
- * @param readers its reads of tiles, so that a slow disk keeps no upload or append from a worker
+ * @param workers the computing that saving, deciding and appending wait for
+ * @param readers the resolver's reads of tiles, so that a slow disk keeps no upload or append from
+ *     a worker
  * @param files writes and reads of exposure files, so that an acknowledgment waits behind no tile
- * @param lookups a few threads for look-ups, so that they and exposures never queue behind each
- *     other
- * @param background a few threads for what can wait: replays, flushes, merges, scrubs and copies
+ * @param background a few threads for the node's upkeep: flushes, merges, scrubs and repairs
+ * @param delivery reads, builds and renders what live subscribers and mirrors wait for
+ * @param queries all else that anyone may ask for: look-ups, replays and copies
  * @param random safe on any thread
  */
 public record World(
@@ -21,6 +26,7 @@ public record World(
     Executor workers,
     Executor readers,
     Executor files,
-    Executor lookups,
     Executor background,
+    SharedPool delivery,
+    SharedPool queries,
     RandomGenerator random) {}

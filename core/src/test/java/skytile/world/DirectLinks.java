@@ -12,7 +12,7 @@ public final class DirectLinks {
   public Network of(int node) {
     return new Network() {
       @Override
-      public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
+      public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
         return servers.getOrDefault(host, _ -> Futures.unavailable("refused")).apply(request);
       }
 

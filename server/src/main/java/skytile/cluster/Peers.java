@@ -61,7 +61,8 @@ public final class Peers {
           return Arrays.stream(request.getGenericInterfaces())
               .filter(
                   type ->
-                      type instanceof ParameterizedType p && p.getRawType().equals(Request.class))
+                      type instanceof ParameterizedType p
+                          && Request.class.isAssignableFrom((Class<?>) p.getRawType()))
               .map(type -> ((ParameterizedType) type).getActualTypeArguments()[0])
               .findAny()
               .orElseThrow();
@@ -173,7 +174,10 @@ public final class Peers {
             .array();
     CompletableFuture<byte[]> sent =
         network.call(
-            member.host(), member.peerPort(), Wire.encode(header, request.getClass(), request));
+            member.host(),
+            member.peerPort(),
+            request.lane(),
+            Wire.encode(header, request.getClass(), request));
     Futures.whenDone(wanted, () -> sent.cancel(false));
     Type replyType = REPLY_TYPES.get(request.getClass());
     return sent.handle(

@@ -128,7 +128,7 @@ public final class Mirror {
             storage.shards(),
             history,
             config.tiles());
-    TileLookups.serve(peers, tiles.shards(), world.lookups());
+    TileLookups.serve(peers, tiles.shards(), world.queries());
     new AlertSource(world, peers, tiles.shards());
     streams = new Streams(world, ledger, replicas, config.streams());
     feed = new Feed(world, stored, files, upstream::lastSaved);

@@ -109,7 +109,7 @@ public final class MirrorServer {
     publisher.ifPresent(Publisher::start);
     publisher.ifPresent(
         it -> Runtime.getRuntime().addShutdownHook(new Thread(it::stop, "stand-down")));
-    Lookups lookups = new Lookups(ledger, mirror.replicas(), mirror.streams(), world.lookups());
+    Lookups lookups = new Lookups(ledger, mirror.replicas(), mirror.streams(), world.queries());
     Subscribers subscribers = new Subscribers();
     List<Route> routes =
         Stream.of(

@@ -150,7 +150,7 @@ final class Node {
 
   private List<Route> routes(CompletableFuture<Void> warm) {
     ClusterLedger survey = services.survey();
-    Lookups lookups = new Lookups(survey, services.replicas(), services.streams(), world.lookups());
+    Lookups lookups = new Lookups(survey, services.replicas(), services.streams(), world.queries());
     Subscribers subscribers = new Subscribers();
     return Stream.of(
             new Health(settings.nodeId(), world.loop(), survey, warm, publisher).routes(),

@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import skytile.limit.FairPool;
 import skytile.world.Scheduler;
 import skytile.world.World;
 
@@ -21,8 +22,9 @@ public final class RealWorld implements AutoCloseable {
   private final ExecutorService workers;
   private final ExecutorService readers;
   private final ExecutorService files;
-  private final ExecutorService lookups;
   private final ExecutorService background;
+  private final ExecutorService delivery;
+  private final ExecutorService queries;
 
   /**
    * Makes the threads.
@@ -39,19 +41,28 @@ public final class RealWorld implements AutoCloseable {
     workers = pool(prefix + "worker", Math.max(4, cores));
     readers = pool(prefix + "reader", Math.max(4, cores));
     files = pool(prefix + "files", 8); // syncs that wait together share the disk's flushes
-    lookups = pool(prefix + "lookup", Math.clamp(cores / 4, 2, 8));
     background = pool(prefix + "background", Math.clamp(cores / 4, 5, 8));
+    delivery = pool(prefix + "delivery", Math.max(4, cores));
+    queries = pool(prefix + "query", Math.clamp(cores / 2, 5, 16));
   }
 
   public World world() {
     return new World(
-        new ControlThread(), workers, readers, files, lookups, background, new SecureRandom());
+        new ControlThread(),
+        workers,
+        readers,
+        files,
+        background,
+        new FairPool(delivery, System::nanoTime),
+        new FairPool(queries, System::nanoTime),
+        new SecureRandom());
   }
 
   /** Waits for the tasks that are due, and drops all later ones. */
   @Override
   public void close() {
-    List.of(control, workers, readers, files, lookups, background).forEach(ExecutorService::close);
+    List.of(control, workers, readers, files, background, delivery, queries)
+        .forEach(ExecutorService::close);
   }
 
   private ExecutorService pool(String name, int size) {

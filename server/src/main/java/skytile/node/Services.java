@@ -162,7 +162,7 @@ public final class Services {
             config.files().slackBytes());
     new Membership(stateMachine, peers, controller::logHasTheMapsVoters);
     pointings = new Pointings(world, peers, heartbeat::map, owner.shards());
-    TileLookups.serve(peers, owner.shards(), world.lookups());
+    TileLookups.serve(peers, owner.shards(), world.queries());
     new AlertSource(world, peers, owner.shards());
     streams = new Streams(world, survey, replicas, config.streams());
     feed =

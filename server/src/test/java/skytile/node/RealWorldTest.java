@@ -3,7 +3,9 @@ package skytile.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import skytile.world.World;
 
@@ -17,11 +19,37 @@ class RealWorldTest {
         world.readers().execute(disk::join);
       }
       try {
-        assertThat(CompletableFuture.supplyAsync(() -> true, world.workers()).get(60, SECONDS))
-            .isTrue();
+        assertRuns(world.workers());
       } finally {
         disk.complete(true);
       }
     }
+  }
+
+  @Test
+  void whatSubscribersQueueHoldsUpNoSavingOrDeciding() throws Exception {
+    CompletableFuture<Boolean> flood = new CompletableFuture<>();
+    try (RealWorld threads = new RealWorld("", flood::completeExceptionally)) {
+      World world = threads.world();
+      try {
+        for (int task = 0; task < 1000; task++) {
+          world.queries().execute(flood::join);
+        }
+        assertRuns(world.delivery());
+        for (int task = 0; task < 1000; task++) {
+          world.delivery().execute(flood::join);
+        }
+        for (Executor pool :
+            List.of(world.workers(), world.readers(), world.files(), world.background())) {
+          assertRuns(pool);
+        }
+      } finally {
+        flood.complete(true);
+      }
+    }
+  }
+
+  private static void assertRuns(Executor pool) throws Exception {
+    assertThat(CompletableFuture.supplyAsync(() -> true, pool).get(60, SECONDS)).isTrue();
   }
 }

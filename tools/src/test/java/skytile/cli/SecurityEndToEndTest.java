@@ -37,6 +37,7 @@ import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.settings.Settings;
 import skytile.world.BadInput;
+import skytile.world.Network.Lane;
 import skytile.world.Unavailable;
 
 /** Who is let in, tried on a real node that serves HTTPS. */
@@ -156,7 +157,7 @@ class SecurityEndToEndTest {
 
   private static byte[] call(NodeIdentity identity, int port) throws Exception {
     try (TlsNetwork network = new TlsNetwork(node.listenAt(0), identity)) {
-      return network.call(node.self().host(), port, new byte[1]).get(60, SECONDS);
+      return network.call(node.self().host(), port, Lane.CONTROL, new byte[1]).get(60, SECONDS);
     }
   }
 

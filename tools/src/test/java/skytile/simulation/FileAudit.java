@@ -53,7 +53,8 @@ final class FileAudit {
   FileAudit(Site site) {
     this.site = site;
     AtOnce now = new AtOnce();
-    World world = new World(now, now, now, now, now, now, new SplittableRandom(0));
+    World world =
+        new World(now, now, now, now, now, now::execute, now::execute, new SplittableRandom(0));
     committed =
         new LedgerStateMachine(
             world,

@@ -33,8 +33,9 @@ final class Life implements Scheduler {
         pool(2 * MILLI),
         this::read,
         pool(2 * MILLI),
-        pool(2 * MILLI),
         this::inBackground,
+        this::read,
+        pool(10 * MILLI)::execute,
         timeline.random.split());
   }
 

@@ -40,7 +40,7 @@ final class Links {
   Network of(int node, Life life) {
     return new Network() {
       @Override
-      public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
+      public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         onCall.accept(node, request);
         lastSaveReply = isNamed(request, "SaveExposure") ? reply : lastSaveReply;

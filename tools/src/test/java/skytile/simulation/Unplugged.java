@@ -7,7 +7,7 @@ import skytile.world.Network;
 /** The network of a handler that is only called from its own node. */
 final class Unplugged implements Network {
   @Override
-  public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
+  public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
     throw new AssertionError("one machine calls no other");
   }
 

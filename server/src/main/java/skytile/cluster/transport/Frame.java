@@ -16,7 +16,9 @@ record Frame(Kind kind, long call, int messageBytes, int pieceBytes) {
     /** The caller has cancelled the call. */
     CANCEL,
     /** There will be no reply. Its message is the reason. */
-    REFUSAL
+    REFUSAL,
+    /** The caller's first frame. Its message is the byte of IP's type of service, for replies. */
+    SERVICE
   }
 
   static final int HEADER_BYTES = 18;

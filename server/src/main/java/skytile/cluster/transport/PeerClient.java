@@ -21,10 +21,11 @@ final class PeerClient extends PeerConnection {
   private long lastCall;
   private @Nullable Unavailable failure;
 
-  PeerClient(EventLoop loop, String peer, Consumer<PeerClient> onEnd) {
+  PeerClient(EventLoop loop, String peer, int typeOfService, Consumer<PeerClient> onEnd) {
     super(loop);
     this.peer = peer;
     this.onEnd = onEnd;
+    outbox.add(Frame.Kind.SERVICE, 0, new byte[] {(byte) typeOfService});
   }
 
   /** Any thread may call. */

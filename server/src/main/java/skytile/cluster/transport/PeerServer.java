@@ -2,7 +2,8 @@ package skytile.cluster.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.channel.EventLoop;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,13 +18,15 @@ import skytile.world.Futures;
 final class PeerServer extends PeerConnection {
   private static final Logger LOG = LoggerFactory.getLogger(PeerServer.class);
 
+  private final Channel channel;
   private final Function<byte[], CompletableFuture<byte[]>> handler;
 
   /** The calls in progress. Each future completes if its caller cancels or disconnects. */
   private final Map<Long, CompletableFuture<Void>> open = new HashMap<>();
 
-  PeerServer(EventLoop loop, Function<byte[], CompletableFuture<byte[]>> handler) {
-    super(loop);
+  PeerServer(Channel channel, Function<byte[], CompletableFuture<byte[]>> handler) {
+    super(channel.eventLoop());
+    this.channel = channel;
     this.handler = handler;
   }
 
@@ -38,6 +41,8 @@ final class PeerServer extends PeerConnection {
       CompletableFuture<Void> left = new CompletableFuture<>();
       open.put(call, left);
       handOn(message, () -> handle(call, message, left));
+    } else if (kind == Frame.Kind.SERVICE) {
+      channel.config().setOption(ChannelOption.IP_TOS, (int) message[0]);
     } else {
       Optional.ofNullable(open.remove(call)).ifPresent(left -> left.complete(null));
       assembler.drop(call);

@@ -26,10 +26,10 @@ import skytile.cluster.security.Tls;
 import skytile.world.Network;
 
 /**
- * Calls between nodes, over mutual TLS. Bulky requests to a peer share one connection and small
- * ones another, because on a narrow link the kernel holds seconds of bulk, and a heartbeat must not
- * wait behind that. Each is made when a call needs it. A connection that breaks or falls silent
- * fails its calls and frees their memory, and the next call makes a new one.
+ * Calls between nodes, over mutual TLS. Each lane to a peer has its own connection, because on a
+ * narrow link the kernel holds seconds of bulk, and a heartbeat must not wait behind that. Each is
+ * made when a call needs it. A connection that breaks or falls silent fails its calls and frees
+ * their memory, and the next call makes a new one.
  */
 public final class TlsNetwork implements Network, AutoCloseable {
   /**
@@ -37,7 +37,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
    */
   private static final int CONNECT_MILLIS = 2500;
 
-  private record Peer(String host, int port, boolean isForBulk) {}
+  private record Peer(String host, int port, Lane lane) {}
 
   private final InetSocketAddress listen;
   private final SslContext serverTls;
@@ -57,8 +57,9 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
-    Peer peer = new Peer(host, port, request.length > Frame.MAX_PIECE_BYTES);
+  public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
+    boolean isTooLarge = lane == Lane.CONTROL && request.length > Frame.MAX_PIECE_BYTES;
+    Peer peer = new Peer(host, port, isTooLarge ? Lane.SAVING : lane);
     return clients.computeIfAbsent(peer, this::connect).call(request);
   }
 
@@ -72,7 +73,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
             .childHandler(
                 onOpen(
                     channel -> {
-                      new PeerServer(channel.eventLoop(), handler).attachTo(channel, serverTls);
+                      new PeerServer(channel, handler).attachTo(channel, serverTls);
                       unknown.add(channel);
                     }))
             .bind(listen)
@@ -87,10 +88,25 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private PeerClient connect(Peer peer) {
     PeerClient client =
         new PeerClient(
-            loops.next(), peer.host() + ":" + peer.port(), ended -> clients.remove(peer, ended));
+            loops.next(),
+            peer.host() + ":" + peer.port(),
+            typeOfService(peer.lane()),
+            ended -> clients.remove(peer, ended));
     // Looking up a name blocks, so it has a thread of its own.
     Thread.ofVirtual().name("connect").start(() -> dial(peer, client));
     return client;
+  }
+
+  /**
+   * Linux sends "low delay" ahead of ordinary packets, such as subscribers', and "throughput" after
+   * them, where the interface's queue has bands, as {@code fq} and {@code pfifo_fast} do.
+   */
+  private static int typeOfService(Lane lane) {
+    return switch (lane) {
+      case CONTROL, SAVING -> 0x10;
+      case DELIVERY -> 0;
+      case QUERIES -> 0x08;
+    };
   }
 
   private void dial(Peer peer, PeerClient client) {
@@ -101,6 +117,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
             .channel(NioSocketChannel.class)
             .disableResolver()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .option(ChannelOption.IP_TOS, typeOfService(peer.lane()))
             .handler(onOpen(channel -> client.attachTo(channel, clientTls)))
             .connect(address)
             .addListener(

@@ -255,7 +255,7 @@ final class FeedSession {
                               sink.send(message.apply(request.shareOf(bytes)))
                                   .thenApply(_ -> OptionalLong.empty());
                         },
-                    world.workers()));
+                    world.delivery()));
   }
 
   private void list(long through) {

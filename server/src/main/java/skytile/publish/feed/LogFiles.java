@@ -23,9 +23,9 @@ import skytile.world.Futures;
 public final class LogFiles implements ExposureFiles {
   public record AwaitSaved(long after) implements Request<Optional<ExposureRecord>> {}
 
-  public record GetRows(long exposureId, ContentHash hash) implements Request<Stored> {}
+  public record GetRows(long exposureId, ContentHash hash) implements Request.Live<Stored> {}
 
-  public record GetDecision(Lineage exposure) implements Request<Stored> {}
+  public record GetDecision(Lineage exposure) implements Request.Live<Stored> {}
 
   private static final Duration LONG_POLL = Duration.ofSeconds(1);
 

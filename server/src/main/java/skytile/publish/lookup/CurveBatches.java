@@ -33,12 +33,12 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
   public record ShardObjects(int shard, long[] objectIds) {}
 
   public record MeasureCurves(List<ShardObjects> parts, long exposureId)
-      implements Request<ByShard<CurveLengths>> {}
+      implements Request.Query<ByShard<CurveLengths>> {}
 
   public record CurveLengths(int shard, int[] bytes) {}
 
   public record ReadCurves(List<ShardObjects> parts, long exposureId)
-      implements Request<ByShard<ShardCurves>> {}
+      implements Request.Query<ByShard<ShardCurves>> {}
 
   public record ShardCurves(int shard, LightCurves curves) {}
 

@@ -21,15 +21,15 @@ import skytile.store.shard.ShardStore;
 public final class TileLookups {
   /** The first page of the object's detections up to that exposure; none if it is unknown. */
   public record ReadLightCurve(int shard, long exposureId, long objectId)
-      implements Request<LightCurves> {}
+      implements Request.Query<LightCurves> {}
 
   /** The object's upper limits up to that exposure, by rising id. */
   public record ReadLimits(int shard, long exposureId, long objectId)
-      implements Request<List<UpperLimit>> {}
+      implements Request.Query<List<UpperLimit>> {}
 
   /** The lowest {@code limit} ids of these shards' objects in the ranges, rising. */
   public record ListObjects(List<Integer> shards, long exposureId, long[] ranges, int limit)
-      implements Request<ByShard<long[]>> {}
+      implements Request.Query<ByShard<long[]>> {}
 
   private TileLookups() {}
 

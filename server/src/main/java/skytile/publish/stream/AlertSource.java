@@ -27,6 +27,7 @@ import skytile.limit.MemoryShare;
 import skytile.sky.SortedIds;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
+import skytile.world.Network.Lane;
 import skytile.world.World;
 
 /**
@@ -46,11 +47,21 @@ public final class AlertSource {
       StreamPart share,
       boolean live,
       List<Integer> empty)
-      implements Request<ByShard<AlertKeys>> {}
+      implements Request<ByShard<AlertKeys>> {
+    @Override
+    public Lane lane() {
+      return Lane.ofStream(live);
+    }
+  }
 
   /** Lists only the alerts that pass at least one of some {@code where} conditions. */
   public record ListPassing(ListAlerts among, int recipe, List<String> conditions)
-      implements Request<ByShard<AlertKeys>> {}
+      implements Request<ByShard<AlertKeys>> {
+    @Override
+    public Lane lane() {
+      return among.lane();
+    }
+  }
 
   /**
    * Builds alerts.
@@ -59,18 +70,29 @@ public final class AlertSource {
    */
   public record BuildAlerts(
       List<Order> orders, int recipe, boolean history, boolean live, List<Integer> onlyIfCached)
-      implements Request<ByShard<Built>> {}
+      implements Request<ByShard<Built>> {
+    @Override
+    public Lane lane() {
+      return Lane.ofStream(live);
+    }
+  }
 
   /** Asks which object an alert went to, if it is in these shards. */
-  public record FindAlert(List<Integer> shards, long alertId) implements Request<ByShard<Long>> {}
+  public record FindAlert(List<Integer> shards, long alertId)
+      implements Request.Query<ByShard<Long>> {}
 
   /** Builds one alert, for a look-up. */
   public record BuildAlert(int shard, long objectId, long alertId, int recipe)
-      implements Request<Alerts> {}
+      implements Request.Query<Alerts> {}
 
   /** A page of an object's Avro records: those past an id, and up to an exposure. */
   public record ReadDetections(int shard, long objectId, long afterId, long through, boolean live)
-      implements Request<byte[]> {}
+      implements Request<byte[]> {
+    @Override
+    public Lane lane() {
+      return Lane.ofStream(live);
+    }
+  }
 
   public record Order(int shard, AlertKeys rows) {}
 
@@ -238,11 +260,11 @@ public final class AlertSource {
             request.shard(),
             exposureId,
             asker,
-            world.lookups(),
+            world.queries(),
             store -> store.lightCurveBytes(object, exposureId))
         .thenApply(bytes -> new AlertKeys(object, new long[] {request.alertId()}, bytes))
         .thenApply(rows -> new AlertBatch(rows, request.recipe(), true))
-        .thenCompose(batch -> read(request.shard(), batch, world.lookups(), false, asker))
+        .thenCompose(batch -> read(request.shard(), batch, world.queries(), false, asker))
         .thenApply(built -> built.orElseThrow().alerts());
   }
 
@@ -269,7 +291,7 @@ public final class AlertSource {
                     shard,
                     exposureId,
                     asker,
-                    world.lookups(),
+                    world.queries(),
                     store -> objectOf(store, exposureId, Ids.keyOf(request.alertId()))))
         .thenApply(ByShard::present);
   }
@@ -286,7 +308,7 @@ public final class AlertSource {
   }
 
   private Executor executor(boolean live) {
-    return live ? world.readers() : world.background();
+    return live ? world.delivery() : world.queries();
   }
 
   private static long[] risingStrictly(long[] ids) {

@@ -36,13 +36,13 @@ public final class Streams implements AutoCloseable {
             new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes()));
     slots = new StreamSlots(limits);
     int atOnce = Math.max(2, limits.live().renders() / 2);
-    liveHistories = new LongHistories(owners, true, world.workers(), atOnce);
-    otherHistories = new LongHistories(owners, false, world.background(), 2);
+    liveHistories = new LongHistories(owners, true, world.delivery(), atOnce);
+    otherHistories = new LongHistories(owners, false, world.queries(), 2);
     live =
         new StreamLane(
             owners,
             slots,
-            world.workers(),
+            world.delivery(),
             limits.live(),
             limits.windowBytes(),
             world.loop()::nanoTime,
@@ -51,7 +51,7 @@ public final class Streams implements AutoCloseable {
         new StreamLane(
             owners,
             slots,
-            world.background(),
+            world.queries(),
             limits.replay(),
             limits.windowBytes(),
             world.loop()::nanoTime,

@@ -35,7 +35,7 @@ public final class SliceService {
    * @param within the history that they must be part of
    */
   public record Follow(long after, Lineage within, List<Integer> shards)
-      implements Request<Followed> {}
+      implements Request.Saving<Followed> {}
 
   /** What a follower gets. */
   public sealed interface Followed {

@@ -58,7 +58,7 @@ public final class LocalFiles {
   }
 
   /** Asks a node for a file's bytes. */
-  public record GetFile(FileName name) implements Request<byte[]> {}
+  public record GetFile(FileName name) implements Request.Saving<byte[]> {}
 
   /** A write that is waiting or running, and all who have asked for it. */
   private record Write(CompletableFuture<Boolean> synced, List<Requester> askers) {}

@@ -164,7 +164,7 @@ public final class RegisterKeeper {
             () ->
                 Futures.handOver(
                     world.loop(),
-                    CompletableFuture.supplyAsync(() -> store.exposures(query), world.lookups())));
+                    CompletableFuture.supplyAsync(() -> store.exposures(query), world.queries())));
   }
 
   private void changed() {

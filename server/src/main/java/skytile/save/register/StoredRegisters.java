@@ -69,7 +69,7 @@ public final class StoredRegisters implements Register.OnDisk, RegisterSource {
           }
           return reader.get();
         },
-        world.lookups());
+        world.queries());
   }
 
   @Override

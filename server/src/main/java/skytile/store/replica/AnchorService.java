@@ -18,7 +18,7 @@ public final class AnchorService {
    * @param asOf the objects are counted as this exposure left them
    */
   public record Propose(long asOf, List<Patches> shards)
-      implements Request<ByShard<KnownObjects>> {}
+      implements Request.Saving<ByShard<KnownObjects>> {}
 
   /** The part of the search area that lies in one shard. */
   public record Patches(int shard, SearchArea area) {}

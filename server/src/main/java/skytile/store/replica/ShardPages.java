@@ -24,7 +24,7 @@ public final class ShardPages {
 
   /** Asks for a region's light curves from a place on, for up to so many objects. */
   public record CopyCurves(int shard, Region region, CurvePosition from, int objects)
-      implements Request<CurvePage> {
+      implements Request.Query<CurvePage> {
     public CopyCurves(int shard, long asOf, long fromObjectId, int objects) {
       this(shard, Region.ofExposures(0, asOf), CurvePosition.at(fromObjectId), objects);
     }
@@ -43,7 +43,7 @@ public final class ShardPages {
 
   /** Asks for visits from an exposure on, with about this many detections. None is the end. */
   public record CopyVisits(int shard, long asOf, long fromExposureId, int detections)
-      implements Request<VisitPage> {}
+      implements Request.Query<VisitPage> {}
 
   public record VisitPage(Lineage source, List<Visit> visits) implements Page {}
 
@@ -57,7 +57,7 @@ public final class ShardPages {
                 page.shard(),
                 page.asOf(),
                 asker,
-                world.background(),
+                world.queries().shareOf(asker),
                 store -> curves(store, page)));
     peers.handleWhileWanted(
         CopyVisits.class,
@@ -66,7 +66,7 @@ public final class ShardPages {
                 page.shard(),
                 page.asOf(),
                 asker,
-                world.background(),
+                world.queries().shareOf(asker),
                 store -> visits(store, page)));
   }
 

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -29,9 +30,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
 import skytile.node.Ports;
+import skytile.world.Network.Lane;
 import skytile.world.Unavailable;
 
 class TlsNetworkTest {
@@ -67,7 +71,7 @@ class TlsNetworkTest {
       byte[] request = new byte[i == 200 ? 100 << 20 : random.nextInt(1 << random.nextInt(22))];
       random.nextBytes(request);
       requests.add(request);
-      replies.add(client.call(HOST, port, request));
+      replies.add(client.call(HOST, port, Lane.CONTROL, request));
       int other = random.nextInt(3 * replies.size());
       if (other < replies.size() && other != 200) {
         replies.get(other).cancel(false);
@@ -89,9 +93,9 @@ class TlsNetworkTest {
           answers.add(answer);
           return answer;
         });
-    CompletableFuture<byte[]> call = client.call(HOST, port, HELLO);
+    CompletableFuture<byte[]> call = client.call(HOST, port, Lane.CONTROL, HELLO);
     CompletableFuture<byte[]> givenUp = answers.take();
-    var _ = client.call(HOST, port, HELLO);
+    var _ = client.call(HOST, port, Lane.CONTROL, HELLO);
     CompletableFuture<byte[]> gone = answers.take();
 
     call.cancel(false);
@@ -103,7 +107,7 @@ class TlsNetworkTest {
 
   @Test
   void callsFailWhileThePeerIsDownAndWorkOnceItIsBack() throws Exception {
-    assertUnavailable(client.call(HOST, port, HELLO), "refused");
+    assertUnavailable(client.call(HOST, port, Lane.CONTROL, HELLO), "refused");
     CompletableFuture<Void> arrived = new CompletableFuture<>();
     TlsNetwork server =
         serve(
@@ -111,28 +115,28 @@ class TlsNetworkTest {
               arrived.complete(null);
               return new CompletableFuture<>();
             });
-    CompletableFuture<byte[]> unanswered = client.call(HOST, port, HELLO);
+    CompletableFuture<byte[]> unanswered = client.call(HOST, port, Lane.CONTROL, HELLO);
     arrived.get(60, SECONDS);
     server.close();
     assertUnavailable(unanswered, "cannot call");
     serve(CompletableFuture::completedFuture);
-    assertThat(client.call(HOST, port, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(client.call(HOST, port, Lane.CONTROL, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
   }
 
   @Test
   void aLinkThatFallsSilentIsReplacedButASlowAnswerIsAwaited() throws Exception {
     CompletableFuture<byte[]> slowAnswer = new CompletableFuture<>();
     serve(request -> request.length == 0 ? slowAnswer : completedFuture(request));
-    CompletableFuture<byte[]> slow = client.call(HOST, port, new byte[0]);
+    CompletableFuture<byte[]> slow = client.call(HOST, port, Lane.CONTROL, new byte[0]);
     AtomicBoolean cut = new AtomicBoolean();
     int relay = relay(_ -> cut.get());
-    assertThat(client.call(HOST, relay, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(client.call(HOST, relay, Lane.CONTROL, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
 
     cut.set(true);
-    assertUnavailable(client.call(HOST, relay, HELLO), "cannot call");
-    assertUnavailable(client.call(HOST, relay, HELLO), "silent");
+    assertUnavailable(client.call(HOST, relay, Lane.CONTROL, HELLO), "cannot call");
+    assertUnavailable(client.call(HOST, relay, Lane.CONTROL, HELLO), "silent");
     cut.set(false);
-    assertThat(client.call(HOST, relay, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(client.call(HOST, relay, Lane.CONTROL, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
     slowAnswer.complete(HELLO);
     assertThat(slow.get(60, SECONDS)).isEqualTo(HELLO);
   }
@@ -149,10 +153,32 @@ class TlsNetworkTest {
               }
               return carried > 200_000;
             });
-    CompletableFuture<byte[]> bulk = client.call(HOST, relay, new byte[1 << 20]);
+    CompletableFuture<byte[]> bulk = client.call(HOST, relay, Lane.CONTROL, new byte[1 << 20]);
     stuck.get(60, SECONDS);
 
-    assertThat(client.call(HOST, relay, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(client.call(HOST, relay, Lane.CONTROL, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(bulk).isNotCompleted();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SAVING", "DELIVERY", "QUERIES"})
+  void noOtherLaneWaitsBehindALargeReplyThatIsStuck(Lane busy) throws Exception {
+    serve(request -> completedFuture(request.length == 0 ? new byte[1 << 20] : request));
+    CompletableFuture<Void> stuck = new CompletableFuture<>();
+    int relay =
+        relay(
+            carried -> {
+              if (carried > 200_000) {
+                stuck.complete(null);
+              }
+              return carried > 200_000;
+            });
+    CompletableFuture<byte[]> bulk = client.call(HOST, relay, busy, new byte[0]);
+    stuck.get(60, SECONDS);
+
+    for (Lane other : EnumSet.complementOf(EnumSet.of(busy))) {
+      assertThat(client.call(HOST, relay, other, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    }
     assertThat(bulk).isNotCompleted();
   }
 
@@ -166,10 +192,10 @@ class TlsNetworkTest {
     NodeIdentity trusting = new NodeIdentity(member.ca(), foreign.certificate(), foreign.key());
 
     TlsNetwork server = serve(counting);
-    assertUnavailable(network(trusting).call(HOST, port, HELLO), "cannot call");
+    assertUnavailable(network(trusting).call(HOST, port, Lane.CONTROL, HELLO), "cannot call");
     server.close();
     network(trusting).serve(counting);
-    assertUnavailable(client.call(HOST, port, HELLO), "SSLHandshakeException");
+    assertUnavailable(client.call(HOST, port, Lane.CONTROL, HELLO), "SSLHandshakeException");
     assertThat(heard).hasValue(0);
   }
 
@@ -179,12 +205,13 @@ class TlsNetworkTest {
     Instant nextYear = Instant.now().plus(Duration.ofDays(365));
     NodeIdentity node = Authority.create(early, nextYear).issue(0, List.of(), early);
     network(node).serve(CompletableFuture::completedFuture);
-    assertThat(network(node).call(HOST, port, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(network(node).call(HOST, port, Lane.CONTROL, HELLO).get(60, SECONDS))
+        .isEqualTo(HELLO);
   }
 
   @Test
   void aHostWithNoAddressIsUnavailable() {
-    assertUnavailable(client.call("[not an address]", port, HELLO), "Unresolved");
+    assertUnavailable(client.call("[not an address]", port, Lane.CONTROL, HELLO), "Unresolved");
   }
 
   private static void assertUnavailable(CompletableFuture<byte[]> reply, String reason) {

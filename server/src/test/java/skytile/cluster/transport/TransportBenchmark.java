@@ -13,6 +13,7 @@ import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
 import skytile.node.Ports;
 import skytile.world.Invariants;
+import skytile.world.Network.Lane;
 
 /** Times one loopback connection, with both ends in this JVM. Its argument is a scratch folder. */
 final class TransportBenchmark {
@@ -59,7 +60,7 @@ final class TransportBenchmark {
     return left == 0
         ? completedFuture(null)
         : client
-            .call(HOST, port, new byte[0])
+            .call(HOST, port, Lane.CONTROL, new byte[0])
             .thenCompose(
                 reply -> {
                   Invariants.check(reply.length == REPLY_BYTES, "a reply is whole");
@@ -74,7 +75,7 @@ final class TransportBenchmark {
     int count = 0;
     while (count < millis.length && !until.isDone()) {
       long start = System.nanoTime();
-      client.call(HOST, port, new byte[16]).get();
+      client.call(HOST, port, Lane.CONTROL, new byte[16]).get();
       millis[count++] = (System.nanoTime() - start) * 1e-6;
       Thread.sleep(1);
     }

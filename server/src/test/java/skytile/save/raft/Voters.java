@@ -299,7 +299,7 @@ final class Voters implements AutoCloseable {
       private Function<byte[], CompletableFuture<byte[]>> handler;
 
       @Override
-      public CompletableFuture<byte[]> call(String host, int port, byte[] request) {
+      public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
         int to = port / 10;
         Call call = new Call(self, to, new String(request, 2, request[1], US_ASCII), request);
         if (call.kind().equals("Heartbeat")) {

@@ -18,7 +18,8 @@ public final class Registers {
 
   public static RegisterKeeper empty(Scheduler loop) {
     return new RegisterKeeper(
-        new World(loop, loop, loop, loop, loop, loop, new SplittableRandom(1)),
+        new World(
+            loop, loop, loop, loop, loop, loop::execute, loop::execute, new SplittableRandom(1)),
         new RegisterStore(new SimulatedDisk(1), RegisterStore.PAGE_ROWS),
         (_, _) -> Futures.unavailable("there is no other copy"));
   }

@@ -70,10 +70,17 @@ class AbandonedReadsTest {
     replica.proved();
     World world =
         new World(
-            clock, clock, reads::add, reads::add, reads::add, reads::add, new SplittableRandom(1));
+            clock,
+            clock,
+            reads::add,
+            reads::add,
+            reads::add,
+            reads::add,
+            reads::add,
+            new SplittableRandom(1));
     AnchorService.serve(world, owner, shards);
     new AlertSource(world, owner, shards);
-    TileLookups.serve(owner, shards, world.lookups());
+    TileLookups.serve(owner, shards, world.queries());
     ShardPages.serve(world, owner, shards);
   }
 

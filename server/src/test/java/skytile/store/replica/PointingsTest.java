@@ -65,7 +65,14 @@ class PointingsTest {
     }
     World world =
         new World(
-            clock, clock, reads::add, reads::add, reads::add, reads::add, new SplittableRandom(1));
+            clock,
+            clock,
+            reads::add,
+            reads::add,
+            reads::add,
+            reads::add,
+            reads::add,
+            new SplittableRandom(1));
     DirectLinks links = new DirectLinks();
     Peers first = new Peers(0, MEMBERS, clock, links.of(0));
     Peers second = new Peers(1, MEMBERS, clock, links.of(1));

@@ -156,7 +156,15 @@ class ShardMaintenanceTest {
               Proxy.newProxyInstance(
                   getClass().getClassLoader(), new Class<?>[] {ShardStore.class}, store));
       World world =
-          new World(clock, clock, clock, clock, clock, chores::add, new SplittableRandom(1));
+          new World(
+              clock,
+              clock,
+              clock,
+              clock,
+              chores::add,
+              clock::execute,
+              clock::execute,
+              new SplittableRandom(1));
       TileSettings settings = new TileSettings(1 << 20, Duration.ZERO, 1 << 20);
       maintenance = new ShardMaintenance(world, shards, settings, () -> 0, () -> isElection);
       maintenance.start();

@@ -1,0 +1,15 @@
+package skytile.world;
+
+import java.util.concurrent.Executor;
+
+/** Threads whose time is shared among clients. A plain {@link #execute} uses the node's share. */
+public interface SharedPool extends Executor {
+  /**
+   * Runs tasks in one client's share, so that its backlog holds up no other client.
+   *
+   * @param client any value that names it. Equal values have one share
+   */
+  default Executor shareOf(Object client) {
+    return this;
+  }
+}

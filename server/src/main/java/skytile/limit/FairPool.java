@@ -1,0 +1,105 @@
+package skytile.limit;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import skytile.world.SharedPool;
+
+/**
+ * Fair queueing of tasks: a free thread takes the oldest task of the client that has had the least
+ * time. A task is never interrupted, so tasks should be short. Any thread may use it.
+ *
+ * <p>The <em>virtual time</em> is what a client would have had if it had always been busy. One that
+ * becomes busy starts no lower than that, so being idle earns no credit, and a flood of new clients
+ * starves no old one.
+ */
+public final class FairPool implements SharedPool {
+  private static final class Share {
+    final Queue<Runnable> waiting = new ArrayDeque<>();
+    int unfinished;
+    long usedNanos;
+    long turn;
+  }
+
+  private final Executor threads;
+  private final LongSupplier nanoTime;
+  private final Map<Object, Share> shares = new HashMap<>();
+  private final NavigableSet<Share> ready =
+      new TreeSet<>(comparingLong((Share it) -> it.usedNanos).thenComparingLong(it -> it.turn));
+  private long virtualNanos;
+  private long turns;
+  private int busyClients;
+
+  public FairPool(Executor threads, LongSupplier nanoTime) {
+    this.threads = threads;
+    this.nanoTime = nanoTime;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    submit(this, task);
+  }
+
+  @Override
+  public Executor shareOf(Object client) {
+    return task -> submit(client, task);
+  }
+
+  private void submit(Object client, Runnable task) {
+    synchronized (this) {
+      Share share = shares.computeIfAbsent(client, _ -> new Share());
+      if (share.unfinished++ == 0) {
+        busyClients++;
+        share.usedNanos = Math.max(share.usedNanos, virtualNanos);
+      }
+      share.waiting.add(task);
+      if (share.waiting.size() == 1) {
+        lineUp(share);
+      }
+    }
+    threads.execute(this::runNext);
+  }
+
+  private void runNext() {
+    Share share;
+    Runnable task;
+    synchronized (this) {
+      share = ready.removeFirst();
+      task = share.waiting.remove();
+      lineUp(share);
+    }
+    long startNanos = nanoTime.getAsLong();
+    try {
+      task.run();
+    } finally {
+      charge(share, nanoTime.getAsLong() - startNanos);
+    }
+  }
+
+  private synchronized void charge(Share share, long nanos) {
+    ready.remove(share);
+    share.usedNanos += nanos;
+    lineUp(share);
+    virtualNanos += nanos / busyClients;
+    if (--share.unfinished == 0) {
+      busyClients--;
+    }
+    if (shares.size() > 2 * busyClients) {
+      shares.values().removeIf(it -> it.unfinished == 0 && it.usedNanos <= virtualNanos);
+    }
+  }
+
+  private void lineUp(Share share) {
+    if (!share.waiting.isEmpty()) {
+      share.turn = ++turns;
+      ready.add(share);
+    }
+  }
+}
