@@ -95,6 +95,23 @@ class MirrorEndToEndTest {
         .contains("takes no upload");
   }
 
+  /** A replica that was asked would answer that it is catching up, and count itself as behind. */
+  @Test
+  @Order(1)
+  void aPageAsOfAFutureExposureIsRefusedWithoutAskingAReplica() throws Exception {
+    mirror.awaitReady();
+    for (Client server : List.of(client, mirror.client())) {
+      for (String page : List.of("curves", "visits")) {
+        Reply reply =
+            server.get(
+                "/v1/feed/" + page + "/0?asOf=999999&from=0&size=1", "*/*", Duration.ofSeconds(1));
+        assertThat(reply.status()).isEqualTo(503);
+        assertThat(reply.message()).contains("exposure 999999 is not decided yet");
+      }
+      assertThat(get(server, "/readyz").status()).isEqualTo(200);
+    }
+  }
+
   @Test
   @Order(1)
   void itHasEveryPublicRouteOfANode() throws Exception {

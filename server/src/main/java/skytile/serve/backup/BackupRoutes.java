@@ -71,18 +71,20 @@ public final class BackupRoutes {
         route(
                 "curves/{shard}",
                 call -> {
-                  var page = Call.await(pages.curves(curves(shard(call, ledger), call)));
+                  ShardPages.CopyCurves wanted = curves(shard(call, ledger), call);
+                  HistoryDigest _ = decidedDigest(wanted.asOf(), ledger);
+                  var page = Call.await(pages.curves(wanted));
                   return new Curves(historyOf(page, asOf(call), ledger), page);
                 })
             .taking("asOf", "from", "size", "after", "afterId", "to"),
         route(
                 "visits/{shard}",
                 call -> {
-                  var page =
-                      Call.await(
-                          pages.visits(
-                              new ShardPages.CopyVisits(
-                                  shard(call, ledger), asOf(call), from(call), size(call))));
+                  ShardPages.CopyVisits wanted =
+                      new ShardPages.CopyVisits(
+                          shard(call, ledger), asOf(call), from(call), size(call));
+                  HistoryDigest _ = decidedDigest(wanted.asOf(), ledger);
+                  var page = Call.await(pages.visits(wanted));
                   return new Visits(historyOf(page, asOf(call), ledger), page);
                 })
             .taking("asOf", "from", "size"));
@@ -91,13 +93,20 @@ public final class BackupRoutes {
   private static RegisterRows rows(Call call, LedgerClient ledger, RegisterSource source) {
     long asOf = required(call, "asOf", 1, Ids.MAX_EXPOSURE);
     long after = required(call, "after", 0, asOf - 1);
-    HistoryDigest history =
-        Call.await(ledger.digestAsOf(asOf))
-            .orElseThrow(() -> new Unavailable("exposure " + asOf + " is not decided yet"));
+    HistoryDigest history = decidedDigest(asOf, ledger);
     BadInput.require(
         Call.await(ledger.exposures(asOf, 0, 1)).stream().anyMatch(row -> row.id() == asOf),
         "asOf must be the id of an exposure, not " + asOf);
     return new RegisterRows(history, Call.await(source.rows(after, Lineage.of(asOf, history))));
+  }
+
+  /**
+   * Refuses an exposure that is not decided. No replica may be asked for one: it would wait, and
+   * then conclude that it has fallen behind.
+   */
+  private static HistoryDigest decidedDigest(long asOf, LedgerClient ledger) {
+    return Call.await(ledger.digestAsOf(asOf))
+        .orElseThrow(() -> new Unavailable("exposure " + asOf + " is not decided yet"));
   }
 
   private static ShardPages.CopyCurves curves(int shard, Call call) {
