@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
@@ -24,6 +25,7 @@ public final class Caller implements Holder {
   private final Origin origin;
   private final Duration stall;
   private final AtomicLong sentBytes = new AtomicLong();
+  private final CompletableFuture<Void> gone = new CompletableFuture<>();
   private volatile long waitingSinceNanos = NOT_WAITING;
   private volatile boolean hasToken;
 
@@ -100,6 +102,16 @@ public final class Caller implements Holder {
             var _ = channel.pipeline().firstContext().close();
           }
         });
+  }
+
+  /** Completes if the connection closes before this request is over. */
+  public CompletableFuture<Void> gone() {
+    return gone;
+  }
+
+  /** The connection, which the client's later requests may share. */
+  public Channel connection() {
+    return context.channel();
   }
 
   /** How much of a streamed answer the socket has taken. */

@@ -86,7 +86,7 @@ final class Dispatcher implements AutoCloseable {
 
   private void run(Call call, Client client, Limiter.Permit permit) {
     Response response = answer(call);
-    if (response instanceof Response.Streamed) {
+    if (!(response instanceof Response.Whole)) {
       client.answer(response, permit::close);
       return;
     }

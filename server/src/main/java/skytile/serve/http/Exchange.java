@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -17,8 +18,10 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import skytile.world.Futures;
 
 /**
  * One request and its answer, on the event loop. It is over once the answer is sent <em>and</em>
@@ -95,6 +98,7 @@ final class Exchange implements Dispatcher.Client {
 
   void abandon() {
     body.discard("the client closed the connection");
+    caller.gone().complete(null);
   }
 
   boolean hasRoom() {
@@ -127,6 +131,7 @@ final class Exchange implements Dispatcher.Client {
   public void answer(Response response, Runnable done) {
     switch (response) {
       case Response.Whole whole -> HttpConnection.onLoop(context, () -> send(whole, done));
+      case Response.Pieces pieces -> HttpConnection.onLoop(context, () -> sendHead(pieces, done));
       case Response.Streamed streamed -> {
         HttpConnection.onLoop(context, () -> sendHead(streamed, done));
         ChunkedBody chunks = new ChunkedBody(belowCodec, caller);
@@ -140,11 +145,17 @@ final class Exchange implements Dispatcher.Client {
     }
   }
 
-  private void send(Response.Whole whole, Runnable done) {
+  private void dropBody() {
     body.discard("the request has been answered");
     // A client that got no 100 Continue may or may not send its body, so close the connection.
     keepsAlive &= !malformed && (bodyEnded || !owesContinue);
     owesContinue = false;
+    // There is room to read again.
+    HttpConnection.onLoop(context, () -> connection.advance(context));
+  }
+
+  private void send(Response.Whole whole, Runnable done) {
+    dropBody();
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HTTP_1_1,
@@ -152,6 +163,44 @@ final class Exchange implements Dispatcher.Client {
             Unpooled.wrappedBuffer(whole.body()));
     HttpUtil.setContentLength(response, whole.body().length);
     setHeaders(response, whole.contentType(), whole.headers());
+    sendLast(response, done);
+  }
+
+  private void sendHead(Response.Pieces pieces, Runnable done) {
+    dropBody();
+    HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
+    HttpUtil.setContentLength(head, pieces.length());
+    setHeaders(head, pieces.contentType(), pieces.headers());
+    var _ = context.write(head);
+    sendFrom(0, pieces, done);
+  }
+
+  private void sendFrom(int offset, Response.Pieces pieces, Runnable done) {
+    if (!context.channel().isActive()) {
+      done.run();
+    } else if (offset == pieces.length()) {
+      sendLast(LastHttpContent.EMPTY_LAST_CONTENT, done);
+    } else {
+      Futures.listen(
+          Futures.attempt(() -> pieces.pieceAt().apply(offset)),
+          piece -> HttpConnection.onLoop(context, () -> sendPiece(offset, piece, pieces, done)),
+          _ -> {
+            caller.evict();
+            done.run();
+          });
+    }
+  }
+
+  private void sendPiece(int offset, ByteBuffer piece, Response.Pieces pieces, Runnable done) {
+    int next = offset + piece.remaining();
+    caller.isAwaited(true);
+    connection.closeAfter(context, server.limits().idle());
+    context
+        .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)))
+        .addListener(_ -> sendFrom(next, pieces, done));
+  }
+
+  private void sendLast(LastHttpContent response, Runnable done) {
     connection.markIdle();
     caller.isAwaited(true);
     connection.closeAfter(context, malformed ? LINGER : server.limits().idle());
@@ -163,8 +212,6 @@ final class Exchange implements Dispatcher.Client {
               sent = true;
               HttpConnection.onLoop(context, () -> connection.advance(context));
             });
-    // The body is dropped from now on, so there is room to read again.
-    HttpConnection.onLoop(context, () -> connection.advance(context));
   }
 
   private void sendHead(Response.Streamed streamed, Runnable done) {

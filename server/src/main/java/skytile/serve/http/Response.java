@@ -2,9 +2,12 @@ package skytile.serve.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** What a route answers. */
 public sealed interface Response {
@@ -25,6 +28,20 @@ public sealed interface Response {
    * @param source is called exactly once, on the handler's thread, even if the client has gone
    */
   record Streamed(String contentType, Map<String, String> headers, Consumer<ChunkedBody> source)
+      implements Response {}
+
+  /**
+   * A 200 of a known length, which is written a piece at a time, so that a slow client holds one
+   * piece and not the whole body. The connection stays open for the next request.
+   *
+   * @param pieceAt gives some of the bytes from an offset on. It is called on an event loop, and if
+   *     it fails the connection is cut
+   */
+  record Pieces(
+      String contentType,
+      Map<String, String> headers,
+      int length,
+      IntFunction<CompletableFuture<ByteBuffer>> pieceAt)
       implements Response {}
 
   static Whole json(int status, Object value) {

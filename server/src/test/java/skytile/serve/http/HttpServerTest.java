@@ -101,6 +101,17 @@ class HttpServerTest {
   }
 
   @Test
+  void anAnswerInPiecesKeepsItsConnectionUnlessAPieceFails() throws IOException {
+    try (RawClient client = new RawClient(server.port)) {
+      client.head("GET /pieces/10").head("GET /pieces/10").head("GET /pieces/3");
+
+      assertThat(client.answer().text()).isEqualTo("0123456789");
+      assertThat(client.answer().text()).isEqualTo("0123456789");
+      assertThat(client.rest()).contains("content-length: 10").endsWith("\r\n\r\n012");
+    }
+  }
+
+  @Test
   void pipelinedRequestsAreAnsweredInOrderEvenAfterARefusal() throws IOException {
     try (RawClient client = new RawClient(server.port)) {
       for (int id = 1; id <= 10; id++) {

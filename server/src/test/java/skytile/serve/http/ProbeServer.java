@@ -3,14 +3,17 @@ package skytile.serve.http;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import skytile.cluster.security.Tokens;
+import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /** A server whose routes show what reached them. */
@@ -35,6 +38,7 @@ public final class ProbeServer implements AutoCloseable {
             Route.get("/vital", _ -> Response.json(200, true)).asVital(),
             Route.get("/large", _ -> Response.of("a/b", new byte[LARGE_ANSWER_BYTES])),
             Route.get("/stream", _ -> new Response.Streamed("a/b", Map.of(), streams::add)),
+            Route.get("/pieces/{good}", ProbeServer::pieces),
             Route.get(
                 "/away",
                 _ -> {
@@ -58,6 +62,20 @@ public final class ProbeServer implements AutoCloseable {
             query.decimal("x", -90, 90),
             query.flag("on"),
             Double.NaN));
+  }
+
+  /** The ten digits, a piece each, of which only the first so many can be read. */
+  private static Response pieces(Call call) {
+    long good = call.pathWhole("good", 0, 10);
+    return new Response.Pieces(
+        "a/b",
+        Map.of(),
+        10,
+        offset ->
+            offset < good
+                ? CompletableFuture.supplyAsync(
+                    () -> ByteBuffer.wrap(new byte[] {(byte) ('0' + offset)}))
+                : Futures.unavailable("the disk fails"));
   }
 
   private Response bytes(Call call) {
