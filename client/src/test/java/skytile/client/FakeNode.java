@@ -37,7 +37,7 @@ public final class FakeNode implements AutoCloseable {
           .requiredString("digest")
           .requiredBoolean("isLast")
           .endRecord();
-  static final Schema EITHER = Schema.createUnion(ALERT, PROGRESS);
+  public static final Schema EITHER = Schema.createUnion(ALERT, PROGRESS);
 
   public final List<String> queries = new CopyOnWriteArrayList<>();
 

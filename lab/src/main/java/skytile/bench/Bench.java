@@ -71,6 +71,12 @@ public final class Bench {
     }
   }
 
+  /** Counts the processor time of a mirror on this machine too. */
+  public Bench counting(ProcessHandle mirrorProcess) {
+    processes.ifPresent(all -> all.watch(mirrorProcess));
+    return this;
+  }
+
   public Result run() throws IOException, InterruptedException, ExecutionException {
     NumberedWorkload script = script();
     long lastSaved = client.status().lastSaved();
@@ -100,7 +106,7 @@ public final class Bench {
     }
     Client readers = mirror.orElse(client);
     RoundRunner.awaitPublished(readers, firstId - 1);
-    if (options.cold && which == Case.NIGHT) {
+    if (options.cold && (which == Case.NIGHT || which == Case.BACKLOG)) {
       processes.orElseThrow().restartAll();
     }
     int full = requireNonNullElse(options.full, which.full);
@@ -168,10 +174,10 @@ public final class Bench {
     lines.add(
         Figures.load(
             timings, interests.stream().filter(SubscriberChoice.Filter.class::isInstance).count()));
-    lines.addAll(Figures.figures(which, timings, count, options.client == 0));
+    lines.addAll(Figures.figures(which, options, timings, count));
     processes.flatMap(Processes::memory).ifPresent(memory -> lines.add("memory: " + memory));
     lines.addAll(besideLines);
-    if (!which.isContinuous() && processes.isPresent() && full > 0 && options.clients == 1) {
+    if (which.hasOneKindOfWait() && processes.isPresent() && full > 0 && options.clients == 1) {
       Timing middle = timings.get(count / 2);
       // What the filters and the parts take counts as so many more whole streams.
       int streams =
@@ -186,6 +192,7 @@ public final class Bench {
                   + " that",
               floor,
               Figures.waits(timings).median() / floor));
+      lines.addAll(WaitTimeline.lines(timings, processes.get().folder(), floor));
     }
     return reported(new Result(lines, verifier.findings().broken().isEmpty()));
   }

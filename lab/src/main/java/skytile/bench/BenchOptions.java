@@ -83,9 +83,9 @@ public final class BenchOptions {
       names = "--history",
       paramLabel = "hit|all",
       description =
-          "Which objects get deep histories: those that will be hit, or all, which loads six times"
-              + " as much. By default hit, but all for a cold or continuous run.")
-  @Nullable History history;
+          "Which objects get histories: all, as on a real sky, or only those that will be hit,"
+              + " which loads sooner and halves the cost of reading.")
+  History history = History.ALL;
 
   @Option(
       names = "--scale",
@@ -102,13 +102,24 @@ public final class BenchOptions {
   @Option(names = "--no-coverage", description = "Send no coverage, so that no alert has a limit.")
   boolean noCoverage;
 
-  @Option(names = "--fields", paramLabel = "N", description = "The fields of the night.")
-  int fields = 20;
+  @Option(
+      names = "--fields",
+      paramLabel = "N",
+      description = "The fields that are visited. By default 20 for night, and 40 for backlog.")
+  @Nullable Integer fields;
+
+  @Option(
+      names = "--age",
+      paramLabel = "SECONDS",
+      description =
+          "Subscribers connect so long before the first timed exposure, and keep their connections."
+              + " Exposures then set out an interval apart. Give minutes on a far link.")
+  double ageSeconds;
 
   @Option(
       names = "--past-visits",
       paramLabel = "N",
-      description = "Visits to each field before the night, four days apart.")
+      description = "Visits to each field before the night or the backlog, four days apart.")
   int pastVisits = 45;
 
   @Option(
@@ -208,7 +219,8 @@ public final class BenchOptions {
     require(announceSeconds == null || announceSeconds >= 0, "--announce cannot be negative");
     require(backlog >= 0, "--backlog cannot be negative");
     require(backlog == 0 || clients == 1, "--backlog takes no --clients");
-    require(fields >= 2, "--fields must be at least 2");
+    require(ageSeconds >= 0, "--age cannot be negative");
+    require(fields == null || fields >= 2, "--fields must be at least 2");
     require(kill == null || pause == null, "give --kill or --pause, not both");
     require(victim().isEmpty() || warmUps > 0, "a fault needs a warm-up, to learn the usual wait");
     require(
@@ -230,7 +242,8 @@ public final class BenchOptions {
   String conditions() {
     return (parts > 0 ? ", a stream in " + parts + " parts" : "")
         + (clients > 1 ? ", client " + client + " of " + clients : "")
-        + (allHistories() ? ", all histories" : "")
+        + (allHistories() ? "" : ", histories only for those that are hit")
+        + (ageSeconds > 0 ? ", connections " + ageSeconds + " s old" : "")
         + (extraObjects > 0 ? ", " + extraObjects + " extra objects" : "")
         + (noCoverage ? ", no coverage" : "")
         + (cold ? ", cold" : "")
@@ -243,9 +256,8 @@ public final class BenchOptions {
             .orElse("");
   }
 
-  /** A cold read costs what lies between the histories that it wants, so those must be there. */
   boolean allHistories() {
-    return history == null ? cold : history == History.ALL;
+    return history == History.ALL;
   }
 
   int scaled(int count) {

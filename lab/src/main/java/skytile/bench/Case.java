@@ -1,5 +1,6 @@
 package skytile.bench;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Arrays;
@@ -19,7 +20,7 @@ public enum Case {
   CROWDED_YEAR_TEN(1, 0, 5),
   /** Crowded, to 300 full subscribers. */
   FAN_OUT(300, 0, 3),
-  /** Ordinary exposures that waited at the telescope, all sent at once, and new ones behind. */
+  /** Exposures of many fields, every tenth crowded, all sent at once, and new ones behind. */
   BACKLOG(1, 0, 40),
   SUSTAINED(1, 0, 100),
   NIGHT(20, 280, 1200),
@@ -56,19 +57,29 @@ public enum Case {
   }
 
   /** Whether exposures follow each other without waiting for the subscribers. */
-  boolean isContinuous() {
-    return this == BACKLOG || this == SUSTAINED || this == RETURNING || isPaced();
+  boolean isContinuous(BenchOptions options) {
+    return this == BACKLOG || this == SUSTAINED || this == RETURNING || isPaced(options);
   }
 
   /** Whether each exposure of a continuous run sets out an interval after the last. */
-  boolean isPaced() {
-    return this == NIGHT || this == SLOW_READERS;
+  boolean isPaced(BenchOptions options) {
+    return this == NIGHT || this == SLOW_READERS || (options.ageSeconds > 0 && hasOneKindOfWait());
+  }
+
+  /** Whether every exposure is alike, and is timed alone. */
+  boolean hasOneKindOfWait() {
+    return compareTo(FAN_OUT) <= 0 || this == JSON;
   }
 
   Workload workload(BenchOptions options) {
     long seed = Seeds.of(options.seed, options.afterExposure());
+    int ordinary = options.scaled(Night.DETECTIONS);
     if (this == NIGHT) {
-      return new Night(seed, options.scaled(Night.DETECTIONS), options.fields, options.pastVisits);
+      return new Night(seed, ordinary, requireNonNullElse(options.fields, 20), options.pastVisits);
+    }
+    if (this == BACKLOG) {
+      return Night.inTurn(
+          seed, ordinary, requireNonNullElse(options.fields, 40), options.pastVisits);
     }
     int detections =
         options.scaled(
@@ -99,9 +110,7 @@ public enum Case {
         options.afterExposure() == 0
             ? new Position(360 * across, 90 * up - 45)
             : new Position(200 + 100 * across + (across < 0.5 ? 0 : 40), 19 * up - 49);
-    // A long run hits every object sooner or later.
-    return new ReferenceField(
-        seed, centre, shape, this == BACKLOG || this == SUSTAINED || options.allHistories());
+    return new ReferenceField(seed, centre, shape, options.allHistories());
   }
 
   @Override

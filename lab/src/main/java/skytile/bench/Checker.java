@@ -2,6 +2,7 @@ package skytile.bench;
 
 import static skytile.bench.ForVerifier.sent;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -90,7 +91,8 @@ final class Checker {
     long id = receipt.exposureId();
     Exposure exposure = numbered.exposure(id);
     verifier.saved(sent(exposure), Recipe.CURRENT);
-    int listed = client.json("/v1/exposures/" + id).path("alerts").asInt();
+    JsonNode listing = client.json("/v1/exposures/" + id);
+    int listed = listing.path("alerts").asInt();
     verifier
         .findings()
         .check(
@@ -120,6 +122,7 @@ final class Checker {
 
     long heldNanos = receipt.savedNanos();
     long othersHeldNanos = heldNanos;
+    LongSummaryStatistics firstNanos = new LongSummaryStatistics();
     long selected = 0;
     for (int i = 0; i < choices.size(); i++) {
       long alerts = sum(due, choices.get(i)).alerts() - before[i];
@@ -127,6 +130,7 @@ final class Checker {
       StreamTally got = round.tallies().get(i);
       // A stream that falls short has no wait, and fails the comparison of sums.
       if (alerts > 0 && enough <= got.sum().alerts()) {
+        firstNanos.accept(got.nanosAt(before[i] + 1));
         if (choices.get(i).isPrompt()) {
           heldNanos = Math.max(heldNanos, got.nanosAt(enough));
         } else {
@@ -144,6 +148,8 @@ final class Checker {
             histories.getSum(),
             sum(due, new SubscriberChoice.Everything()).bytes() - bytesBefore,
             selected,
+            listing.path("waitSeconds").asDouble(Double.NaN),
+            Math.min(firstNanos.getMin(), heldNanos),
             heldNanos,
             othersHeldNanos);
     verifier

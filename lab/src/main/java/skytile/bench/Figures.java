@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /** The figures of a case as text. */
@@ -48,9 +49,10 @@ final class Figures {
   }
 
   /** {@code count} leaves out the new exposures behind a backlog. */
-  static List<String> figures(Case which, List<Timing> timings, int count, boolean uploaded) {
+  static List<String> figures(Case which, BenchOptions options, List<Timing> timings, int count) {
+    boolean isContinuous = which.isContinuous(options);
     List<String> lines = new ArrayList<>();
-    if (uploaded) {
+    if (options.client == 0) {
       lines.add(
           "upload: "
               + Percentiles.of(timings.stream().mapToDouble(Timing::uploadSeconds)).in(" s"));
@@ -70,7 +72,7 @@ final class Figures {
                       timings.stream()
                           .mapToDouble(t -> (t.othersHeldNanos() - t.receipt().savedNanos()) / 1e9))
                   .in(" s"));
-    } else if (which.isContinuous()) {
+    } else if (isContinuous) {
       List<Timing> run = timings.subList(0, count);
       long startNanos =
           run.stream().mapToLong(each -> each.receipt().sentNanos()).min().orElseThrow();
@@ -89,16 +91,23 @@ final class Figures {
     // All exposures of a continuous run share one round.
     List<Processes.Usage> used =
         timings.stream()
-            .limit(which.isContinuous() ? 1 : count)
+            .limit(isContinuous ? 1 : count)
             .flatMap(timing -> timing.round().usage().stream())
             .toList();
     if (!used.isEmpty()) {
       Percentiles cores = Percentiles.of(used.stream().mapToDouble(Processes.Usage::coreSeconds));
       lines.add(
           "core-seconds: "
-              + (which.isContinuous()
+              + (isContinuous
                   ? String.format(Locale.ROOT, "mean %.3f", cores.median() / timings.size())
                   : cores.in("")));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "core-seconds in the wait: nodes %.3f, mirror %.3f, subscribers %.3f",
+              inTheWait(timings, Processes.Usage::coreSeconds),
+              inTheWait(timings, Processes.Usage::mirrorCoreSeconds),
+              inTheWait(timings, Processes.Usage::ownCoreSeconds)));
       long read = used.stream().mapToLong(Processes.Usage::diskBytesRead).sum();
       lines.add(
           String.format(
@@ -118,6 +127,17 @@ final class Figures {
               delivered / 1e9));
     }
     return lines;
+  }
+
+  /** The mean for an exposure, from the first acknowledgment of its round. */
+  private static double inTheWait(List<Timing> timings, ToDoubleFunction<Processes.Usage> whose) {
+    return timings.stream()
+            .map(Timing::round)
+            .distinct()
+            .flatMap(round -> round.waitUsage().stream())
+            .mapToDouble(whose)
+            .sum()
+        / timings.size();
   }
 
   static Percentiles waits(List<Timing> timings) {

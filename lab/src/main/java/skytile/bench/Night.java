@@ -1,6 +1,7 @@
 package skytile.bench;
 
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
@@ -25,18 +26,37 @@ final class Night implements Workload {
 
   private final SimulatedSurvey survey;
   private final int pastVisits;
-  private final int crowded;
-  private final IntPredicate isCrowdedSlot;
+  private final IntUnaryOperator fieldOfSlot;
+
+  private Night(SimulatedSurvey survey, int pastVisits, IntUnaryOperator fieldOfSlot) {
+    this.survey = survey;
+    this.pastVisits = pastVisits;
+    this.fieldOfSlot = fieldOfSlot;
+  }
 
   Night(long seed, int detections, int fields, int pastVisits) {
     this(seed, detections, fields, pastVisits, slot -> slot % CROWDED_EVERY == CROWDED_EVERY / 2);
   }
 
   Night(long seed, int detections, int fields, int pastVisits, IntPredicate isCrowdedSlot) {
-    this.isCrowdedSlot = isCrowdedSlot;
-    this.survey = new SimulatedSurvey(new SurveyPlan(seed, detections, fields, 1, 1, 1, false));
-    this.pastVisits = pastVisits;
-    this.crowded = IntStream.range(0, fields).filter(survey::isCrowded).findFirst().orElseThrow();
+    SimulatedSurvey survey = survey(seed, detections, fields, 1);
+    int crowded = IntStream.range(0, fields).filter(survey::isCrowded).findFirst().orElseThrow();
+    this(
+        survey,
+        pastVisits,
+        slot -> isCrowdedSlot.test(slot) ? crowded : (crowded + 1 + slot % (fields - 1)) % fields);
+  }
+
+  /** A night that visits its fields in turn, of which every tenth is crowded. */
+  static Night inTurn(long seed, int detections, int fields, int pastVisits) {
+    return new Night(
+        survey(seed, detections, fields, Math.ceilDiv(fields, 10)),
+        pastVisits,
+        slot -> slot % fields);
+  }
+
+  private static SimulatedSurvey survey(long seed, int detections, int fields, int crowded) {
+    return new SimulatedSurvey(new SurveyPlan(seed, detections, fields, crowded, 1, 1, false));
   }
 
   @Override
@@ -64,11 +84,8 @@ final class Night implements Workload {
   }
 
   private int field(int index) {
-    int fields = survey.fieldCount();
     int slot = index - pastExposures();
-    return slot < 0
-        ? index % fields
-        : isCrowdedSlot.test(slot) ? crowded : (crowded + 1 + slot % (fields - 1)) % fields;
+    return slot < 0 ? index % survey.fieldCount() : fieldOfSlot.applyAsInt(slot);
   }
 
   @Override

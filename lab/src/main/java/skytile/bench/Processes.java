@@ -16,13 +16,23 @@ import skytile.node.settings.Setting;
 
 /** What can only be learnt from, or done to, nodes that run on this machine. */
 final class Processes {
-  record Usage(double coreSeconds, long diskBytesRead) {
+  /**
+   * @param coreSeconds of all nodes together
+   * @param ownCoreSeconds of this process, which holds the subscribers
+   */
+  record Usage(
+      double coreSeconds, double mirrorCoreSeconds, double ownCoreSeconds, long diskBytesRead) {
     Usage since(Usage before) {
-      return new Usage(coreSeconds - before.coreSeconds, diskBytesRead - before.diskBytesRead);
+      return new Usage(
+          coreSeconds - before.coreSeconds,
+          mirrorCoreSeconds - before.mirrorCoreSeconds,
+          ownCoreSeconds - before.ownCoreSeconds,
+          diskBytesRead - before.diskBytesRead);
     }
   }
 
   private final LocalCluster cluster;
+  private Optional<ProcessHandle> mirror = Optional.empty();
   private long peakAnonymousKib;
   private long peakResidentKib;
 
@@ -30,17 +40,34 @@ final class Processes {
     this.cluster = cluster;
   }
 
-  /** What all nodes together have used so far. Their memory is sampled too. */
+  /** From now on the usage counts this mirror too. */
+  void watch(ProcessHandle mirrorProcess) {
+    mirror = Optional.of(mirrorProcess);
+  }
+
+  Path folder() {
+    return cluster.dir();
+  }
+
+  /** What has been used so far. The nodes' memory is sampled too. */
   Usage usage() throws IOException {
-    Duration cpu = Duration.ZERO;
+    double cpu = 0;
     long readBytes = 0;
     for (ProcessHandle process : running()) {
-      cpu = cpu.plus(process.info().totalCpuDuration().orElse(Duration.ZERO));
+      cpu += coreSeconds(process);
       readBytes += counter(process, "io", "read_bytes:");
       peakAnonymousKib = Math.max(peakAnonymousKib, counter(process, "status", "RssAnon:"));
       peakResidentKib = Math.max(peakResidentKib, counter(process, "status", "VmHWM:"));
     }
-    return new Usage(cpu.toNanos() / 1e9, readBytes);
+    return new Usage(
+        cpu,
+        mirror.map(Processes::coreSeconds).orElse(0.0),
+        coreSeconds(ProcessHandle.current()),
+        readBytes);
+  }
+
+  private static double coreSeconds(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
   }
 
   /** From Linux's /proc, or 0 on another system. */

@@ -20,9 +20,13 @@ import skytile.world.Unavailable;
 /**
  * A subscriber that decodes nothing: it counts alerts by the headers of Avro blocks, and takes a
  * checksum of the rest. So the only alert ids that it knows are those that begin a block. After a
- * cut it resumes from the last of these, and passes over the bytes that it already has.
+ * cut it resumes from the last of these, and passes over the bytes that it already has. It asks for
+ * checkpoints, as our clients do, and skips their blocks.
  */
 final class RawSubscriber {
+  /** What comes before each alert, in the union of alerts and progress. */
+  static final byte[] ALERT_BRANCH = {0};
+
   private static final int SYNC_BYTES = 16;
   private static final int MAX_CUTS = 50;
 
@@ -79,6 +83,7 @@ final class RawSubscriber {
   /** Reads to the stream's clean end. */
   StreamTally read(Runnable onConnected) throws InterruptedException {
     ByteBuffer buffer = ByteBuffer.allocateDirect(RawResponse.BUFFER_BYTES);
+    query.put("checkpoints", "true");
     for (int cuts = 0; ; cuts++) {
       try (RawResponse body = new RawResponse(buffer)) {
         if (markId != 0) {
@@ -128,12 +133,17 @@ final class RawSubscriber {
   private void readBlock(RawResponse body) throws IOException {
     long count = body.readLong();
     long size = body.readLong();
+    if (body.readLong() != ALERT_BRANCH[0]) {
+      body.skip(size - ALERT_BRANCH.length + SYNC_BYTES);
+      return;
+    }
     markId = body.readLong();
     markAlerts = alerts;
     markBytes = bytes;
     int idBytes = BinaryData.encodeLong(markId, varint, 0);
+    take(ByteBuffer.wrap(ALERT_BRANCH));
     take(ByteBuffer.wrap(varint, 0, idBytes));
-    body.read(size - idBytes, this::take);
+    body.read(size - ALERT_BRANCH.length - idBytes, this::take);
     body.skip(SYNC_BYTES);
     alerts += count;
     tally.reached(alerts, System.nanoTime());
@@ -153,6 +163,7 @@ final class RawSubscriber {
     }
     try (Container one = new Container(new ByteArrayInputStream(reply.body()))) {
       bytes = markBytes;
+      take(ByteBuffer.wrap(ALERT_BRANCH));
       take(ByteBuffer.wrap(((StreamEvent.Alert) one.nextBlock().getFirst()).bytes()));
     }
     alerts = markAlerts + 1;

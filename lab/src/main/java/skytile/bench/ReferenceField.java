@@ -3,6 +3,7 @@ package skytile.bench;
 import static skytile.survey.Camera.SIDE_ARCSEC;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -24,7 +25,8 @@ import skytile.survey.TangentPlane;
  * times as dense on one side as on the other, and a tenth of its objects are in eight clusters.
  *
  * <p>Its past is a few exposures that found every object, then visits that each see an object with
- * that object's own chance, so that histories range from 1 to four times the mean.
+ * that object's own chance. So the objects that an exposure hits are mostly those with long
+ * histories, and hold 56% of the field's detections. In the simulated sky they hold 55% to 61%.
  */
 final class ReferenceField implements Workload {
   private static final int FOUNDED_AT_ONCE = 400_000;
@@ -42,8 +44,12 @@ final class ReferenceField implements Workload {
   private final long seed;
   private final Shape shape;
   private final TangentPlane plane;
-  private final int withHistory;
   private final int foundings;
+
+  /** Each object's chance of being seen in a visit, or none if only those that are hit have one. */
+  private final double[] chances;
+
+  private final int pastVisits;
   private final float[] east;
   private final float[] north;
   private final BitSet occupied = new BitSet();
@@ -55,7 +61,8 @@ final class ReferenceField implements Workload {
     this.seed = seed;
     this.shape = shape;
     this.plane = TangentPlane.at(centre.raDeg(), centre.decDeg());
-    this.withHistory = allHistories ? shape.objects : shape.matches;
+    this.chances = allHistories && !shape.even ? chances(shape) : new double[0];
+    this.pastVisits = (int) Math.round((shape.meanHistory - 1) / chanceOfOneThatIsHit());
     this.foundings = Math.ceilDiv(shape.objects, FOUNDED_AT_ONCE);
     this.east = new float[shape.objects];
     this.north = new float[shape.objects];
@@ -68,9 +75,23 @@ final class ReferenceField implements Workload {
     }
   }
 
+  /** They add up to the matches of one exposure. */
+  private static double[] chances(Shape shape) {
+    double[] weights = new double[shape.objects];
+    Arrays.setAll(weights, i -> Math.min(1, 1.2 * StrictMath.pow((i + 0.5) / shape.objects, 6)));
+    double factor = shape.matches / Arrays.stream(weights).sum();
+    return Arrays.stream(weights).map(weight -> weight * factor).toArray();
+  }
+
+  private double chanceOfOneThatIsHit() {
+    return chances.length > 0
+        ? Arrays.stream(chances).map(chance -> chance * chance).sum() / shape.matches
+        : shape.even ? 1 : 0.25;
+  }
+
   @Override
   public int pastExposures() {
-    return foundings + (shape.meanHistory - 1) * (shape.even ? 1 : 4);
+    return foundings + pastVisits;
   }
 
   @Override
@@ -113,13 +134,13 @@ final class ReferenceField implements Workload {
         Locale.ROOT,
         "one field of %,d objects, %s",
         shape.objects,
-        withHistory == shape.objects
+        chances.length > 0 || shape.even
             ? "all with their histories"
             : String.format(
                 Locale.ROOT,
                 "with deep histories only for the %,d that are hit (--history all gives them to"
                     + " all)",
-                withHistory));
+                shape.matches));
   }
 
   private IntStream known(int index, long visit) {
@@ -128,13 +149,30 @@ final class ReferenceField implements Workload {
       return IntStream.range(0, shape.objects)
           .filter(i -> (int) ((north[i] / SIDE_ARCSEC + 0.5) * foundings) == index);
     }
+    if (chances.length > 0) {
+      return byChance(Seeds.uniform(visit, 0));
+    }
     if (index < pastExposures()) {
-      return IntStream.range(0, withHistory)
+      return IntStream.range(0, shape.matches)
           .filter(i -> shape.even || Seeds.uniform(visit, i) < cube(Seeds.uniform(~seed, i)));
     }
     // An object's number says nothing of its place, so any run of numbers is a fair sample.
-    int first = Math.floorMod(visit, withHistory);
-    return IntStream.range(first, first + shape.matches).map(i -> i % withHistory);
+    int first = Math.floorMod(visit, shape.matches);
+    return IntStream.range(first, first + shape.matches).map(i -> i % shape.matches);
+  }
+
+  /** Systematic sampling, which keeps each object's chance and gives the same number each time. */
+  private IntStream byChance(double start) {
+    IntStream.Builder seen = IntStream.builder();
+    double due = start;
+    for (int object = 0; object < chances.length; object++) {
+      due += chances[object];
+      if (due >= 1) {
+        due--;
+        seen.add(object);
+      }
+    }
+    return seen.build();
   }
 
   private double[] place(SplittableRandom random) {

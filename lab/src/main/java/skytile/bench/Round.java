@@ -10,6 +10,8 @@ import skytile.survey.Player.Receipt;
  *
  * @param tallies one for each subscriber
  * @param usage of the nodes, if they are on this machine
+ * @param waitUsage the same, from the first acknowledgment
+ * @param decisionSeconds from the last acknowledgment to its decision, or NaN if no node says
  * @param startNanos when the first exposure set out, or when those who were away came back
  * @param builtBytes of alerts that the nodes built since then
  */
@@ -18,6 +20,8 @@ record Round(
     List<Receipt> receipts,
     List<StreamTally> tallies,
     Optional<Processes.Usage> usage,
+    Optional<Processes.Usage> waitUsage,
+    double decisionSeconds,
     long startNanos,
     long builtBytes) {
   /** From the last acknowledgment until every subscriber had everything. */

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.DoubleStream;
+import org.apache.commons.io.function.Uncheck;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.Upload;
@@ -33,6 +35,8 @@ record RoundRunner(
     List<SubscriberChoice> interests,
     Announcer announcer) {
   private static final Duration POLL = Duration.ofMillis(2);
+  private static final String BUILT_BYTES = "skytile_stream_fetched_bytes_total";
+  private static final String DECISION_SECONDS = "skytile_last_decision_seconds";
 
   /**
    * @param dueNanos how long after the round's start each exposure sets out
@@ -67,9 +71,20 @@ record RoundRunner(
         new Audience(readers, nodes, firstNode, interests, bill.from, bill.until)) {
       audience.awaitConnected();
       if (options.client != 0) {
-        return new Round(bill.warmUp, overhear(bill), audience.awaitEnd(), Optional.empty(), 0, 0);
+        return new Round(
+            bill.warmUp,
+            overhear(bill),
+            audience.awaitEnd(),
+            Optional.empty(),
+            Optional.empty(),
+            Double.NaN,
+            0,
+            0);
       }
-      Thread.sleep(Duration.ofNanos((long) (options.intervalSeconds * 1e9)));
+      Thread.sleep(
+          Duration.ofNanos(
+              (long)
+                  (Math.max(options.intervalSeconds, bill.warmUp ? 0 : options.ageSeconds) * 1e9)));
       if (options.cold && !bill.warmUp) {
         processes.orElseThrow().dropFilesFromCache();
       }
@@ -110,10 +125,14 @@ record RoundRunner(
   private Round measure(Bill bill, Audience audience, LongConsumer onSaved)
       throws IOException, InterruptedException, ExecutionException {
     List<Receipt> receipts = new ArrayList<>();
+    List<Optional<Processes.Usage>> atAcknowledgments = new ArrayList<>();
     Consumer<Receipt> noting =
         receipt -> {
           onSaved.accept(receipt.exposureId());
           receipts.add(receipt);
+          if (receipt.exposureId() == bill.from && bill.fault.isEmpty()) {
+            atAcknowledgments.add(usage());
+          }
           if (options.announceSeconds != null && receipt.exposureId() < bill.until) {
             announcer.announce(receipt.exposureId() + 1);
           }
@@ -125,12 +144,17 @@ record RoundRunner(
       awaitPublished(client, next - 1);
       Thread.sleep(Duration.ofNanos((long) (options.awaySeconds * 1e9)));
     }
-    long builtBefore = builtBytes(bill);
+    double builtBefore = metric(bill, BUILT_BYTES).sum();
     Optional<Processes.Usage> before = usage();
     long startNanos = System.nanoTime();
     audience.callBack();
     new Player(bill.uploads, bill.dueNanos, client::save, noting).play(next, bill.until);
     List<StreamTally> tallies = audience.awaitEnd();
+    Optional<Processes.Usage> waitUsed =
+        atAcknowledgments.stream()
+            .flatMap(Optional::stream)
+            .findFirst()
+            .map(start -> usage().orElseThrow().since(start));
     awaitPublished(client, bill.until);
     // What a killed node had used cannot be read any more.
     boolean whole = bill.fault.isEmpty() || options.kill == null;
@@ -138,29 +162,36 @@ record RoundRunner(
         usage().filter(_ -> whole).flatMap(after -> before.map(after::since));
     receipts.sort(Comparator.comparingLong(Receipt::exposureId));
     return new Round(
-        bill.warmUp, receipts, tallies, used, startNanos, builtBytes(bill) - builtBefore);
+        bill.warmUp,
+        receipts,
+        tallies,
+        used,
+        waitUsed,
+        metric(bill, DECISION_SECONDS).max().orElse(Double.NaN),
+        startNanos,
+        (long) (metric(bill, BUILT_BYTES).sum() - builtBefore));
   }
 
   private boolean has(Class<? extends SubscriberChoice> kind) {
     return interests.stream().anyMatch(kind::isInstance);
   }
 
-  /** The bytes of alerts that all nodes have had built so far; 0 in a round where one fails. */
-  private long builtBytes(Bill bill) throws InterruptedException {
+  /** The values of a metric on all nodes that know it; none in a round where one fails. */
+  private DoubleStream metric(Bill bill, String name) throws InterruptedException {
     Endpoints all = client.endpoints();
-    double sum = 0;
+    DoubleStream.Builder values = DoubleStream.builder();
     for (URI url : bill.fault.isEmpty() ? all.nodes() : List.<URI>of()) {
       try (Client node = new Client(new Endpoints(List.of(url), all.token(), all.ca()))) {
         byte[] text = node.get("/metrics", "text/plain", Player.PATIENCE).succeeded().body();
-        sum +=
-            new String(text, UTF_8)
-                .lines()
-                .filter(line -> line.startsWith("skytile_stream_fetched_bytes_total"))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
+        new String(text, UTF_8)
+            .lines()
+            .filter(line -> line.startsWith(name))
+            .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+            .filter(value -> !Double.isNaN(value))
+            .forEach(values);
       }
     }
-    return (long) sum;
+    return values.build();
   }
 
   static void awaitPublished(Client client, long exposureId) throws InterruptedException {
@@ -194,7 +225,7 @@ record RoundRunner(
     return receipts;
   }
 
-  private Optional<Processes.Usage> usage() throws IOException {
-    return processes.isEmpty() ? Optional.empty() : Optional.of(processes.get().usage());
+  private Optional<Processes.Usage> usage() {
+    return processes.map(all -> Uncheck.get(all::usage));
   }
 }

@@ -26,7 +26,7 @@ record Schedule(Case which, NumberedWorkload numbered, BenchOptions options, Rou
       rounds.add(runner.play(single(id, true, Optional.empty())));
     }
     Duration usual = rounds.isEmpty() ? Duration.ZERO : rounds.getLast().wholeWait();
-    if (which.isContinuous()) {
+    if (which.isContinuous(options)) {
       rounds.add(runner.play(continuous(from, count)));
       return rounds;
     }
@@ -54,7 +54,8 @@ record Schedule(Case which, NumberedWorkload numbered, BenchOptions options, Rou
             + (which == Case.BACKLOG
                 ? NEW_BEHIND_A_BACKLOG
                 : which == Case.RETURNING ? options.meanwhile : 0);
-    long firstPaced = which.isPaced() ? from : from + count - (which == Case.RETURNING ? 0 : 1);
+    long firstPaced =
+        which.isPaced(options) ? from : from + count - (which == Case.RETURNING ? 0 : 1);
     LongUnaryOperator dueNanos =
         id -> (long) (Math.max(0, id - firstPaced) * options.intervalSeconds * 1e9);
     LongFunction<Upload> uploads =

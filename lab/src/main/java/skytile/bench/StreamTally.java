@@ -27,8 +27,9 @@ final class StreamTally {
     checksum.update(alertBytes);
   }
 
-  /** Adds one whole alert, at no particular time. */
+  /** Adds one whole alert as a stream with checkpoints has it, at no particular time. */
   void addAlert(ByteBuffer alertBytes) {
+    add(ByteBuffer.wrap(RawSubscriber.ALERT_BRANCH));
     add(alertBytes);
     alerts++;
   }

@@ -8,6 +8,8 @@ import skytile.survey.Player.Receipt;
  * @param matches its alerts that have a history
  * @param history the earlier detections in all its alerts together
  * @param selected the alerts that all filtered subscribers together got
+ * @param publishedSeconds its wait as the cluster recorded it, or NaN
+ * @param firstNanos when the first subscriber got its first alerts of it
  * @param heldNanos when the slowest prompt subscriber held 99% of the alerts that it was due
  * @param othersHeldNanos the same for those who are slow or were away
  */
@@ -19,10 +21,16 @@ record Timing(
     long history,
     long bytes,
     long selected,
+    double publishedSeconds,
+    long firstNanos,
     long heldNanos,
     long othersHeldNanos) {
   double uploadSeconds() {
     return (receipt.savedNanos() - receipt.sentNanos()) / 1e9;
+  }
+
+  double firstAlertSeconds() {
+    return (firstNanos - receipt.savedNanos()) / 1e9;
   }
 
   double waitSeconds() {

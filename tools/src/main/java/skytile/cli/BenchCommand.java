@@ -121,7 +121,9 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
             client.endpoints().nodes(),
             ca.stream().map(file -> "--ca=" + file).toArray(String[]::new));
         mirror.awaitReady(FIRST_COPY);
-        return new Bench(which, options, client, Optional.of(mirror.client()), local, out).run();
+        return new Bench(which, options, client, Optional.of(mirror.client()), local, out)
+            .counting(mirror.process().toHandle())
+            .run();
       } finally {
         PathUtils.deleteDirectory(folder);
       }

@@ -66,7 +66,7 @@ class RawSubscriberTest {
 
   private synchronized void serve(HttpExchange exchange) throws IOException {
     String target = exchange.getRequestURI().toString();
-    int index = (int) (Long.parseLong(target.replaceAll(".*\\D", "")) - FIRST);
+    int index = (int) (Long.parseLong(target.replaceAll("/v1|\\D", "")) - FIRST);
     if (!target.contains("?")) {
       FakeNode.answering(
               200,
@@ -76,7 +76,7 @@ class RawSubscriberTest {
       return;
     }
     List<GenericRecord> rest = ALERTS.subList(target.contains("after=") ? index + 1 : 0, COUNT);
-    byte[] body = FakeNode.container(FakeNode.ALERT, rest, random.nextInt(1, 50));
+    byte[] body = FakeNode.container(FakeNode.EITHER, rest, random.nextInt(1, 50));
     if (cutsLeft-- > 0) {
       FakeNode.begin(exchange, 200, Map.of(), Arrays.copyOf(body, random.nextInt(body.length)));
       throw new IOException("cut");

@@ -16,6 +16,8 @@ class BenchCasesEndToEndTest {
       {"json --scale 0.002 --feed-readers 2", "feed: until the last of 2 readers"},
       {"slow-readers --scale 0.001 --filtered 1 --exposures 1 --warm-ups 0", "slowest reader"},
       {"crowded --scale 0.001 --backlog 5", "backlog: 5 exposures were saved in"},
+      {"backlog --scale 0.002 --fields 3 --past-visits 2", "total: "},
+      {"ordinary --scale 0.002 --age 0.1", "timeline: first alert at "},
       {"object-replay --scale 0.01 --visits 300", "wait: median"}
     };
     try (TestCluster cluster = TestCluster.start(dir, 1);
