@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: No node leads the log, so no exposure can be saved.
 
+      - alert: SkytileUploadsRefused
+        expr: max(skytile_uploads_refused > 0)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Too few voters can write to their disks, so no exposure can be saved.
+
       - alert: SkytileShardsUnavailable
         expr: max(skytile_shards_unavailable > 0)
         for: 15s

@@ -3,13 +3,15 @@
 import itertools
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
 import requests
 
 import skytile
-from cluster import ROOT, Cluster, field, free_ports, text
+from cluster import ROOT, Cluster, field, free_ports, restored, text
 from skytile.position import Position, PositionFile
 
 
@@ -116,23 +118,23 @@ def test_a_position_holds_on_a_backup_and_fails_on_any_other_history(
     port = f"--base-port={free_ports(10)}"
     copy = tmp_path / "copy"
     skytile_command("restore", tmp_path / "backup", "--dir", copy, "--nodes=1", port)
-    restored = Cluster(copy, nodes=None, settings=[])
+    again = Cluster(copy, nodes=None, settings=[])
     try:
         monkeypatch.setattr("skytile.nodes.random.randrange", lambda _: 0)
-        running = skytile.Client(survey.urls + restored.urls).alerts(from_exposure=3)
+        running = skytile.Client(survey.urls + again.urls).alerts(from_exposure=3)
         assert len(list(itertools.islice(running, 10))) == 10
 
-        assert read(restored, "early") == everything[14:20]
-        with pytest.raises(skytile.OtherHistory, match="has not reached"):
-            read(restored, "end")
+        assert read(again, "early") == everything[14:20]
+        with pytest.raises(skytile.Unavailable, match="has not reached"):
+            skytile.Client(again.urls, patience=0).alerts(position_file=tmp_path / "end", outage=0)
         # The same rows but for their fluxes: the same alert ids, in another history.
-        restored.last, restored.mjd = 2, survey.mjd - 0.001
-        restored.save([(*row[:2], 1, 10) for row in field(3, 10)])
-        restored.await_published()
+        again.last, again.mjd = 2, survey.mjd - 0.001
+        again.save([(*row[:2], 1, 10) for row in field(3, 10)])
+        again.await_published()
         cluster.save(field(1, 10))
         cluster.save(field(1, 10))
         cluster.await_published()
-        for source, name in [(restored, "inside"), (restored, "end"), (cluster, "foreign")]:
+        for source, name in [(again, "inside"), (again, "end"), (cluster, "foreign")]:
             before = (tmp_path / name).read_bytes()
             with pytest.raises(skytile.OtherHistory, match="differ"):
                 read(source, name)
@@ -142,7 +144,36 @@ def test_a_position_holds_on_a_backup_and_fails_on_any_other_history(
         with pytest.raises(skytile.OtherHistory, match="differ"):
             next(running)
     finally:
-        restored.run("down")
+        again.run("down")
+
+
+def test_a_position_past_a_restored_survey_waits_for_the_exposures_to_come_again(
+    survey, tmp_path, caplog, request
+):
+    subprocess.run(
+        [ROOT / "skytile", "backup", tmp_path / "backup", "--dir", survey.folder], check=True
+    )
+    last_of_backup = survey.last, survey.mjd
+    survey.save(field(3, 10))
+    survey.await_published()
+    position = tmp_path / "position"
+    with skytile.Client(survey.urls).alerts(
+        position_file=position, from_exposure=1, follow=False
+    ) as stream:
+        assert len(list(stream)) == 30
+
+    copy = restored(tmp_path / "backup", tmp_path / "copy")
+    request.addfinalizer(lambda: copy.run("down"))
+    with ThreadPoolExecutor() as pool:
+        client = skytile.Client(copy.urls, patience=0)
+        opening = pool.submit(client.alerts, position_file=position, outage=60)
+        while "keep the position and wait" not in caplog.text and not opening.done():
+            time.sleep(0.05)
+        copy.last, copy.mjd = last_of_backup
+        copy.save(field(3, 10))
+        copy.save(field(4, 10))
+        with opening.result() as stream:
+            assert next(stream)["exposureId"] == 4
 
 
 def test_ranges_of_time_hold_where_times_were_saved_out_of_order(survey, tmp_path):

@@ -72,7 +72,8 @@ class Client:
             follow: False ends the stream after what is published now.
             part: (i, n) reads one of n disjoint parts.
             connections: how many to read on. By default, several only from a far node.
-            outage: the seconds that an open stream waits for some node to work again.
+            outage: the seconds that an open stream waits for some node to work again, and that any
+                waits for a survey that is behind its position, as after a restore.
         """
         return Stream(
             Nodes(self._urls, self._ca, self._silence),

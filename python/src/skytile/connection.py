@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 import urllib3
 
-from .errors import of_answer
+from .errors import SurveyBehind, of_answer
 from .node_watch import NodeWatch
 
 ENDED_EARLY = "it ended before its last mark, as it may behind a proxy"
@@ -91,7 +91,8 @@ class Connection:
                 self.headers = self._response.headers
                 if self._response.status != 200:
                     with self._response as answer:
-                        raise of_answer(answer.status, self.headers["Content-Type"], answer.read())
+                        why = of_answer(answer.status, self.headers["Content-Type"], answer.read())
+                    raise SurveyBehind(why) if self.headers["Skytile-Behind"] else why
             except BaseException:
                 link.close()
                 raise

@@ -17,8 +17,12 @@ class Unavailable(SkytileError):
     """No node has answered in time. The same request may succeed later."""
 
 
+class SurveyBehind(Unavailable):
+    """The survey has yet to reach a stream's position, as after a restore."""
+
+
 class OtherHistory(Refused):
-    """A position is from another survey, or from history that this one has lost or given up."""
+    """A position is from another survey, or from history that this one has given up."""
 
 
 _PROXY_REMEDIES = {

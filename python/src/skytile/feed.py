@@ -41,7 +41,9 @@ class Feed:
         position: Position | None,
         connections: int | None,
         patience: float,
+        outage: float,
     ) -> None:
+        self._outage = outage
         self._nodes = nodes
         self._query = dict(query) | {"checkpoints": "true"}
         self._files = files
@@ -59,7 +61,7 @@ class Feed:
         self._is_pinned = position is not None
         self._connect(patience)
 
-    def records(self, outage: float) -> Iterator[tuple[Any, bool]]:
+    def records(self) -> Iterator[tuple[Any, bool]]:
         """Each record, and whether it is a mark. Only the last mark ends it: a proxy may pass on a
         cut as an end."""
         while True:
@@ -71,7 +73,7 @@ class Feed:
                 self._nodes.pass_over(cut)
                 self._slow.moved()
                 time.sleep(_PAUSE_AFTER_CUT_SECONDS)
-            self._connect(outage)
+            self._connect(self._outage)
 
     def close(self) -> None:
         if self._stripes:
@@ -81,7 +83,7 @@ class Feed:
 
     def _connect(self, patience: float) -> None:
         """Pins the start and the end, so that every later connection asks for the same stream."""
-        self._single = self._nodes.on_any(lambda node: self._open(node, {}), patience)
+        self._single = self._nodes.on_any(lambda node: self._open(node, {}), patience, self._outage)
         connection, blocks, mark = self._single
         self.position = self.position.past_mark(mark["completeThrough"], mark["digest"])
         self._is_pinned = True

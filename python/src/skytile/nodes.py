@@ -11,7 +11,7 @@ from urllib.parse import urlencode
 import urllib3
 
 from .connection import Node
-from .errors import Unavailable, of_answer
+from .errors import SurveyBehind, Unavailable, of_answer
 from .node_watch import NodeWatch
 from .trust import Trust
 
@@ -81,19 +81,28 @@ class Nodes:
         pool = self._pool.connection_from_url(url, pool_kwargs=tls)
         return pool.request("GET", urllib3.util.parse_url(url).request_uri)
 
-    def on_any(self, ask: Callable[[Node], T], patience: float) -> T:
-        """Each node is tried once at least, and then until the patience runs out."""
-        deadline = time.monotonic() + patience
+    def on_any(self, ask: Callable[[Node], T], patience: float, outage: float = 0) -> T:
+        """Each node is tried once at least, and then until the patience runs out.
+
+        A survey that is only behind a position is given the time of an outage, if that is longer.
+        """
+        start, is_behind = time.monotonic(), False
         pause = 0.1
         while True:
             for _ in self._urls:
                 try:
                     return ask(self.node)
+                except SurveyBehind as behind:
+                    last = f"{self.current}: {behind}"
+                    if not is_behind:
+                        LOG.warning("waiting for the survey to catch up: %s", last)
+                    is_behind, patience = True, max(patience, outage)
+                    self._turn += 1
                 # An answer that is cut inside its headers looks whole, but cannot be parsed.
                 except (urllib3.exceptions.HTTPError, EOFError, ValueError, Unavailable) as failure:
                     last = f"{self.current}: {failure}"
                     self.pass_over(failure)
-            if time.monotonic() + pause > deadline:
+            if time.monotonic() + pause > start + patience:
                 raise Unavailable(f"no node answered in {patience:g} s; the last was {last}")
             time.sleep(pause)
             pause = min(2 * pause, MAX_PAUSE_SECONDS)

@@ -59,10 +59,11 @@ class _Subscription(Iterator[T]):
                 position=found,
                 connections=connections,
                 patience=patience,
+                outage=outage,
             )
 
         is_live = not found and all(query.get(name) is None for name in STARTS)
-        self._items = self._read(connect, outage, is_live=is_live, autocommit=autocommit)
+        self._items = self._read(connect, is_live=is_live, autocommit=autocommit)
         next(self._items)  # connects, so that a mistake shows here and a live start is now
 
     def __next__(self) -> T:
@@ -98,12 +99,12 @@ class _Subscription(Iterator[T]):
     def _encoding_of(self, selection: Selection) -> Encoding:
         raise NotImplementedError
 
-    def _steps(self, feed: Feed, outage: float) -> Iterator[tuple[T | None, Position]]:
+    def _steps(self, feed: Feed) -> Iterator[tuple[T | None, Position]]:
         """Each item, or None for a mark, with the position just after it."""
         raise NotImplementedError
 
     def _read(
-        self, connect: Callable[[], Feed], outage: float, *, is_live: bool, autocommit: bool
+        self, connect: Callable[[], Feed], *, is_live: bool, autocommit: bool
     ) -> Generator[T | None, None, None]:
         with ExitStack() as held:
             held.callback(setattr, self, "_is_closed", True)
@@ -115,7 +116,7 @@ class _Subscription(Iterator[T]):
                 self.commit()
             yield None
             kept, synced = self._file if autocommit else None, float("-inf")
-            for item, position in self._steps(feed, outage):
+            for item, position in self._steps(feed):
                 self._position = position
                 if item is not None:
                     yield item
@@ -132,8 +133,8 @@ class Stream(_Subscription[Alert]):
     def _encoding_of(self, selection: Selection) -> Encoding:
         return Avro(selection.get("history", True), matches=selection.get("matches", False))
 
-    def _steps(self, feed: Feed, outage: float) -> Iterator[tuple[Alert | None, Position]]:
-        for record, is_mark in feed.records(outage):
+    def _steps(self, feed: Feed) -> Iterator[tuple[Alert | None, Position]]:
+        for record, is_mark in feed.records():
             yield None if is_mark else record, feed.position
 
 
@@ -147,13 +148,13 @@ class BatchStream(_Subscription["pyarrow.RecordBatch"]):
     def _encoding_of(self, selection: Selection) -> Encoding:
         return Arrow()
 
-    def _steps(self, feed: Feed, outage: float) -> Iterator[tuple[Any, Position]]:
+    def _steps(self, feed: Feed) -> Iterator[tuple[Any, Position]]:
         """A batch waits for the record after it, which tells whether it ends its exposure."""
         import pyarrow
 
         pieces: list[pyarrow.RecordBatch] = []
         size, before = 0, feed.position
-        for record, is_mark in feed.records(outage):
+        for record, is_mark in feed.records():
             is_boundary = is_mark and (record["isLast"] or not feed.position.is_inside_an_exposure)
             if pieces and (is_boundary or (not is_mark and size >= _BATCH_BYTES)):
                 batch, pieces, size = pyarrow.concat_batches(pieces), [], 0

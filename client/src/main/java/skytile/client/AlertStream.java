@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +40,8 @@ public final class AlertStream implements AutoCloseable {
   private final SlowStreamDetector slowness;
   private final FarLinks farLinks;
   private final UntrustedNodes untrusted;
-  private int failures;
+  private final AtomicInteger failures = new AtomicInteger();
+  private boolean isWaitingForTheSurvey;
 
   /** How many the node offered. It is 0 once they have been considered. */
   private int stripesOffered;
@@ -118,7 +120,7 @@ public final class AlertStream implements AutoCloseable {
 
   /** How often a connection has failed so far. */
   public int failures() {
-    return failures;
+    return failures.get();
   }
 
   private void readBlock() throws IOException, InterruptedException {
@@ -148,6 +150,7 @@ public final class AlertStream implements AutoCloseable {
   }
 
   private void begin(HttpHeaders head) {
+    isWaitingForTheSurvey = false;
     head.firstValueAsLong("Skytile-From").ifPresent(position::startsAt);
     head.firstValueAsLong("Skytile-Until").ifPresent(position::endsAt);
     stripesOffered = (int) head.firstValueAsLong("Skytile-Stripes").orElse(0);
@@ -158,14 +161,19 @@ public final class AlertStream implements AutoCloseable {
     String what = watch.node() + ": " + untrusted.failed(watch.node(), cause);
     disconnect();
     source = null;
-    failures++;
+    failures.incrementAndGet();
     watch.moveOn();
     slowness.moved();
     untrusted.requireANodeToTrust();
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new Unavailable("no node serves the alert stream; the last was " + what);
     }
-    if (tries == 1) {
+    if (cause instanceof StreamConnector.SurveyBehind) {
+      if (!isWaitingForTheSurvey) {
+        LOG.warn("waiting for the survey to catch up: {}", what);
+      }
+      isWaitingForTheSurvey = true;
+    } else if (tries == 1) {
       LOG.warn(
           "the alert stream failed, and every node will be tried until one serves it: {}", what);
     }

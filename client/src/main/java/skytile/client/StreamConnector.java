@@ -42,6 +42,13 @@ record StreamConnector(
     }
   }
 
+  /** The survey has yet to reach the position, as after a restore. */
+  static final class SurveyBehind extends IOException {
+    SurveyBehind(String message) {
+      super(message);
+    }
+  }
+
   /**
    * Asks for a stream.
    *
@@ -75,6 +82,9 @@ record StreamConnector(
             new Reply(node, response.statusCode(), response.headers(), body.readAllBytes());
         if (reply.isFinal() && reply.status() != 429) {
           throw new BadInput(reply.message());
+        }
+        if (reply.headers().firstValue("Skytile-Behind").isPresent()) {
+          throw new SurveyBehind(reply.message());
         }
         throw new IOException(reply.status() + " " + reply.message());
       }

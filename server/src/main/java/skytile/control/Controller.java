@@ -233,9 +233,7 @@ public final class Controller {
                     current.syncThrough(),
                     stateMachine.ledger().custody().mark(),
                     stateMachine.ledger().custody().floor(report.node()),
-                    new Timeliness(
-                        stateMachine.ledger().alertCounts(),
-                        timer.oldestSeconds(stateMachine.ledger())),
+                    current.timeliness(),
                     current.absencesFor(report.node()),
                     clock.now(),
                     current.leastMemoryMib()))

@@ -18,6 +18,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.NodeReport;
+import skytile.save.access.NodeReport.Timeliness;
 import skytile.save.files.FileName;
 import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Command;
@@ -64,6 +65,7 @@ final class LeaderDuties {
   // Each of these takes a pass over the members, so heartbeats get them as of the last tick.
   private List<PeerHealth.Absence> absences;
   private int leastMemoryMib;
+  private double alertWaitSeconds;
 
   LeaderDuties(
       Peers peers,
@@ -121,28 +123,40 @@ final class LeaderDuties {
   }
 
   ClusterStatus status() {
-    ClusterMap map = map();
-    return new ClusterStatus(
-        stateMachine.ledger().marks(),
-        self,
-        reports.nodes(map, stateMachine.ledger().custody().mark()),
-        ClusterStatus.Tiles.of(map, reports::serves));
+    return statusOf(map().members(), ClusterStatus.Tiles.of(map(), reports::serves));
   }
 
   ClusterStatus statusOf(int node) {
+    return statusOf(map().member(node).stream().toList(), new ClusterStatus.Tiles(0, 0, 0));
+  }
+
+  private ClusterStatus statusOf(List<Member> members, ClusterStatus.Tiles tiles) {
     Ledger ledger = stateMachine.ledger();
+    double forAlerts = reports.alertWaitSeconds(members);
     return new ClusterStatus(
         ledger.marks(),
         self,
-        map().member(node).map(it -> reports.node(map(), it, ledger.custody().mark())).stream()
+        members.stream()
+            .map(it -> reports.node(map(), it, ledger.custody().mark(), ledger.lastDecided()))
             .toList(),
-        new ClusterStatus.Tiles(0, 0, 0));
+        tiles,
+        new ClusterStatus.Flow(
+            Math.max(timer.oldestSeconds(ledger), forAlerts),
+            Math.max(timer.stalledSeconds(ledger), forAlerts),
+            reports.takesUploads(map())));
+  }
+
+  Timeliness timeliness() {
+    Ledger ledger = stateMachine.ledger();
+    return new Timeliness(
+        ledger.alertCounts(), Math.max(timer.oldestSeconds(ledger), alertWaitSeconds));
   }
 
   void tick() {
     ClusterMap map = map();
     absences = reports.noteAbsences(map);
     leastMemoryMib = reports.leastMemoryMib(map);
+    alertWaitSeconds = reports.alertWaitSeconds(map.members());
     raiseMark(map);
     // The map says who should vote, so a change that a deposed leader began is finished here.
     List<Member> voters = votersOfMap();

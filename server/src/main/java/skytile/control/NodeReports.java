@@ -94,6 +94,26 @@ final class NodeReports {
         .anyMatch(last -> last.report().files().isShortOfSpace());
   }
 
+  /** False if so many voters' disks refuse rows that the others who report are no majority. */
+  boolean takesUploads(ClusterMap map) {
+    List<NodeReport.Files> disks =
+        map.voters().stream()
+            .flatMap(node -> fresh(node).stream())
+            .map(it -> it.report().files())
+            .toList();
+    long willing = disks.stream().filter(disk -> !disk.refusesRows()).count();
+    return willing == disks.size() || 2 * willing > map.voters().size();
+  }
+
+  /** The longest that one of these nodes has just said that it is waiting for alerts. */
+  double alertWaitSeconds(List<Member> members) {
+    return members.stream()
+        .flatMap(member -> fresh(member.id()).stream())
+        .mapToDouble(last -> last.report().alertWaitSeconds())
+        .max()
+        .orElse(0);
+  }
+
   /**
    * The receipts of the nodes that follow this map, for the shards that they have synced so far.
    */
@@ -190,35 +210,32 @@ final class NodeReports {
         .orElse(0);
   }
 
-  List<ClusterStatus.Node> nodes(ClusterMap map, long deleteMark) {
-    return map.members().stream().map(member -> node(map, member, deleteMark)).toList();
-  }
-
   boolean serves(int node, int shard) {
     return replica(node, shard).filter(NodeReport.Replica::current).isPresent();
   }
 
-  ClusterStatus.Node node(ClusterMap map, Member member, long deleteMark) {
+  ClusterStatus.Node node(ClusterMap map, Member member, long deleteMark, long lastDecided) {
     if (indexedVersion != map.version()) {
       indexedVersion = map.version();
       shardsByNode = map.shardsByNode();
     }
     int id = member.id();
     List<Integer> shards = shardsByNode.getOrDefault(id, List.of());
-    long behind =
+    List<Integer> behind =
         shards.stream()
             .filter(
                 shard ->
                     replica(id, shard)
                         .filter(it -> it.current() && it.synced() >= deleteMark)
                         .isEmpty())
-            .count();
+            .toList();
     String absence =
         !shards.isEmpty() && isShortOfSpace(map)
             ? "the voters are short of disk, so files are deleted without it, and it will copy its"
                 + " shards anew"
             : "";
-    String waitingFor = fresh(id).map(last -> waitingFor(last.report(), behind)).orElse(absence);
+    String waitingFor =
+        fresh(id).map(last -> waitingFor(last, behind, lastDecided)).orElse(absence);
     return new ClusterStatus.Node(
         member,
         map.voters().contains(id),
@@ -226,16 +243,25 @@ final class NodeReports {
         fresh(id).isPresent(),
         waitingFor,
         Optional.ofNullable(heard.get(id)).map(last -> last.report().version()),
-        behind == 0
+        behind.isEmpty()
             && isReady(id)
             && fresh(id).filter(last -> last.report().files().isStuck()).isPresent());
   }
 
-  private static String waitingFor(NodeReport report, long shardsBehind) {
+  private static String waitingFor(Heard last, List<Integer> behind, long lastDecided) {
+    long reached =
+        behind.stream()
+            .map(last.replicas()::get)
+            .mapToLong(replica -> replica == null ? 0 : replica.applied())
+            .min()
+            .orElse(0);
     return Stream.of(
-            report.logWaitingFor(),
-            report.files().waitingFor(),
-            shardsBehind > 0 ? shardsBehind + " of its shards are catching up" : "")
+            last.report().logWaitingFor(),
+            last.report().files().waitingFor(),
+            behind.isEmpty()
+                ? ""
+                : "%s of its shards are catching up, and the slowest is at exposure %s of %s"
+                    .formatted(behind.size(), reached, lastDecided))
         .filter(words -> !words.isEmpty())
         .findFirst()
         .orElse("");

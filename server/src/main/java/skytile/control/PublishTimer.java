@@ -35,6 +35,7 @@ final class PublishTimer {
 
   private final ClusterClock clock;
   private final Consumer<ExposureRecord> onPublished;
+  private long publishedNanos;
 
   /** The backlog's bound is its bound. */
   private final NavigableMap<Long, Waiting> waiting = new TreeMap<>();
@@ -47,6 +48,7 @@ final class PublishTimer {
   PublishTimer(ClusterClock clock, Consumer<ExposureRecord> onPublished) {
     this.clock = clock;
     this.onPublished = onPublished;
+    this.publishedNanos = clock.now().nanos();
   }
 
   /** Must be called after each change of the ledger. */
@@ -54,6 +56,7 @@ final class PublishTimer {
     waiting.tailMap(ledger.lastSaved(), false).clear(); // an operator may have cut them off
     while (!waiting.isEmpty() && waiting.firstKey() <= ledger.lastPublished()) {
       var published = waiting.pollFirstEntry();
+      publishedNanos = clock.now().nanos();
       ledger
           .register()
           .find(published.getKey())
@@ -88,6 +91,11 @@ final class PublishTimer {
         ? 0
         : waitSeconds(ledger, oldest.getKey(), oldest.getValue())
             .orElse(seconds(sinceApplied(oldest.getValue())));
+  }
+
+  /** The part of that wait in which this process has seen nothing published. */
+  double stalledSeconds(Ledger ledger) {
+    return Math.min(oldestSeconds(ledger), (clock.now().nanos() - publishedNanos) / 1e9);
   }
 
   /** Empty if the log has no timestamp, or one that the time of day plainly gets wrong. */

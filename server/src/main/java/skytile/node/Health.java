@@ -65,13 +65,16 @@ public final class Health {
     if (!warm.isDone()) {
       throw new Unavailable("warming up");
     }
+    ClusterStatus status = Call.await(status());
     ClusterStatus.Node node =
-        Call.await(status()).nodes().stream()
+        status.nodes().stream()
             .filter(each -> each.member().id() == self)
             .findAny()
             .orElseThrow(() -> new Unavailable("node " + self + " is not a member of the cluster"));
-    return answer(
-        node.ready(), node.connected() ? node.waitingFor() : "the leader does not hear it");
+    if (!node.ready()) {
+      throw new Unavailable(node.connected() ? node.waitingFor() : "the leader does not hear it");
+    }
+    return answer(!status.flow().isStalled(), String.join(" ", status.problems()));
   }
 
   /** Subscribers ask this whenever their stream is quiet, so it waits for nothing. */

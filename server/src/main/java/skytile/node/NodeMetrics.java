@@ -88,6 +88,10 @@ final class NodeMetrics {
         "shards.unavailable",
         "Shards with no replica that answers",
         all -> all.tiles().unavailable());
+    leaderGauge(
+        "uploads.refused",
+        "1 if too few voters can write to their disks",
+        all -> all.flow().takesUploads() ? 0 : 1);
     gauge("streams.open", "This node's subscribers", services.streams()::openStreams);
     gauge(
         "kafka.stopped",

@@ -40,7 +40,7 @@ final class PromiseMetrics {
             .description("Alerts that this process published after more than 60 s")
             .register(registry);
     Gauge.builder("skytile.oldest.unpublished.seconds", () -> cluster.oldestWaitSeconds())
-        .description("How long the oldest saved, unpublished exposure has waited")
+        .description("How long the oldest saved exposure has waited for its alerts")
         .register(registry);
   }
 

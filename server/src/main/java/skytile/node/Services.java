@@ -185,7 +185,8 @@ public final class Services {
         .loop()
         .execute(
             () -> {
-              heartbeat.start(owner, keeper::standing, files::isSlowAndAsked);
+              heartbeat.start(
+                  owner, keeper::standing, files::isSlowAndAsked, streams::longestLiveWait);
               keeper.start();
               registerFollower.start(shardsCleared);
               controller.start();

@@ -90,10 +90,13 @@ class NodeReportsTest {
         map(3, 1)
             .withMembers(
                 IntStream.range(0, 3).mapToObj(id -> new Member(id, "", 0, "", true)).toList());
-    nodeReports.add(new NodeReport(0, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0));
-    nodeReports.add(new NodeReport(1, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0));
+    nodeReports.add(
+        new NodeReport(0, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0));
+    nodeReports.add(
+        new NodeReport(1, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0));
     assertThat(nodeReports.commonFeatureLevel(map)).isZero();
-    nodeReports.add(new NodeReport(2, 1, "", 0, NodeReport.Files.WELL, List.of(), 1, "2.0.0", 0));
+    nodeReports.add(
+        new NodeReport(2, 1, "", 0, NodeReport.Files.WELL, List.of(), 1, "2.0.0", 0, 0));
     assertThat(nodeReports.commonFeatureLevel(map)).isEqualTo(1);
     assertThatThrownBy(() -> map.withFeatureLevel(FeatureLevel.OWN + 1))
         .hasMessageContaining("Upgrade this node");
@@ -112,7 +115,8 @@ class NodeReportsTest {
         map.shardsOf(node).stream()
             .map(shard -> new NodeReport.Replica(shard, applied, 0, true))
             .toList();
-    nodeReports.add(new NodeReport(node, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "2.0.0", 0));
+    nodeReports.add(
+        new NodeReport(node, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "2.0.0", 0, 0));
   }
 
   private ClusterMap map(int nodes, int shards) {

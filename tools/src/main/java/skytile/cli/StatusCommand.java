@@ -19,7 +19,7 @@ import skytile.world.Unavailable;
     exitCodeList = {
       "0:all is well",
       "1:no majority, or no answer",
-      "3:working, but a node is away or Kafka is not publishing"
+      "3:a node is away, uploads are refused, alerts are late or Kafka is not publishing"
     })
 final class StatusCommand extends Subcommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
@@ -42,6 +42,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     out.flush();
     boolean whole =
         status.path("nodes").valueStream().allMatch(n -> n.path("reachable").asBoolean())
+            && status.path("problems").isEmpty()
             && status.at("/kafka/problem").asText().isEmpty();
     return status.has("error") ? 1 : whole ? 0 : 3;
   }
@@ -61,6 +62,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
       out.println("NO MAJORITY: " + status.path("error").asText());
       out.println("This is what one node last heard.");
     }
+    status.path("problems").forEach(problem -> out.println("PROBLEM: " + problem.asText()));
     out.printf(
         "exposures  saved through %s, published through %s, backlog %s%n",
         status.path("lastSaved"), status.path("lastPublished"), status.path("backlog"));

@@ -15,19 +15,24 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.Outcome;
+import skytile.client.StreamEvent;
+import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalSetup;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Ids;
 import skytile.node.Ports;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
@@ -87,6 +92,34 @@ class RestoreEndToEndTest {
     Disk first = new FolderDisk(folder.resolve("first"));
     BackupContents.read(new FolderDisk(folder.resolve("second"))).orElseThrow().write(first);
     assertThat(fails("restore", folder.resolve("first"), "--dir", dir)).contains("another backup");
+  }
+
+  @Test
+  void aSubscriberThatHadReadPastTheBackupWaitsUntilTheExposuresAreSentAgain() throws Exception {
+    Path dir = folder.resolve("cluster");
+    LocalSetup.create(dir, 1, Ports.freeBase(1), Map.of("warm-up", "false", "shards", "2"));
+    succeeds("restore", released, "--dir", dir);
+    try (Client client = clientOf(dir);
+        AlertStream stream = client.alerts(Subscription.range(4, 5).givingUpAfter(PATIENCE))) {
+      try (LocalCluster _ = start(dir)) {
+        saveFourth(client, 10);
+        while (!(stream.next().orElseThrow() instanceof StreamEvent.Alert)) {}
+      }
+      PathUtils.deleteDirectory(dir.resolve("node-0/data"));
+      succeeds("restore", released, "--dir", dir);
+      try (LocalCluster _ = start(dir)) {
+        FutureTask<List<StreamEvent.Alert>> rest = new FutureTask<>(stream::nextAlerts);
+        Thread.ofVirtual().start(rest);
+        while (stream.failures() < 3 && !rest.isDone()) {
+          Thread.sleep(20);
+        }
+        saveFourth(client, 10);
+        byte[] table = "ra,dec,flux,fluxErr\n10,0,200,10\n".getBytes(UTF_8);
+        client.save(new Upload(5, 61_005, "r", Upload.CSV, table), PATIENCE);
+
+        assertThat(rest.get()).extracting(it -> Ids.exposureOf(it.alertId())).containsExactly(5L);
+      }
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.deployment.LocalNode;
+import skytile.node.Health;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.Version;
@@ -75,6 +77,27 @@ class MonitoringEndToEndTest {
       assertThat(client.json("/v1/exposures")).isEqualTo(exposures);
     }
     promtool(metrics, "check", "metrics");
+  }
+
+  @Test
+  void aNodeThatCannotWriteLooksUnwellEverywhereUntilItCan(@TempDir Path dir) throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, 1);
+        Client client = cluster.client()) {
+      LocalNode node = cluster.local().node(0);
+      Path exposures = cluster.dataDir(0).resolve("exposures");
+      Path away =
+          Files.move(exposures, dir.resolve("away")); // bytes are free, and no file can be made
+      await(() -> value(node, "skytile_uploads_refused") == 1);
+      CommandRun status = CommandRun.of("status", dir);
+      assertThat(status.status()).isEqualTo(3);
+      assertThat(status.text()).contains("PROBLEM: Uploads are refused", "its disk fails to write");
+      assertThat(client.get(Health.READY, "*/*", Duration.ofSeconds(1)).status()).isEqualTo(503);
+
+      Files.move(away, exposures);
+      cluster.local().awaitReady(0);
+      CommandRun.of("status", dir).succeeds();
+      assertThat(client.status().json().get("oldestWaitSeconds").isNumber()).isTrue();
+    }
   }
 
   @Test

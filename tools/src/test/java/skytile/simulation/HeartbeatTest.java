@@ -37,7 +37,7 @@ class HeartbeatTest {
             new ModelLog(timeline, links, List.of()).of(0, life),
             clock,
             "2.0.0");
-    heartbeat.start(List::of, _ -> NodeReport.Files.WELL, () -> false);
+    heartbeat.start(List::of, _ -> NodeReport.Files.WELL, () -> false, () -> Duration.ZERO);
     life.every(Duration.ofMillis(100), heartbeat::reportSoon);
     timeline.rest(Duration.ofSeconds(1));
     assertThat(heartbeat.marks().lastSaved()).isEqualTo(1);

@@ -22,3 +22,15 @@ tests:
       - {series: skytile_survey_late_alerts_total, values: 1000 1000 stale _ 1000}
     alert_rule_test:
       - {eval_time: 4m, alertname: SkytilePromiseBroken, exp_alerts: []}
+
+  - name: the disks have free bytes, and take no files
+    interval: 1m
+    input_series:
+      - {series: 'skytile_uploads_refused{instance="leader"}', values: 0 1 1 1}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: SkytileUploadsRefused, exp_alerts: []}
+      - eval_time: 2m
+        alertname: SkytileUploadsRefused
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Too few voters can write to their disks, so no exposure can be saved."}

@@ -43,13 +43,14 @@ final class AlertProducer implements AutoCloseable {
   private final AtomicReference<SendFailed> failure = new AtomicReference<>();
 
   /**
-   * Connects in the background.
+   * Takes over the producer, and closes it.
    *
    * @param requireLead runs throughout each wait, and ends it by throwing
    * @param onAcknowledged is given each record's topic, on the producer's thread
    */
-  AlertProducer(KafkaSettings settings, Runnable requireLead, Consumer<String> onAcknowledged) {
-    producer = settings.alertProducer();
+  AlertProducer(
+      Producer<byte[], byte[]> producer, Runnable requireLead, Consumer<String> onAcknowledged) {
+    this.producer = producer;
     this.requireLead = requireLead;
     this.onAcknowledged = onAcknowledged;
   }

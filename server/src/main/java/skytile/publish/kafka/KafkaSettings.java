@@ -49,12 +49,16 @@ public record KafkaSettings(
     return "skytile-" + cluster;
   }
 
-  /** {@link AlertProducer} says why one request is in flight. */
-  Producer<byte[], byte[]> alertProducer() {
+  /**
+   * {@link AlertProducer} says why one request is in flight.
+   *
+   * @param inUse how many partitions are written to, in all topics
+   */
+  Producer<byte[], byte[]> alertProducer(int inUse) {
     Map<String, Object> properties =
         properties(
             Map.of(
-                ProducerConfig.BATCH_SIZE_CONFIG, batchBytes(),
+                ProducerConfig.BATCH_SIZE_CONFIG, batchBytes(inUse),
                 ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_RECORD_BYTES,
                 ProducerConfig.BUFFER_MEMORY_CONFIG, MAX_RECORD_BYTES,
                 ProducerConfig.SEND_BUFFER_CONFIG, SIZED_BY_THE_KERNEL),
@@ -115,8 +119,8 @@ public record KafkaSettings(
   }
 
   /** A partition may hold two batches of the buffer, however empty: one in flight, one filling. */
-  private int batchBytes() {
-    return Math.min(MAX_BATCH_BYTES, MAX_RECORD_BYTES / 4 / (partitions * topics.size()));
+  private static int batchBytes(int inUse) {
+    return Math.min(MAX_BATCH_BYTES, MAX_RECORD_BYTES / 4 / inUse);
   }
 
   private Map<String, Object> properties(Map<String, ?> usual, Map<String, ?> fixed) {

@@ -6,6 +6,7 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import skytile.cluster.Peers;
 import skytile.exposure.HistoryDigest;
 import skytile.publish.stream.OpenStream;
@@ -42,6 +44,9 @@ public final class Publisher {
   private final SurveyView view = new View();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean isStopping;
+
+  /** The ids of the topics that this leader has published to, by name, until it is refused. */
+  private Map<String, String> topicIds = Map.of();
 
   /** Each subscription queues one step at a time, a check every second, and its heartbeats. */
   private final BlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
@@ -90,15 +95,19 @@ public final class Publisher {
         attempt();
       } else {
         health.offDuty();
+        topicIds = Map.of();
       }
-      boolean halted = health.status().state() == KafkaStatus.State.HALTED;
-      long end = System.nanoTime() + (halted ? RETRY_WHEN_HALTED : TICK).toNanos();
+      long end = System.nanoTime() + (isHalted() ? RETRY_WHEN_HALTED : TICK).toNanos();
       // The last steps of a closed subscription give back the windows that it held.
       while (!isStopping && System.nanoTime() - end < 0) {
         runStep();
       }
     }
     stopped.complete(null);
+  }
+
+  private boolean isHalted() {
+    return health.status().state() == KafkaStatus.State.HALTED;
   }
 
   private boolean leads() {
@@ -109,7 +118,7 @@ public final class Publisher {
   private void attempt() {
     List<OpenStream> open = new ArrayList<>();
     try (TopicWriter writer = new TopicWriter(settings, view, health, InstantSource.system())) {
-      writer.begin();
+      topicIds = writer.begin(topicIds);
       Queue<TopicSubscriber.Event> events = new ArrayDeque<>();
       for (Topic topic : settings.topics()) {
         Selection.Bounds rest = writer.position(topic.name()).rest();
@@ -128,6 +137,10 @@ public final class Publisher {
       writer.checkpoint();
     } catch (ExecutionException | InterruptedException | IOException | RuntimeException failure) {
       health.failed(failure);
+      // The remedy for other refusals may be to delete the topic, which then begins again.
+      if (isHalted() && ExceptionUtils.indexOfType(failure, TopicWatch.Replaced.class) < 0) {
+        topicIds = Map.of();
+      }
     } finally {
       open.forEach(OpenStream::close);
     }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.world.Unavailable;
@@ -34,11 +35,15 @@ final class TopicWriter implements AutoCloseable {
   private final PublisherHealth health;
   private final BrokerTime time;
   private final Positions stored;
-  private final AlertProducer producer;
+  private final Topics topics;
+  private final TopicWatch watch;
   private final Map<String, TopicPosition> positions = new HashMap<>();
 
   /** The topics that have moved since the last checkpoint, and where to. */
   private final Map<String, TopicPosition> pending = new HashMap<>();
+
+  /** Made once the topics' partitions are known, which size its batches. */
+  private @Nullable AlertProducer producer;
 
   private long pendingSinceNanos;
   private int pendingAlerts;
@@ -52,20 +57,34 @@ final class TopicWriter implements AutoCloseable {
     time = new BrokerTime(ownClock);
     stored = new Positions(settings, time, survey::requireLead);
     try {
-      producer = new AlertProducer(settings, survey::requireLead, health::advanced);
+      topics = new Topics(settings);
     } catch (RuntimeException badProperty) {
       stored.close();
       throw badProperty;
     }
+    watch = new TopicWatch(topics);
   }
 
-  /** Takes over from whoever published before. */
-  void begin() throws ExecutionException, InterruptedException, IOException {
+  /**
+   * Takes over from whoever published before.
+   *
+   * @param inUse the ids of the topics that this process was just publishing to, by their names
+   * @return the ids of the topics now
+   */
+  Map<String, String> begin(Map<String, String> inUse)
+      throws ExecutionException, InterruptedException, IOException {
     stored.fence();
-    try (Topics topics = new Topics(settings)) {
-      store(new TakeOver(settings, survey, stored, topics).positions());
-    }
+    watch.compare(inUse).get();
+    store(new TakeOver(settings, survey, stored, topics).positions());
+    Map<String, String> ids = new HashMap<>();
+    positions.forEach((name, position) -> ids.put(name, position.topicId()));
+    watch.watch(ids);
+    int partitions = positions.values().stream().mapToInt(TopicPosition::partitions).sum();
+    producer =
+        new AlertProducer(
+            settings.alertProducer(partitions), this::requireLeadAndTopics, health::advanced);
     health.resumed(positions);
+    return ids;
   }
 
   /** As it is stored. */
@@ -84,7 +103,7 @@ final class TopicWriter implements AutoCloseable {
     }
     storeDigest(alert.topic(), Ids.exposureOf(alert.alertId()));
     TopicPosition position = position(alert.topic());
-    producer.send(alert, position.partitions(), time.millis());
+    producer().send(alert, position.partitions(), time.millis());
     move(alert.topic(), position.after(alert.alertId()));
     pendingAlerts++;
     if (alone) {
@@ -100,6 +119,7 @@ final class TopicWriter implements AutoCloseable {
 
   /** With more at hand, as in a backlog of small exposures, one checkpoint serves many. */
   void checkpointIfDue(boolean moreAtHand) throws ExecutionException, InterruptedException {
+    watch.check();
     if ((endsAnExposure && !moreAtHand)
         || System.nanoTime() - pendingSinceNanos > CHECKPOINT_INTERVAL.toNanos()) {
       checkpoint();
@@ -111,7 +131,7 @@ final class TopicWriter implements AutoCloseable {
     if (pending.isEmpty()) {
       return;
     }
-    producer.flush();
+    producer().flush();
     store(pending);
     health.checkpointed(pending, pendingAlerts);
     pending.clear();
@@ -121,8 +141,20 @@ final class TopicWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    producer.close();
+    if (producer != null) {
+      producer.close();
+    }
+    topics.close();
     stored.close();
+  }
+
+  private AlertProducer producer() {
+    return Objects.requireNonNull(producer, "the writer has not begun");
+  }
+
+  private void requireLeadAndTopics() {
+    survey.requireLead();
+    watch.check();
   }
 
   private void move(String topic, TopicPosition position) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -150,6 +151,16 @@ final class Topics implements AutoCloseable {
       }
       throw failure;
     }
+  }
+
+  /** Kafka's id of the topic that now has this name. */
+  CompletableFuture<String> idOf(String name) {
+    return admin
+        .describeTopics(List.of(name))
+        .allTopicNames()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .thenApply(found -> Objects.requireNonNull(found.get(name)).topicId().toString());
   }
 
   /** Whether nothing has ever been written to it. */

@@ -21,6 +21,20 @@ public record ResumeDigest(long asOf, HistoryDigest digest) {
     }
   }
 
+  /** The survey has yet to reach a subscriber's position, as after a restore. It should wait. */
+  public static final class NotReached extends RuntimeException {
+    NotReached(long asOf) {
+      super(
+          ("the position has read up to exposure %s, which this survey has not reached. After a"
+                  + " restore the lost exposures are sent again, so keep the position and wait. If"
+                  + " this lasts, check that the URL is the right survey's")
+              .formatted(asOf),
+          null,
+          false,
+          false);
+    }
+  }
+
   public static ResumeDigest parse(String text) {
     BadInput.require(
         text.matches("[0-9]{1,11}-\\p{XDigit}{32}"),
@@ -39,17 +53,16 @@ public record ResumeDigest(long asOf, HistoryDigest digest) {
     return ledger.digestAsOf(asOf).thenApply(found -> new ResumeDigest(asOf, found.orElseThrow()));
   }
 
-  /** Fails with {@link OtherHistory} unless the survey has this very history. */
+  /**
+   * Fails with {@link NotReached} or {@link OtherHistory} unless the survey has this very history.
+   */
   CompletableFuture<Void> check(LedgerClient ledger) {
     return ledger
         .digestAsOf(asOf)
         .thenAccept(
             here -> {
               if (here.isEmpty()) {
-                throw new OtherHistory(
-                    "it has read up to exposure %s, which this survey has not reached. It is from"
-                            .formatted(asOf)
-                        + " another survey, or exposures were lost and have yet to be sent again");
+                throw new NotReached(asOf);
               }
               if (!here.get().equals(digest)) {
                 throw new OtherHistory(

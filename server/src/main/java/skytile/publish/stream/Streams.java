@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import skytile.world.World;
 public final class Streams implements AutoCloseable {
   private final World world;
   private final LedgerClient ledger;
+  private final LiveWaits waits;
   private final TileOwners owners;
   private final StreamSlots slots;
   private final StreamLane live;
@@ -29,11 +31,13 @@ public final class Streams implements AutoCloseable {
   public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
     this.world = world;
     this.ledger = ledger;
+    waits = new LiveWaits(world.loop()::nanoTime);
     owners =
         new TileOwners(
             replicas,
             ledger::map,
-            new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes()));
+            new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes()),
+            waits);
     slots = new StreamSlots(limits);
     int atOnce = Math.max(2, limits.live().renders() / 2);
     liveHistories = new LongHistories(owners, true, world.delivery(), atOnce);
@@ -105,6 +109,11 @@ public final class Streams implements AutoCloseable {
   /** Takes the live cache's memory from the system now, and not while subscribers wait. Blocks. */
   public void claimMemory() {
     memory().claim();
+  }
+
+  /** How long this node has been waiting for alerts that its live subscribers want. */
+  public Duration longestLiveWait() {
+    return waits.longest();
   }
 
   public int openStreams() {

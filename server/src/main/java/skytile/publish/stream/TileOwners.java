@@ -48,8 +48,14 @@ final class TileOwners {
   private final ReplicaCalls replicas;
   private final Supplier<Optional<ClusterMap>> map;
   private final WindowMemory pool;
+  private final LiveWaits waits;
 
-  TileOwners(ReplicaCalls replicas, Supplier<Optional<ClusterMap>> map, WindowMemory pool) {
+  TileOwners(
+      ReplicaCalls replicas,
+      Supplier<Optional<ClusterMap>> map,
+      WindowMemory pool,
+      LiveWaits waits) {
+    this.waits = waits;
     this.replicas = replicas;
     this.map = map;
     this.pool = pool;
@@ -71,6 +77,7 @@ final class TileOwners {
       Span span, StreamPart share, Pushdown pushdown, boolean live) {
     Patience patience = live ? LIVE : REPLAY;
     return withMap(
+            live && !pushdown.narrows(),
             known -> {
               Function<List<Integer>, ListAlerts> all =
                   shards ->
@@ -94,6 +101,7 @@ final class TileOwners {
 
   CompletableFuture<Window> fetch(AlertBatch batch, boolean isPooled, boolean live, Executor on) {
     return withMap(
+        live,
         known -> {
           int[] shardOfRow = new int[batch.rows().size()];
           Map<Integer, Order> orders = split(batch.rows(), known, shardOfRow);
@@ -190,6 +198,11 @@ final class TileOwners {
     Map<Integer, Order> orders = new TreeMap<>();
     builders.forEach((shard, builder) -> orders.put(shard, new Order(shard, builder.take())));
     return orders;
+  }
+
+  private <T> CompletableFuture<T> withMap(
+      boolean isTimed, Function<ClusterMap, CompletableFuture<T>> step) {
+    return isTimed ? waits.time(withMap(step)) : withMap(step);
   }
 
   private <T> CompletableFuture<T> withMap(Function<ClusterMap, CompletableFuture<T>> step) {

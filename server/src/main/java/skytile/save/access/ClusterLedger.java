@@ -12,6 +12,7 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
+import skytile.save.access.NodeReport.Timeliness;
 import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
@@ -88,6 +89,7 @@ public final class ClusterLedger implements LedgerClient {
                         member.id() == peers.self() ? heartbeat.logWaitingFor() : "",
                         Optional.of(heartbeat.version()).filter(_ -> member.id() == peers.self())))
             .toList();
+    double waitSeconds = heartbeat.timeliness().map(Timeliness::oldestWaitSeconds).orElse(0.0);
     return new ClusterStatus(
         heartbeat.marks(),
         heartbeat.answeredWithin(Timeouts.SILENT) ? heartbeat.leader() : Heartbeat.NOBODY,
@@ -96,7 +98,8 @@ public final class ClusterLedger implements LedgerClient {
                 known ->
                     ClusterStatus.Tiles.of(
                         known, (node, _) -> peers.health().heardWithin(node, Timeouts.SILENT)))
-            .orElse(new ClusterStatus.Tiles(0, 0, 0)));
+            .orElse(new ClusterStatus.Tiles(0, 0, 0)),
+        new ClusterStatus.Flow(waitSeconds, waitSeconds, true));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package skytile.save.access;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -12,7 +14,48 @@ import skytile.save.ledger.Marks;
  *
  * @param leader the node that leads the log, or -1
  */
-public record ClusterStatus(Marks marks, int leader, List<Node> nodes, Tiles tiles) {
+public record ClusterStatus(Marks marks, int leader, List<Node> nodes, Tiles tiles, Flow flow) {
+  /** A third of the promised minute, so that an operator is warned before the promise breaks. */
+  public static final Duration LONG_WAIT = Duration.ofSeconds(20);
+
+  /** For one who knows of no exposure that waits. */
+  public ClusterStatus(Marks marks, int leader, List<Node> nodes, Tiles tiles) {
+    this(marks, leader, nodes, tiles, new Flow(0, 0, true));
+  }
+
+  /**
+   * Whether exposures get in and alerts get out.
+   *
+   * @param oldestWaitSeconds how long the oldest saved exposure has waited to be published, or a
+   *     listed node has waited for the alerts that its live subscribers want, if that is longer
+   * @param stalledSeconds the same, but the first counts only since the last publication. So it
+   *     stays small while a backlog drains
+   * @param takesUploads false if the disks of so many voters refuse rows that the others are no
+   *     majority
+   */
+  public record Flow(double oldestWaitSeconds, double stalledSeconds, boolean takesUploads) {
+    public boolean isStalled() {
+      return stalledSeconds > LONG_WAIT.toSeconds();
+    }
+  }
+
+  /** What keeps exposures out or alerts in, in whole sentences. It is empty when all is well. */
+  public List<String> problems() {
+    List<String> found = new ArrayList<>();
+    if (!flow.takesUploads()) {
+      found.add("Uploads are refused, because too few voters can write to their disks.");
+    }
+    if (flow.oldestWaitSeconds() > LONG_WAIT.toSeconds()) {
+      found.add(
+          "The alerts of a saved exposure have been waiting for %s s."
+              .formatted((long) flow.oldestWaitSeconds()));
+    }
+    if (tiles.unavailable() > 0) {
+      found.add("No replica answers for %s of the shards.".formatted(tiles.unavailable()));
+    }
+    return found;
+  }
+
   /**
    * One node's health.
    *

@@ -102,14 +102,18 @@ public final class FileKeeper {
   public NodeReport.Files standing(List<NodeReport.Replica> replicas) {
     noticeDamage(replicas);
     boolean isStuck =
-        files.isAtReserve() || lacksNextRows() || (!owed.isEmpty() && !fetchFailure.isEmpty());
+        files.isAtReserve()
+            || (files.writeFailure().isEmpty()
+                && (lacksNextRows() || (!owed.isEmpty() && !fetchFailure.isEmpty())));
+    boolean refusesRows = files.isAtReserve() || files.writeFailure().isPresent();
     List<FileName> unobtainable =
         unfoundSinceNanos.entrySet().stream()
             .filter(since -> loop.hasPassed(Timeouts.LASTING, since.getValue()))
             .limit(MAX_REPORTED)
             .map(Map.Entry::getKey)
             .toList();
-    return new NodeReport.Files(waitingFor(), isStuck, files.isShortOfSpace(), unobtainable);
+    return new NodeReport.Files(
+        waitingFor(), isStuck, files.isShortOfSpace(), refusesRows, unobtainable);
   }
 
   private String waitingFor() {
@@ -122,10 +126,16 @@ public final class FileKeeper {
     if (files.isAtReserve()) {
       return "its disk is full but for reserve-mib, so it takes no uploads";
     }
+    String lacking = owed.isEmpty() ? "" : "it lacks " + owed.size() + " exposure files";
+    if (files.writeFailure().isPresent()) {
+      return (owed.isEmpty() ? "" : lacking + ", and ")
+          + "its disk fails to write, so it takes no uploads: "
+          + files.writeFailure().get();
+    }
     if (lacksNextRows()) {
       return "the log has lost the rows of the next exposure to decide; run go-on";
     }
-    return owed.isEmpty() ? "" : "it lacks " + owed.size() + " exposure files" + fetchFailure;
+    return owed.isEmpty() ? "" : lacking + fetchFailure;
   }
 
   /** Only a snapshot of format 1, without the entries that followed it, leaves a ledger so. */

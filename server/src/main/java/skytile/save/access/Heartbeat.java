@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import skytile.cluster.ClusterClock;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
@@ -48,6 +49,7 @@ public final class Heartbeat implements Supervision {
   private Optional<LocalTiles> tiles = Optional.empty();
   private Function<List<NodeReport.Replica>, NodeReport.Files> files = _ -> NodeReport.Files.WELL;
   private BooleanSupplier isSlowAndAsked = () -> false;
+  private Supplier<Duration> alertWait = () -> Duration.ZERO;
   private long deleteMark;
   private long floor;
   private boolean hasNews;
@@ -58,7 +60,7 @@ public final class Heartbeat implements Supervision {
   private volatile long term;
   private volatile EraStanding standing = EraStanding.AT_START;
   private long syncThrough;
-  private Optional<Timeliness> timeliness = Optional.empty();
+  private volatile Optional<Timeliness> timeliness = Optional.empty();
   private volatile boolean behind;
   private volatile int leastMemoryMib = MemoryShare.PROCESS_MIB;
   private volatile long answeredNanos;
@@ -81,7 +83,9 @@ public final class Heartbeat implements Supervision {
   public void start(
       LocalTiles local,
       Function<List<NodeReport.Replica>, NodeReport.Files> ownFiles,
-      BooleanSupplier isDiskSlowAndAsked) {
+      BooleanSupplier isDiskSlowAndAsked,
+      Supplier<Duration> ownAlertWait) {
+    alertWait = ownAlertWait;
     isSlowAndAsked = isDiskSlowAndAsked;
     tiles = Optional.of(local);
     files = ownFiles;
@@ -136,7 +140,7 @@ public final class Heartbeat implements Supervision {
 
   /**
    * As the leader last gave it, with the time since then added to the oldest wait, which so keeps
-   * growing without a majority. For the control thread alone.
+   * growing without a majority.
    */
   public Optional<Timeliness> timeliness() {
     double laterSeconds = marks.backlog() == 0 ? 0 : (loop.nanoTime() - answeredNanos) / 1e9;
@@ -270,7 +274,8 @@ public final class Heartbeat implements Supervision {
             replicas,
             FeatureLevel.OWN,
             version,
-            MemoryShare.PROCESS_MIB);
+            MemoryShare.PROCESS_MIB,
+            alertWait.get().toMillis() / 1e3);
     Futures.listen(
         loop,
         peers.call(node, report, Timeouts.ANSWER),

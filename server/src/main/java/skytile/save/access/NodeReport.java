@@ -16,6 +16,7 @@ import skytile.save.ledger.Marks;
  * @param logWaitingFor what its log waits for, or empty
  * @param floor the count of its rejoinings that it last heard of, which makes its replicas'
  *     positions receipts; -1 while it is unsure of the era
+ * @param alertWaitSeconds how long it has been waiting for alerts that its live subscribers want
  */
 public record NodeReport(
     int node,
@@ -26,7 +27,8 @@ public record NodeReport(
     List<Replica> replicas,
     int featureLevel,
     String version,
-    int memoryMib)
+    int memoryMib,
+    double alertWaitSeconds)
     implements Request<NodeReport.Bulletin> {
   @Override
   public boolean crossesEras() {
@@ -39,11 +41,16 @@ public record NodeReport(
    * @param waitingFor what keeps it from being reachable, or empty
    * @param isStuck whether that is a full disk or a file that it cannot get, which every node may
    *     share
+   * @param refusesRows whether its disk is too full for uploads, or fails to write
    * @param unobtainable the first files that no node has given it for a long time
    */
   public record Files(
-      String waitingFor, boolean isStuck, boolean isShortOfSpace, List<FileName> unobtainable) {
-    public static final Files WELL = new Files("", false, false, List.of());
+      String waitingFor,
+      boolean isStuck,
+      boolean isShortOfSpace,
+      boolean refusesRows,
+      List<FileName> unobtainable) {
+    public static final Files WELL = new Files("", false, false, false, List.of());
   }
 
   /**
@@ -82,7 +89,7 @@ public record NodeReport(
   /**
    * How the cluster keeps its promise of a minute.
    *
-   * @param oldestWaitSeconds of the oldest unpublished exposure, or 0 if there is none
+   * @param oldestWaitSeconds as in {@link ClusterStatus.Flow}
    */
   public record Timeliness(AlertCounts alerts, double oldestWaitSeconds) {
     public static final Timeliness NONE = new Timeliness(AlertCounts.NONE, 0);

@@ -80,6 +80,7 @@ public final class LocalFiles {
   private final int self;
   private final World world;
   private final FileFolder folder;
+  private final WriteProbe probe;
   private final FileSettings settings;
   private final IntSupplier goOns;
   private final NavigableMap<FileName, Copy> copies = new TreeMap<>();
@@ -98,6 +99,7 @@ public final class LocalFiles {
   private boolean isTending;
   private boolean isRemoving;
   private long slowNanos;
+  private long probedNanos;
   private int putsUnderWay;
   private long putNanos;
   private long writingBytes;
@@ -115,6 +117,8 @@ public final class LocalFiles {
     this.self = peers.self();
     this.world = world;
     this.folder = new FileFolder(disk);
+    this.probe = new WriteProbe(disk);
+    this.probedNanos = world.loop().nanoTime();
     this.settings = settings;
     this.goOns = goOns;
     this.slowNanos = world.loop().nanoTime() - Timeouts.SLOW.toNanos();
@@ -158,6 +162,11 @@ public final class LocalFiles {
   /** Whether no rows are taken, for want of space. */
   public boolean isAtReserve() {
     return freeBytes < settings.reserveBytes();
+  }
+
+  /** Why the disk takes no new file, if it takes none. */
+  public Optional<String> writeFailure() {
+    return probe.failure();
   }
 
   /** Whether the disk is slow, and has just now been sent a file that wants a receipt. */
@@ -229,7 +238,8 @@ public final class LocalFiles {
             () ->
                 askers.stream().allMatch(Requester::hasLeft)
                     ? Futures.unavailable("its sender had left")
-                    : timed(() -> folder.write(copy, bytes, isNew))),
+                    : timed(
+                        () -> probe.watch(bytes.length, () -> folder.write(copy, bytes, isNew)))),
         _ -> {
           end.run();
           freeBytes -= isNew ? bytes.length : 0;
@@ -297,7 +307,7 @@ public final class LocalFiles {
     return checked;
   }
 
-  /** Opens the folder if that is still to do. Then measures the free space, and scrubs a little. */
+  /** Opens the folder if that is still to do. Then checks the disk, and scrubs a little. */
   public void tend(Duration period) {
     if (isTending) {
       return;
@@ -307,7 +317,9 @@ public final class LocalFiles {
         Math.min(0, scrubCreditBytes) + settings.scrubBytesPerSecond() * period.toMillis() / 1000;
     Futures.listen(
         world.loop(),
-        isOpen ? measureSpace().thenCompose(_ -> scrub(copies.size())) : open(),
+        isOpen
+            ? probeIfDue().thenCompose(_ -> measureSpace()).thenCompose(_ -> scrub(copies.size()))
+            : open(),
         _ -> isTending = false,
         _ -> isTending = false);
   }
@@ -325,6 +337,14 @@ public final class LocalFiles {
   private CompletableFuture<Void> measureSpace() {
     return CompletableFuture.supplyAsync(folder::freeBytes, world.files())
         .thenAcceptAsync(free -> freeBytes = free, world.loop());
+  }
+
+  private CompletableFuture<Void> probeIfDue() {
+    if (!world.loop().hasPassed(Timeouts.LATE, probedNanos)) {
+      return completedFuture(null);
+    }
+    probedNanos = world.loop().nanoTime();
+    return CompletableFuture.runAsync(probe::probe, world.files()).exceptionally(_ -> null);
   }
 
   private CompletableFuture<Void> scrub(int filesLeft) {

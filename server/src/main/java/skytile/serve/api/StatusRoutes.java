@@ -57,6 +57,8 @@ final class StatusRoutes {
   record StatusView(
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> error,
       @JsonUnwrapped Marks marks,
+      double oldestWaitSeconds,
+      List<String> problems,
       Optional<Integer> leader,
       List<NodeView> nodes,
       ClusterStatus.Tiles tiles,
@@ -66,6 +68,8 @@ final class StatusRoutes {
       return new StatusView(
           error,
           status.marks(),
+          status.flow().oldestWaitSeconds(),
+          status.problems(),
           Optional.of(status.leader()).filter(leader -> leader >= 0),
           status.nodes().stream().map(NodeView::of).toList(),
           status.tiles(),
@@ -80,6 +84,7 @@ final class StatusRoutes {
       int alerts,
       int recipe,
       Footprint footprint,
+      boolean hasCoverage,
       OptionalDouble waitSeconds) {
     static ExposureView of(ExposureRecord record) {
       return new ExposureView(
@@ -89,6 +94,7 @@ final class StatusRoutes {
           record.detections(),
           record.recipe(),
           record.footprint(),
+          record.covered().isPresent(),
           record.waitSeconds());
     }
   }

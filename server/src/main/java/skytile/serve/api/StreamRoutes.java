@@ -146,6 +146,11 @@ public final class StreamRoutes {
         case StreamRange.NoSuchAlert _ -> new HttpError(404, String.valueOf(failure.getMessage()));
         case ResumeDigest.OtherHistory _ ->
             new HttpError(409, String.valueOf(failure.getMessage()));
+        case ResumeDigest.NotReached _ ->
+            new HttpError(
+                503,
+                String.valueOf(failure.getMessage()),
+                Map.of("Retry-After", "1", "Skytile-Behind", "true"));
         default -> failure;
       };
     }

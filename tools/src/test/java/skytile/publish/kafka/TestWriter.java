@@ -60,7 +60,7 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   TestWriter begin() throws Exception {
-    writer.begin();
+    writer.begin(Map.of());
     return this;
   }
 

@@ -315,10 +315,8 @@ class AlertStreamTest {
     String resume = "from=13&follow=false&digest=";
     assertThat(open(request(1, resume + digest)).headers().firstValue("Skytile-Until"))
         .contains("12");
-    for (String other : List.of("9", "99")) {
-      assertThat(open(request(2, resume + digest.replace("12-", other + "-"))).statusCode())
-          .isEqualTo(409);
-    }
+    assertThat(open(request(2, resume + digest.replace("12-", "9-"))).statusCode()).isEqualTo(409);
+    assertThat(open(request(2, resume + digest.replace("12-", "99-"))).statusCode()).isEqualTo(503);
     assertThat(open(request(2, resume + "12")).statusCode()).isEqualTo(400);
   }
 
