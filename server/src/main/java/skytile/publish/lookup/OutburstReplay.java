@@ -19,7 +19,9 @@ import skytile.world.Futures;
  * Ranks the alerts of some exposures, as an ordinary subscriber to their filtered, light stream.
  */
 public final class OutburstReplay implements Subscriber {
-  private static final String WORTH_A_LOOK = "isPrimary AND outburst > 0.15";
+  /** A flagged or doubtful detection may be a cosmic ray. Recipe 1 gives no confidence. */
+  private static final String WORTH_A_LOOK =
+      "isPrimary AND outburst > 0.15 AND flags = 0 AND (matchConfidence < 0.9) IS NOT TRUE";
 
   private final OutburstRanking ranking = new OutburstRanking();
   private final CompletableFuture<List<Candidate>> result = new CompletableFuture<>();

@@ -1,11 +1,15 @@
 package skytile.publish.lookup;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import skytile.alert.Nights;
 import skytile.exposure.ExposureRecord;
 import skytile.publish.lookup.OutburstRanking.Candidate;
@@ -18,7 +22,7 @@ import skytile.publish.stream.Selection;
  * after each turn for as long as the turn took. Any thread that can block may call.
  */
 public final class OutburstSearch {
-  public static final int MAX_NIGHTS = 90;
+  public static final int MAX_NIGHTS = 180;
 
   private static final long TURN_NANOS = Duration.ofMillis(500).toNanos();
   private static final int STEP_EXPOSURES = 100;
@@ -26,8 +30,8 @@ public final class OutburstSearch {
 
   /** Where exposures and their alerts come from. */
   public interface Survey {
-    /** The first saved exposures of a night that are at or past an id. */
-    List<ExposureRecord> exposures(int night, long fromId, int limit);
+    /** The first saved exposures in a range of time that are at or past an id. */
+    List<ExposureRecord> exposures(long fromId, double fromMjd, double untilMjd, int limit);
 
     List<Candidate> rank(Selection.Bounds bounds);
   }
@@ -35,7 +39,7 @@ public final class OutburstSearch {
   /**
    * The best so far.
    *
-   * @param searchedNights how many of the newest nights are wholly searched, up to {@code asOf}
+   * @param searchedNights how many of the nights are wholly searched, up to {@code asOf}
    */
   public record Found(long asOf, int searchedNights, List<Candidate> candidates) {}
 
@@ -49,6 +53,7 @@ public final class OutburstSearch {
   private final NavigableMap<Integer, Night> nights = new TreeMap<>();
   private boolean isSearching;
   private long restEndsNanos;
+  private volatile long lastAsOf;
 
   public OutburstSearch(Survey survey, LongSupplier nanoTime) {
     this.survey = survey;
@@ -60,19 +65,40 @@ public final class OutburstSearch {
   public Found search(ExposureRecord lastPublished, int count) {
     int newest = Nights.of(lastPublished.mjd());
     long asOf = lastPublished.id();
+    carryForward(asOf);
     long startNanos = nanoTime.getAsLong();
     if (beginTurn(newest, startNanos)) {
       try {
-        int searched = searchedNights(newest, count, asOf);
-        while (searched < count && nanoTime.getAsLong() - startNanos < TURN_NANOS) {
-          step(newest - searched, asOf);
-          searched = searchedNights(newest, count, asOf);
+        int[] left = unsearched(newest, count, asOf);
+        while (left.length > 0 && nanoTime.getAsLong() - startNanos < TURN_NANOS) {
+          step(left[0], asOf);
+          left = unsearched(newest, count, asOf);
         }
       } finally {
         endTurn(startNanos);
       }
     }
     return found(newest, count, asOf);
+  }
+
+  /** A night that was searched stays so, unless one of the exposures since then belongs to it. */
+  private void carryForward(long asOf) {
+    long before = lastAsOf;
+    if (asOf <= before) {
+      return;
+    }
+    List<ExposureRecord> since =
+        survey.exposures(before + 1, 0, Double.POSITIVE_INFINITY, STEP_EXPOSURES);
+    long listed = since.size() < STEP_EXPOSURES ? asOf : Math.min(asOf, since.getLast().id());
+    Set<Integer> grown = since.stream().map(it -> Nights.of(it.mjd())).collect(toSet());
+    synchronized (this) {
+      for (int night : List.copyOf(nights.keySet())) {
+        if (searchedThrough(night) >= before && !grown.contains(night)) {
+          record(night, listed, List.of());
+        }
+      }
+    }
+    lastAsOf = asOf;
   }
 
   private synchronized boolean beginTurn(int newest, long nowNanos) {
@@ -92,7 +118,12 @@ public final class OutburstSearch {
 
   /** Ranks the night's next few exposures, or finds that it has no more. */
   private void step(int night, long asOf) {
-    List<ExposureRecord> next = survey.exposures(night, searchedThrough(night) + 1, STEP_EXPOSURES);
+    List<ExposureRecord> next =
+        survey.exposures(
+            searchedThrough(night) + 1,
+            Nights.firstMjd(night),
+            Nights.lastMjd(night),
+            STEP_EXPOSURES);
     if (next.isEmpty() || next.getFirst().id() > asOf) {
       record(night, asOf, List.of());
       return;
@@ -124,19 +155,19 @@ public final class OutburstSearch {
   private synchronized void record(int night, long through, List<Candidate> best) {
     Night known = nights.computeIfAbsent(night, _ -> new Night());
     best.forEach(known.ranking::add);
-    known.searchedThrough = through;
+    known.searchedThrough = Math.max(known.searchedThrough, through);
   }
 
   private synchronized long searchedThrough(int night) {
     return nights.containsKey(night) ? nights.get(night).searchedThrough : 0;
   }
 
-  private synchronized int searchedNights(int newest, int count, long asOf) {
-    int searched = 0;
-    while (searched < count && searchedThrough(newest - searched) >= asOf) {
-      searched++;
-    }
-    return searched;
+  /** The nights that are not searched up to this exposure, newest first. */
+  private synchronized int[] unsearched(int newest, int count, long asOf) {
+    return IntStream.range(0, count)
+        .map(back -> newest - back)
+        .filter(night -> searchedThrough(night) < asOf)
+        .toArray();
   }
 
   private synchronized Found found(int newest, int count, long asOf) {
@@ -144,6 +175,6 @@ public final class OutburstSearch {
     for (Night night : nights.subMap(newest - count, false, newest, true).values()) {
       night.ranking.bestFirst().forEach(all::add);
     }
-    return new Found(asOf, searchedNights(newest, count, asOf), all.bestFirst());
+    return new Found(asOf, count - unsearched(newest, count, asOf).length, all.bestFirst());
   }
 }

@@ -3,7 +3,6 @@ package skytile.serve.api;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import skytile.alert.Nights;
 import skytile.exposure.ExposureRecord;
 import skytile.publish.lookup.OutburstRanking.Candidate;
 import skytile.publish.lookup.OutburstReplay;
@@ -66,9 +65,8 @@ final class OutburstRoute implements OutburstSearch.Survey {
   }
 
   @Override
-  public List<ExposureRecord> exposures(int night, long fromId, int limit) {
-    return Call.await(
-        ledger.exposures(fromId, Nights.firstMjd(night), Nights.lastMjd(night), limit));
+  public List<ExposureRecord> exposures(long fromId, double fromMjd, double untilMjd, int limit) {
+    return Call.await(ledger.exposures(fromId, fromMjd, untilMjd, limit));
   }
 
   @Override

@@ -54,9 +54,9 @@ class OutburstSearchTest {
     }
 
     @Override
-    public List<ExposureRecord> exposures(int night, long fromId, int limit) {
+    public List<ExposureRecord> exposures(long fromId, double fromMjd, double untilMjd, int limit) {
       return saved.stream()
-          .filter(e -> e.id() >= fromId && Nights.of(e.mjd()) == night)
+          .filter(e -> e.id() >= fromId && e.mjd() >= fromMjd && e.mjd() <= untilMjd)
           .limit(limit)
           .toList();
     }
@@ -101,7 +101,7 @@ class OutburstSearchTest {
     for (int seed = 0; seed < 20; seed++) {
       Survey survey = new Survey(seed);
       for (int round = 0; round < 8; round++) {
-        survey.add(3 + survey.random.nextInt(60));
+        survey.add(3 + survey.random.nextInt(round == 5 ? 300 : 60));
         ExposureRecord last = survey.saved.get(survey.saved.size() - 1 - survey.random.nextInt(3));
         int nights = 1 + survey.random.nextInt(8);
         OutburstSearch.Found found;
@@ -114,6 +114,22 @@ class OutburstSearchTest {
       }
       assertThat(survey.read).as("seed %s", seed).doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  void aNewExposureReopensOnlyItsOwnNight() {
+    Survey survey = new Survey(2);
+    survey.add(260);
+    ExposureRecord last = survey.saved.getLast();
+    while (survey.search.search(last, 180).searchedNights() < 180) {
+      survey.nowNanos += 10 * STEP_NANOS;
+    }
+    // The clock goes back to before the end of the rest, so that no turn is due.
+    survey.nowNanos = 0;
+    ExposureRecord next =
+        new ExposureRecord(last.id() + 5, last.mjd(), Band.R, 0, HASH, last.footprint(), 2);
+    survey.saved.add(next);
+    assertThat(survey.search.search(next, 180).searchedNights()).isEqualTo(179);
   }
 
   @Test

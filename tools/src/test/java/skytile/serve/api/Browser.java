@@ -42,10 +42,14 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
 
   /** Loads the page anew, in a window of this width. */
   void open(String url, int width) {
+    open(url, width, 900);
+  }
+
+  void open(String url, int width, int height) {
     driver.get("about:blank");
     driver.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",
-        Map.of("width", width, "height", 900, "deviceScaleFactor", 1, "mobile", false));
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
     driver.get(url);
   }
 
@@ -81,6 +85,11 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
 
   void awaitCount(String selector, int count) {
     await(selector, found -> found.size() == count);
+  }
+
+  /** Waits until a script returns true. */
+  void awaitTrue(String script) {
+    await("body", _ -> Boolean.TRUE.equals(run(script)));
   }
 
   private void await(String selector, Predicate<List<WebElement>> holds) {

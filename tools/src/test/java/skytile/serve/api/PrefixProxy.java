@@ -1,6 +1,7 @@
 package skytile.serve.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.function.UnaryOperator.identity;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -12,10 +13,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
 
-/** Serves a node under /sky/ and nowhere else, and can change its lists of exposures. */
+/** Serves a node under /sky/ and nowhere else, and can change its answers or fail. */
 final class PrefixProxy implements AutoCloseable {
   private static final String PREFIX = "/sky";
 
@@ -23,7 +26,8 @@ final class PrefixProxy implements AutoCloseable {
   private final HttpServer server;
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private volatile UnaryOperator<String> edit = UnaryOperator.identity();
+  private final Map<String, UnaryOperator<String>> edits = new ConcurrentHashMap<>();
+  private volatile boolean isCut;
 
   PrefixProxy(URI node) throws IOException {
     this.node = node;
@@ -37,8 +41,18 @@ final class PrefixProxy implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort() + PREFIX + "/";
   }
 
-  void editExposures(UnaryOperator<String> change) {
-    edit = change;
+  void edit(String path, UnaryOperator<String> change) {
+    edits.put(path, change);
+  }
+
+  /** While it is cut, it answers as it does when the node is dead. */
+  void cut() {
+    isCut = true;
+  }
+
+  void reset() {
+    edits.clear();
+    isCut = false;
   }
 
   private void pass(HttpExchange call) throws IOException {
@@ -52,13 +66,16 @@ final class PrefixProxy implements AutoCloseable {
     int status = 502;
     String text = "<h1>Bad Gateway</h1>";
     try {
+      if (isCut) {
+        throw new IOException("cut");
+      }
       HttpResponse<String> answer =
           client.send(request.build(), HttpResponse.BodyHandlers.ofString());
       for (String name : List.of("Content-Type", "Content-Security-Policy")) {
         answer.headers().allValues(name).forEach(v -> call.getResponseHeaders().add(name, v));
       }
       status = answer.statusCode();
-      text = target.startsWith("/v1/exposures") ? edit.apply(answer.body()) : answer.body();
+      text = edits.getOrDefault(URI.create(target).getPath(), identity()).apply(answer.body());
     } catch (IOException | InterruptedException dead) {
       call.getResponseHeaders().add("Content-Type", "text/html");
     }

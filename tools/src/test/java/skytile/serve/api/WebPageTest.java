@@ -9,10 +9,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
@@ -36,7 +40,7 @@ class WebPageTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int DESKTOP = 1400;
-  private static final int PHONE = 390;
+  private static final int PHONE = 320;
 
   /** The only exposure of the second night. Those after it are of the young stars. */
   private static final int SECOND_NIGHT = 35;
@@ -45,6 +49,8 @@ class WebPageTest {
   private static final int LAST = SECOND_NIGHT + CALM_VISITS + 13;
   private static final long STAR = Healpix.index(29, 150, 2);
   private static final long YOUNG_STAR = Healpix.index(29, 80, -5);
+  private static final List<String> SUSPECTS =
+      List.of("" + Healpix.index(29, 80.1, -5), "" + Healpix.index(29, 80.2, -5));
 
   @TempDir static Path folder;
   private static Browser browser;
@@ -66,6 +72,11 @@ class WebPageTest {
         var _ = cluster;
         var _ = client;
         var _ = proxy) {}
+  }
+
+  @AfterEach
+  void resetProxy() {
+    proxy.reset();
   }
 
   @Test
@@ -104,12 +115,37 @@ class WebPageTest {
 
     openWithWait(1, "null");
     browser.awaitText("#promise", "Promise not known");
-    proxy.editExposures(json -> json);
+  }
+
+  @Test
+  @Order(2)
+  void aFreshPageTakesTheAgeOfAWaitingExposureFromTheNode() {
+    openWithStatus("'lastPublished': 0, 'backlog': 6, 'oldestWaitSeconds': 75");
+    browser.awaitText("#promise.bad", "Promise broken\nAn exposure has waited 75.0 s so far");
+    browser.awaitText("#figures", "Slowest exposure\n1\nwaiting, 75.0 s so far");
+
+    openWithStatus("'lastPublished': 3, 'backlog': 3, 'oldestWaitSeconds': 75");
+    browser.awaitText("#figures", "Slowest exposure\n4\nwaiting, 75.0 s so far");
+    browser.awaitText("#promise.bad", "Alerts are late");
+
+    openWithStatus("'oldestWaitSeconds': 75, 'problems': ['Alerts cannot be had.']");
+    browser.awaitCount("#exposures tbody tr", SmallSurvey.EXPOSURES);
+    browser.awaitText("#promise.bad", "Alerts are late");
+    assertThat(browser.find("#promise").getText()).doesNotContain("No wait");
+    browser.awaitText("#trouble", "Alerts cannot be had.");
+    browser.awaitText("#health.bad", "in trouble");
+  }
+
+  /** Of two fields with one name, the page reads the later. */
+  private static void openWithStatus(String fields) {
+    proxy.edit(
+        "/v1/status", json -> json.replaceFirst("}$", "," + fields.replace('\'', '"') + "}"));
+    open("");
   }
 
   private static void openWithWait(int exposureId, String wait) {
     String ofIt = "(\"exposureId\":" + exposureId + ",.*?\"waitSeconds\":)[^,}]+";
-    proxy.editExposures(json -> json.replaceFirst(ofIt, "$1" + wait));
+    proxy.edit("/v1/exposures", json -> json.replaceFirst(ofIt, "$1" + wait));
     open("");
   }
 
@@ -148,7 +184,7 @@ class WebPageTest {
   @Order(5)
   void searchGivesCountsAndDatesAndAsksAgain() throws IOException {
     browser.type("#search-text", "150.001, +2");
-    browser.awaitText("#found tbody", STAR + "\n10:00:00.000 +02:00:00.00\n3.60″ 8\n2027-01-04");
+    browser.awaitText("#found tbody", STAR + "\n10:00:00.000 +02:00:00.00\n3.60″ 8\n2027-01-03");
     SmallSurvey.save(cluster, 9);
     browser.find("#search-text").sendKeys(Keys.ENTER);
     browser.awaitText("#found tbody", "3.60″ 9");
@@ -182,6 +218,11 @@ class WebPageTest {
             "2MASS J12213421+5534281",
             "RA = 12:21:34.21, Dec = +55:34:28.1 (J2000)",
             "α=185°23'33.15\" δ=55°34'28.1''",
+            "α2000 = 12h21m34.s21 and δ2000 = +55◦34′28.′′1.",
+            "αJ2000.0 = 12:21:34.21, and δJ2000.0 = +55 ◦ 34 ′ 28.1 ′′",
+            "R.A.(2000): 12:21:34.21; Decl. (J2000): +55:34:28.1",
+            "RAJ2000=185.392542 DEJ2000=55.574472",
+            "185.◦392542 and 55.◦574472.",
             "185.392542° +55.574472°",
             "185.392542,55.574472");
     assertThat(north)
@@ -202,6 +243,8 @@ class WebPageTest {
                 "12h 5h",
                 "12h30s +5d",
                 "M31",
+                "α1950 = 12:21:34.21, δ1950 = +55:34:28.1",
+                "12:21:34.21 +55:34:28.1 (B1950)",
                 "1e2 5",
                 "1.2.3"))
         .allSatisfy(text -> assertThat(parsed(text)).contains("neither an id nor a position"));
@@ -266,7 +309,7 @@ class WebPageTest {
 
   @Test
   @Order(9)
-  void outburstsAreRankedAsTheStreamScoresThem() throws Exception {
+  void outburstsAreRankedAsTheStreamScoresThemButForSuspects() throws Exception {
     saveYoungStars();
     String stream = "/v1/alerts?from=1&history=false&where=outburst%3E0.15&until=" + LAST;
     byte[] lines = client.get(stream, "application/x-ndjson", PATIENCE).succeeded().body();
@@ -277,19 +320,34 @@ class WebPageTest {
             .sorted(Comparator.comparingDouble(alert -> -alert.get("outburst").asDouble()))
             .map(alert -> alert.get("objectId").asText())
             .distinct()
-            .toList();
-    assertThat(bestFirst).hasSize(2).contains("" + YOUNG_STAR).hasSizeLessThan(alerts.size());
+            .collect(Collectors.toCollection(ArrayList::new));
+    assertThat(bestFirst).hasSize(4).contains("" + YOUNG_STAR).containsAll(SUSPECTS);
+    bestFirst.removeAll(SUSPECTS);
 
     open("");
     browser.find("nav [href='#outbursts']").click();
-    browser.find("#outbursts option[value='90']").click();
-    browser.awaitText("#outbursts-note", "2 candidates in 90 nights, up to exposure " + LAST);
-    assertThat(browser.texts("#candidates a")).isEqualTo(bestFirst);
+    browser.find("#outbursts option[value='180']").click();
+    browser.awaitText("#outbursts-note", "2 candidates in 180 nights, up to exposure " + LAST);
+    assertThat(browser.texts("#candidates td > a")).isEqualTo(bestFirst);
     browser.awaitCount("#candidates svg .dots", 2);
   }
 
+  @Test
+  @Order(10)
+  void anOutburstsDateOpensItsNight() {
+    open("#outbursts");
+    String row = "#candidates [data-key='" + YOUNG_STAR + "']";
+    String date = browser.find(row + " small a").getText();
+    String alert = browser.find(row + " a").getDomAttribute("href").replaceAll(".*=", "");
+    browser.find(row + " small a").click();
+    browser.awaitText("#night-title", "Night of " + date);
+    browser.awaitCount("#feed tbody tr", 1);
+    browser.find("#feed [data-key='" + alert + "']");
+  }
+
   /**
-   * Three stars flicker for a year, and then two of them rise. All are missed by the first visit.
+   * Three stars flicker for a year, and then two of them rise. Two more rise as the first does, but
+   * are then flagged, or far from their places. All are missed by the first visit.
    */
   private static void saveYoungStars() throws InterruptedException {
     String chip =
@@ -302,7 +360,12 @@ class WebPageTest {
       for (int star = 0; star < 3; star++) {
         double rise = 2000 * (Math.pow(1.5 - 0.25 * star, risen) - 1);
         double flicker = (visit % 2 == 0 ? 1 : -1) * random.nextDouble(1000, 1500);
-        rows.append((80 + 0.01 * star) + ",-5," + (rise + flicker) + ",200\n");
+        rows.append((80 + 0.01 * star) + ",-5," + (rise + flicker) + ",200,0\n");
+        if (star == 0) {
+          double offDeg = risen == 0 ? 0 : (visit % 2 == 0 ? 1.5 : -1.5) / 3600;
+          rows.append("80.1,-5," + (rise + flicker) + ",200," + Math.min(1, risen) + "\n");
+          rows.append("80.2," + (offDeg - 5) + "," + (rise + flicker) + ",200,0\n");
+        }
       }
       save(upload(id, 61_421 + 12 * (visit - risen) + 3 * risen, rows.toString()));
     }
@@ -311,6 +374,7 @@ class WebPageTest {
   @Test
   @Order(10)
   void anObjectShowsItsScoresLimitsAndMagnitudes() throws InterruptedException {
+    open("#outbursts");
     browser.find("#candidates [data-key='" + YOUNG_STAR + "'] a").click();
     browser.awaitText("#summary", "42\nand 1 upper limit");
     browser.awaitCount("#curve .upper-limit", 1);
@@ -319,7 +383,7 @@ class WebPageTest {
     String shown = browser.find("#scores [data-key='Slow outburst'] td + td").getText();
     assertThat(Double.parseDouble(shown) - alert.get("outburst").asDouble())
         .isBetween(-0.006, 0.006);
-    browser.awaitText("#scores", "Last limit before r > 23.90, 2027-01-16");
+    browser.awaitText("#scores", "Last limit before r > 23.90, 2027-01-15");
 
     browser.find("option[value=mag]").click();
     browser.awaitText("#curve", "AB magnitude");
@@ -329,8 +393,61 @@ class WebPageTest {
   }
 
   @Test
+  @Order(10)
+  void downloadsHaveTheLimitsThatThePageShows() {
+    open("#object/" + YOUNG_STAR);
+    browser.awaitText("#summary", "1 upper limit");
+    String script =
+        """
+        return Promise.all([...document.querySelectorAll('a[download]')]
+            .map(link => fetch(link.href).then(answer => answer.text())))\
+        """;
+    assertThat((List<?>) browser.run(script))
+        .hasSize(3)
+        .allSatisfy(file -> assertThat((String) file).contains("limitFlux", "61421.0"));
+  }
+
+  @Test
+  @Order(10)
+  void theKeyboardZoomsAndPans() {
+    open("#object/" + YOUNG_STAR);
+    browser.awaitCount("#curve circle", 42);
+    browser.find("#zoom [value=in]").sendKeys(Keys.ENTER);
+    browser.awaitCount("#curve circle", 18);
+    browser.find("#zoom [value=later]").sendKeys(Keys.ENTER);
+    browser.awaitCount("#curve circle", 26);
+    browser.find("#zoom [value=all]").sendKeys(Keys.ENTER);
+    browser.awaitCount("#curve circle", 42);
+  }
+
+  @Test
+  @Order(10)
+  void backFromAnObjectRestoresTheScrollPositionAndTheFocus() {
+    for (String view : List.of("#near/0 0?radius=300", "#night?date=2027-01-03", "#outbursts")) {
+      browser.open(proxy.url() + view, PHONE, 300);
+      if (view.startsWith("#night")) {
+        browser.awaitText("#feed-note", "the first 100");
+      }
+      WebElement link = browser.find("main:not([hidden]) tr:last-child td > a");
+      String objectId = link.getText();
+      browser.run("arguments[0].scrollIntoView({block: 'center'})", link);
+      Object top = browser.run("return arguments[0].getBoundingClientRect().top", link);
+      assertThat(((Number) browser.run("return scrollY")).intValue()).as(view).isPositive();
+      link.sendKeys(Keys.ENTER);
+      browser.awaitText("#object-title", objectId);
+      browser.driver().navigate().back();
+      browser.awaitTrue(
+          """
+          const link = document.activeElement;
+          return link.text === '%s' && Math.abs(link.getBoundingClientRect().top - %s) < 2\
+          """
+              .formatted(objectId, top));
+    }
+  }
+
+  @Test
   @Order(11)
-  void onAPhoneChartsAreReadableAndNothingSpills() {
+  void chartsAreReadableAndNothingSpillsAtAnyWidth() {
     String spills =
         """
         const page = document.documentElement;
@@ -339,20 +456,23 @@ class WebPageTest {
           const box = e.getBoundingClientRect();
           return box.right > page.clientWidth + 1 || box.left < -1
               || e.matches('.scroll, section') && e.scrollWidth > e.clientWidth + 1
-              || e.matches('.chart > svg') && box.height < 170
+              || e.matches('.chart > svg') && box.height < Math.min(170, 0.45 * innerWidth)
               || e.matches('text') && box.height < 11;
         }).map(e => e.cloneNode().outerHTML)\
         """;
     String[][] views = {
-      {"#night?span=recent", "#feed a"},
-      {"#outbursts", "#candidates svg"},
-      {"#near/80 -5", "#found a"},
-      {"#object/" + YOUNG_STAR, "#curve circle"}
+      {"#night?span=recent", "#feed a", "Wait/Mag/State"},
+      {"#outbursts", "#candidates svg", "Score, night/Light curve"},
+      {"#near/80 -5", "#found a", "Distance/Detections"},
+      {"#object/" + YOUNG_STAR, "#curve circle", "Flux (nJy)/Mag"}
     };
     for (String[] view : views) {
-      browser.open(proxy.url() + view[0], PHONE);
-      browser.find(view[1]);
-      assertThat((List<?>) browser.run(spills)).as(view[0]).isEmpty();
+      for (int width : new int[] {1300, 1100, 920, 800, 760, 620, 390, PHONE}) {
+        browser.open(proxy.url() + view[0], width);
+        browser.find(view[1]);
+        assertThat((List<?>) browser.run(spills)).as("%s at %s", view[0], width).isEmpty();
+        assertThat(browser.texts("main:not([hidden]) th")).contains(view[2].split("/", -1));
+      }
     }
     assertThat(browser.find("#curve svg").getSize().getHeight()).isGreaterThan(300);
     // The one refusal is of the search for an alert's id, which is first tried as an object's.
@@ -372,13 +492,29 @@ class WebPageTest {
   }
 
   @Test
+  @Order(12)
+  void anObjectAndASearchRecoverOnceTheNodeAnswers() {
+    String[][] searches = {{"" + YOUNG_STAR, "#object-title"}, {"80 -5", "#found tbody"}};
+    for (String[] search : searches) {
+      open("");
+      browser.awaitText("#health", "healthy");
+      proxy.cut();
+      browser.type("#search-text", search[0]);
+      browser.awaitText("#failure", "502");
+      proxy.reset();
+      browser.awaitText(search[1], "" + YOUNG_STAR);
+      browser.awaitCount("#failure[hidden]", 1);
+    }
+  }
+
+  @Test
   @Order(13)
   void aMirrorServesThePageToo() throws Exception {
     try (TestMirror mirror = new TestMirror(folder.resolve("mirror"))) {
       mirror.start(List.of(node(1)));
       mirror.awaitReady();
       browser.open(mirror.url().toString(), DESKTOP);
-      browser.awaitCount("#feed tbody tr", 3);
+      browser.awaitCount("#feed tbody tr", 5);
       browser.awaitText("#nodes tbody", "mirror");
       browser.find("nav [href='#outbursts']").click();
       browser.awaitText("#outbursts-note", "2 candidates in 7 nights");
@@ -387,8 +523,21 @@ class WebPageTest {
     }
   }
 
+  /** The new detection is flagged, so the candidate's best alert stays the same. */
   @Test
   @Order(14)
+  void theRowsOfTheRankingAreAsOfItsHeading() throws InterruptedException {
+    open("#outbursts");
+    String row = "#candidates [data-key='" + YOUNG_STAR + "']";
+    browser.awaitText(row, "42 2028-02-15");
+    save(upload(LAST + 1, 61_819, "80,-5,777,200,1\n"));
+    browser.awaitText("#outbursts-note", "up to exposure " + (LAST + 1));
+    assertThat(browser.find(row).getText()).contains("43 2028-02-17 777");
+    assertThat(browser.find(row + " .dots").getDomAttribute("d").split("M", -1)).hasSize(1 + 43);
+  }
+
+  @Test
+  @Order(15)
   void aPageWhoseNodeFreezesSaysSoInEveryViewAndOffersAnother() throws Exception {
     browser.open(node(0) + "/#object/" + STAR, DESKTOP);
     browser.awaitText("#health", "healthy");
@@ -412,7 +561,7 @@ class WebPageTest {
   }
 
   @Test
-  @Order(15)
+  @Order(16)
   void nothingIsClaimedWithoutAMajorityOrWithoutTheNode() throws Exception {
     open("");
     browser.awaitText("#figures", "Backlog\n0");
@@ -421,7 +570,7 @@ class WebPageTest {
     cluster.kill(2);
     browser.awaitText("#health", "no majority");
     browser.awaitText("#figures", "Backlog\nnot known");
-    browser.awaitText("#figures", "Last saved\nat least " + LAST);
+    browser.awaitText("#figures", "Last saved\nat least " + (LAST + 1));
     browser.awaitText("#promise", "Promise not known");
     cluster.kill(0);
     browser.awaitText("#health", "no answer");
@@ -437,7 +586,8 @@ class WebPageTest {
   }
 
   private static Upload upload(int id, double mjd, String rows) {
-    return new Upload(id, mjd, "r", Upload.CSV, ("ra,dec,flux,fluxErr\n" + rows).getBytes(UTF_8));
+    return new Upload(
+        id, mjd, "r", Upload.CSV, ("ra,dec,flux,fluxErr,flags\n" + rows).getBytes(UTF_8));
   }
 
   private static void save(Upload upload) throws InterruptedException {

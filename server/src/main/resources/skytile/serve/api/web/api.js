@@ -9,6 +9,10 @@ export class Refusal extends Error {
   }
 }
 
+/** Whether asking again may help: the node was down, slow, or not ready. */
+export const isPassing = (error) =>
+  error.status >= 500 || error instanceof TypeError || error instanceof DOMException;
+
 /** A path is relative to the page, which a proxy may serve under a prefix. */
 async function request(path, query, accept, { signal, ...init } = {}) {
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
@@ -42,8 +46,10 @@ export async function lightCurves(objectIds, signal) {
   const [names, ...rows] = d3.csvParseRows(await response.text());
   const detections = rows.map((row) => {
     const cell = (name) => row[names.indexOf(name)];
-    const [mjd, flux] = ["mjd", "flux"].map((name) => Number.parseFloat(cell(name)));
-    return { objectId: cell("objectId"), band: cell("band"), mjd, flux };
+    const [exposureId, mjd, flux] = ["exposureId", "mjd", "flux"].map((name) =>
+      Number.parseFloat(cell(name)),
+    );
+    return { objectId: cell("objectId"), band: cell("band"), exposureId, mjd, flux };
   });
   return d3.group(
     d3.sort(detections, (d) => d.mjd),

@@ -2,26 +2,30 @@
 
 const DESIGNATION =
   /^(?:.*J)?\s*(\d\d)(\d\d)(\d\d)\.?(\d*)\s*([+-])\s*(\d\d)(\d\d)(\d\d)\.?(\d*)$/i;
-const LABELS = /\b(?:R\.?A|Decl?|ICRS|J2000(?:\.0)?)\b\.?:?|[αδ=()]/gi;
+const LABELS =
+  /(?:\b(?:R\.?A|De(?:cl?)?)(?![a-ik-z])\.?|[αδ])(?:[ _]?\(?J?2000(?:\.0)?)?|\b(?:ICRS|J2000(?:\.0)?)\b|\(2000(?:\.0)?\)|[=()]/gi;
 const FIELD = /([+-]?) ?(\d+\.?\d*|\.\d+)(?![\d.]) ?(deg|''|[hdms°'":])? ?([,;]?) ?/giy;
 const UNITS_BY_PLACE = [/^(h|d|deg|°|:)?$/i, /^[m':]?$/i, /^(s|"|'')?$/i];
 
 const plain = (text) =>
   text
-    .replace(/[º˚]/g, "°")
+    .replace(/[º˚◦∘]/g, "°")
     .normalize("NFKC")
     .replace(/[−‐-―]/g, "-")
     .replace(/[′’‘]/g, "'")
     .replace(/[”“]/g, '"')
     // Journals set the unit over the decimal point.
     .replace(/(\d)(?:\.([s°'"]+)|([s°'"]+)\.)(\d+)/g, "$1.$4$2$3")
-    .trim();
+    .replace(/,? and /i, ", ")
+    .trim()
+    .replace(/\.$/, "");
 
 function fieldsOf(text) {
   const bare = plain(text)
     .replace(DESIGNATION, "$1 $2 $3.$4 $5$6 $7 $8.$9")
     .replace(LABELS, " ")
-    .replace(/\s+/g, " ")
+    .replace(/\s+:?/g, " ")
+    .replace(/ +/g, " ")
     .replace(/^[ ,:]+/, "");
   const matches = [...bare.matchAll(FIELD)];
   return matches.map(([whole]) => whole).join("") === bare

@@ -65,8 +65,11 @@ export function isInUse(element) {
   );
 }
 
-/** Marks a column that a narrow screen does without. */
-export const minor = (cell) => Object.assign((...given) => cell(...given), { class: "minor" });
+const marked = (name) => (cell) => Object.assign((...given) => cell(...given), { class: name });
+
+/** A table that lacks room first drops its spare columns, and then its minor ones. */
+export const spare = marked("spare");
+export const minor = marked("minor");
 
 /**
  * Each of the columns is a heading and a function from an item to its cell. The attributes of an

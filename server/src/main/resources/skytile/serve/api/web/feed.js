@@ -4,7 +4,7 @@
 import { go, linkWith } from "./address.js";
 import { firstAlerts } from "./api.js";
 import { inDegrees } from "./coordinates.js";
-import { byId, fillTable, isInUse, minor, patch, showMessage } from "./dom.js";
+import { byId, fillTable, isInUse, minor, patch, showMessage, spare } from "./dom.js";
 import { allExposures } from "./exposures.js";
 import { band, magnitude, number, objectLink } from "./format.js";
 
@@ -13,7 +13,7 @@ const ROWS = 100;
 const COLUMNS = {
   Object: objectLink,
   Exposure: minor((a) => `${a.exposureId}`),
-  Position: minor((a) => inDegrees(a.detection, 4)),
+  Position: spare((a) => inDegrees(a.detection, 4)),
   Band: (a) => band(a.detection.band),
   "Flux (nJy)": minor((a) => number(a.detection.flux)),
   Mag: (a) => magnitude(a.detection.flux),

@@ -1,7 +1,7 @@
 // Watches the node that served the page, whichever view is open.
 
 import { getJson } from "./api.js";
-import { byId, fillTable, html, minor, patch } from "./dom.js";
+import { byId, fillTable, html, patch } from "./dom.js";
 import { number } from "./format.js";
 
 const SILENT_MS = 5000;
@@ -36,6 +36,9 @@ function verdict(status) {
   if (status.tiles.unavailable > 0) {
     return ["tiles unavailable", "bad"];
   }
+  if (status.problems?.length > 0) {
+    return ["in trouble", "bad"];
+  }
   const whole = status.tiles.degraded === 0 && status.nodes.every((node) => node.reachable);
   return whole ? ["healthy", "good"] : ["degraded", "fair"];
 }
@@ -50,13 +53,14 @@ function otherNodes() {
   return others.length > 0 ? [" Try ", ...others] : [];
 }
 
-function showVerdict(text, kind, trouble) {
+/** What the page shows is stale unless the node can speak for the cluster. */
+function showVerdict(text, kind, trouble, isStale) {
   patch(byId("health"), text);
   byId("health").className = `pill ${kind}`;
   document.title = trouble ? `⚠ ${text} · skytile` : "skytile";
-  document.body.classList.toggle("stale", Boolean(trouble));
+  document.body.classList.toggle("stale", isStale);
   byId("trouble").hidden = !trouble;
-  patch(byId("trouble"), trouble ? [trouble, ...otherNodes()] : []);
+  patch(byId("trouble"), trouble, isStale ? otherNodes() : []);
 }
 
 /** Only the node could tell how the others are, so without its answer no state is claimed. */
@@ -67,7 +71,7 @@ function showCluster(status, isKnown) {
     Node: (node) => `${node.id}`,
     Address: (node) => node.address,
     Role: (node) => (isKnown ? roleOf(node, status) : "–"),
-    Shards: minor((node) => number(node.shards)),
+    Shards: (node) => number(node.shards),
     State: (node) => (isKnown ? state(node) : "not known"),
   };
   fillTable(byId("nodes"), columns, status.nodes, (node) => ({ "data-key": node.id }));
@@ -87,6 +91,7 @@ function showSilence() {
     "no answer from this node",
     "bad",
     `No answer from this node${since}. What you see is out of date.`,
+    true,
   );
   if (lastHeard) {
     showCluster(lastHeard, false);
@@ -110,10 +115,10 @@ export async function checkHealth(pass) {
     return;
   }
   lastHeard = { ...status, time: new Date() };
-  showVerdict(
-    ...verdict(status),
-    status.error && `What you see may be out of date: ${status.error}.`,
-  );
+  const trouble = status.error
+    ? `What you see may be out of date: ${status.error}.`
+    : (status.problems ?? []).join(" ");
+  showVerdict(...verdict(status), trouble, Boolean(status.error));
   showCluster(status, true);
   pass(status);
 }

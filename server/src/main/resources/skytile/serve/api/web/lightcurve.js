@@ -84,12 +84,16 @@ function addAxes(picture, x, y, scale) {
   }
 }
 
-/** Times is the span to show, if not all. A drag calls zoom with a span, and a double click with none. */
+/** Times is the span to show, if not all. */
+export const spanOf = ({ detections, limits, times }) =>
+  times ?? padded([...detections, ...limits].map((point) => point.mjd));
+
+/** A drag calls zoom with a span, and a double click with none. */
 export function drawLightCurve(picture, width, { detections, limits, scale, times, zoom }) {
   const height = width < 600 ? 320 : 400;
   picture.attr("height", height).attr("aria-label", "The light curve, by band");
   const { of, errorOf, also } = SCALES[scale];
-  const span = times ?? padded([...detections, ...limits].map((point) => point.mjd));
+  const span = spanOf({ detections, limits, times });
   const fits = (point, flux) =>
     point.mjd >= span[0] && point.mjd <= span[1] && Number.isFinite(of(flux));
   const points = detections.filter((d) => fits(d, d.flux));

@@ -1,12 +1,14 @@
 // A view is opened for each address. One that follows the survey is also refreshed with each status.
 
 import { address, go, linkTo, linkWith } from "./address.js";
+import { isPassing } from "./api.js";
 import { byId, showMessage } from "./dom.js";
 import { checkHealth } from "./health.js";
 import { nearView } from "./near.js";
 import { nightView, showFigures } from "./night.js";
 import { objectView } from "./object.js";
 import { outburstsView } from "./outbursts.js";
+import { changeEntry, returnTo } from "./place.js";
 
 const POLL_MS = 1000;
 const VIEWS = new Map(
@@ -36,15 +38,33 @@ async function run(own, task) {
   }
 }
 
+/** A view that could not be opened for want of an answer is opened again once the node answers. */
+function open(own, isAgain) {
+  own.mustReopen = false;
+  return run(own, async (signal) => {
+    try {
+      await own.view.open(address(), isAgain, signal);
+    } catch (error) {
+      own.mustReopen = isPassing(error);
+      throw error;
+    }
+  });
+}
+
 function refresh() {
-  if (!status || status.error) {
-    showFigures(status);
-  } else if (visit.view.refresh && !visit.busy) {
+  showFigures(status);
+  if (!status || visit.busy) {
+    return;
+  }
+  if (visit.mustReopen) {
+    open(visit, true);
+  } else if (!status.error && visit.view.refresh) {
     run(visit, (signal) => visit.view.refresh(status, signal));
   }
 }
 
 async function navigate(event) {
+  const place = changeEntry();
   const wanted = address();
   const name = VIEWS.has(wanted.view) ? wanted.view : "night";
   const view = VIEWS.get(name);
@@ -53,7 +73,8 @@ async function navigate(event) {
     visit?.view.close?.();
     scrollTo(0, 0);
   }
-  visit = { view, stop: new AbortController(), busy: false };
+  const own = { view, stop: new AbortController(), busy: false, mustReopen: false };
+  visit = own;
   for (const each of VIEWS.keys()) {
     byId(each).hidden = each !== name;
     document.querySelector(`nav [href="#${each}"]`)?.setAttribute("aria-current", each === name);
@@ -61,7 +82,10 @@ async function navigate(event) {
   for (const control of byId(name).querySelectorAll("select[data-option]")) {
     control.value = wanted.options[control.dataset.option] ?? "";
   }
-  await run(visit, (signal) => view.open(wanted, event?.detail === "again", signal));
+  await open(own, event?.detail === "again");
+  if (place && own === visit) {
+    returnTo(place, byId(name));
+  }
   refresh();
 }
 

@@ -3,7 +3,7 @@ import { inDegrees, inSexagesimal, parsePosition } from "./coordinates.js";
 import { byId, fillTable, html, minor, patch } from "./dom.js";
 import { band, count, magnitude, number, objectLink } from "./format.js";
 import { smallLightCurve } from "./lightcurve.js";
-import { dateOf } from "./time.js";
+import { nightDateOf } from "./time.js";
 
 const USUAL_ARCSEC = 60;
 const LISTED = 100;
@@ -11,9 +11,11 @@ const MOST_OBJECTS = 10_000;
 
 const COLUMNS = {
   Object: (o) => [objectLink(o), html("small", {}, inSexagesimal(o))],
-  Distance: minor((o) => `${number(o.separationArcsec, 2)}″`),
+  Distance: (o) => `${number(o.separationArcsec, 2)}″`,
   Detections: (o) => number(o.curve.length),
-  "First, last": (o) => [o.curve[0], o.curve.at(-1)].map((d) => html("div", {}, dateOf(d.mjd))),
+  "First, last night": minor((o) =>
+    [o.curve[0], o.curve.at(-1)].map((d) => html("div", {}, nightDateOf(d.mjd))),
+  ),
   "Last mag": minor((o) => [band(o.curve.at(-1).band), " ", magnitude(o.curve.at(-1).flux)]),
   "Light curve": minor((o) => smallLightCurve(o.curve)),
 };
@@ -35,8 +37,10 @@ async function objectsIn(cone, signal) {
 }
 
 export const nearView = {
-  async open({ subject, options }, _, signal) {
-    byId("search-text").value = subject;
+  async open({ subject, options }, isAgain, signal) {
+    if (!isAgain) {
+      byId("search-text").value = subject;
+    }
     byId("near").hidden = true;
     const position = parsePosition(subject);
     byId("near").hidden = false;

@@ -33,16 +33,20 @@ async function load({ date, span }, { lastSaved, lastPublished }) {
     (kept.at(-1)?.exposureId ?? 0) + 1,
     span ? lastSaved - RECENT_EXPOSURES + 1 : 1,
   );
-  const seenMs = new Map(known.map((exposure) => [exposure.exposureId, exposure.seenMs]));
   const added = (await allExposures({ from, ...(span ? {} : timesOf(night, night)) })).map(
     (exposure) => ({
       ...exposure,
       published: exposure.exposureId <= lastPublished,
-      seenMs: seenMs.get(exposure.exposureId) ?? performance.now(),
+      waitedSeconds: null,
     }),
   );
+  // The oldest that waits may be of another night, and ids have gaps.
+  const waiting = added.some((exposure) => !exposure.published)
+    ? (await getJson("v1/exposures", { from: lastPublished + 1, limit: 1 })).exposures
+    : [];
+  const oldest = added.find((exposure) => exposure.exposureId === waiting[0]?.exposureId);
   const exposures = [...kept, ...added].slice(span ? -RECENT_EXPOSURES : 0);
-  return { choice, marks, night, latest, exposures };
+  return { choice, marks, night, latest, exposures, oldest };
 }
 
 function showTitle({ night, latest, exposures }) {
@@ -97,7 +101,7 @@ export function showFigures(status) {
     ...marksOf(status),
   };
   patch(byId("figures"), figures(values));
-  showPromise(exposures, !status || Boolean(status.error));
+  showPromise(exposures, status);
 }
 
 async function step(direction) {
@@ -118,15 +122,14 @@ export const nightView = {
     const { options } = address();
     const loaded = await load(options, status);
     signal.throwIfAborted();
-    const waiting = loaded.exposures.filter((exposure) => !exposure.published);
-    for (const exposure of waiting) {
-      exposure.lastSeenMs = performance.now();
+    if (loaded.oldest) {
+      loaded.oldest.waitedSeconds = status.oldestWaitSeconds;
     }
     if (loaded !== shown || shown === NOTHING) {
       shown = loaded;
       showSky(shown.exposures);
       showWaits(shown.exposures);
-    } else if (waiting.length > 0) {
+    } else if (shown.oldest) {
       showWaits(shown.exposures);
     }
     showTitle(shown);

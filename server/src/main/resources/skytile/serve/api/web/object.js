@@ -1,14 +1,23 @@
 import { address, go, linkTo, linkWith } from "./address.js";
-import { getJson } from "./api.js";
+import { getJson, isPassing } from "./api.js";
 import { chart } from "./chart.js";
 import { inDegrees, inSexagesimal } from "./coordinates.js";
-import { byId, figures, fillTable, html, minor, patch } from "./dom.js";
+import { byId, figures, fillTable, html, minor, patch, spare } from "./dom.js";
 import { BANDS, band, count, magErrOf, magnitude, magOf, number } from "./format.js";
-import { drawLightCurve } from "./lightcurve.js";
-import { dateOf, momentOf } from "./time.js";
+import { drawLightCurve, spanOf } from "./lightcurve.js";
+import { momentOf, nightDateOf } from "./time.js";
 
 const LISTED = 2000;
 const NOT_FOUND = 404;
+
+/** Where each button puts the ends of the span of time, as shares of the present one. */
+const ZOOMS = {
+  earlier: [-0.5, 0.5],
+  in: [0.25, 0.75],
+  out: [-0.5, 1.5],
+  later: [0.5, 1.5],
+  all: [],
+};
 
 const isLimit = (point) => "limitFlux" in point;
 
@@ -23,7 +32,7 @@ const POINT_COLUMNS = {
   "± nJy": minor((p) => number(p.fluxErr)),
   Mag: (p) => (isLimit(p) ? `> ${number(magOf(p.limitFlux), 2)}` : magnitude(p.flux)),
   "± mag": minor((p) => number(magErrOf(p), 2)),
-  Position: minor((p) => (isLimit(p) ? "" : inDegrees(p))),
+  Position: spare((p) => (isLimit(p) ? "" : inDegrees(p))),
   Flags: minor((p) => `${p.flags ?? ""}`),
 };
 
@@ -40,7 +49,7 @@ const scoresOf = (a) => ({
   "Mean before (nJy)": number(a.baselineFlux),
   "Peak (nJy)": number(a.peakFlux),
   "Last limit before": a.lastLimitMjd
-    ? `${a.lastLimitBand} > ${number(magOf(a.lastLimitFlux), 2)}, ${dateOf(a.lastLimitMjd)}`
+    ? `${a.lastLimitBand} > ${number(magOf(a.lastLimitFlux), 2)}, ${nightDateOf(a.lastLimitMjd)}`
     : "–",
 });
 
@@ -54,7 +63,10 @@ async function fetchObject(id, signal) {
     return await getJson(path("objects"), {}, signal);
   } catch (error) {
     const alert =
-      error.status === NOT_FOUND && (await getJson(path("alerts"), {}, signal).catch(() => null));
+      error.status === NOT_FOUND &&
+      (await getJson(path("alerts"), {}, signal).catch((other) =>
+        Promise.reject(isPassing(other) ? other : error),
+      ));
     if (alert && alert.objectId !== id) {
       location.replace(linkTo("object", alert.objectId, { alert: id }));
     }
@@ -66,7 +78,10 @@ function showSummary({ objectId, detections, limits, ...anchor }, latest) {
   const file = (name, format = name.toLowerCase()) =>
     html(
       "a",
-      { href: `v1/objects/${objectId}?format=${format}`, download: `${objectId}.${format}` },
+      {
+        href: `v1/objects/${objectId}?format=${format}&limits=true`,
+        download: `${objectId}.${format}`,
+      },
       `↓ ${name}`,
     );
   const neighbours = html("a", { href: linkTo("near", inDegrees(anchor)) }, "Neighbours");
@@ -77,14 +92,14 @@ function showSummary({ objectId, detections, limits, ...anchor }, latest) {
     ["CSV", "VOTable", "JSON"].map((name) => file(name)),
   );
   const seen = (d) => [
-    dateOf(d.mjd),
+    nightDateOf(d.mjd),
     html("span", {}, band(d.band), " ", magnitude(d.flux), `, MJD ${d.mjd.toFixed(2)}`),
   ];
   const values = {
     "Position (ICRS)": [inSexagesimal(anchor), inDegrees(anchor)],
     Detections: [number(detections.length), `and ${count(limits.length, "upper limit")}`],
-    "First seen": seen(detections[0]),
-    "Last seen": seen(detections.at(-1)),
+    "First night": seen(detections[0]),
+    "Last night": seen(detections.at(-1)),
     "Latest scores": [`outburst ${number(latest.outburst, 2)}`, `real ${number(latest.score, 2)}`],
   };
   patch(byId("summary"), figures(values));
@@ -112,6 +127,12 @@ function showCurve({ detections, limits }, { hide = "", scale, from, until }) {
     times: Number(from) < Number(until) ? [Number(from), Number(until)] : null,
     zoom: ([first, last]) =>
       (first || from) && go(linkWith({ from: first?.toFixed(5), until: last?.toFixed(5) })),
+  };
+  byId("zoom").onclick = ({ target }) => {
+    const [first, last] = spanOf(curve);
+    if (ZOOMS[target.value]) {
+      curve.zoom(ZOOMS[target.value].map(d3.interpolateNumber(first, last)));
+    }
   };
   chart(byId("curve"), (picture, width) => drawLightCurve(picture, width, curve));
 }

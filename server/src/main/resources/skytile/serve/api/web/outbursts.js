@@ -1,59 +1,74 @@
 // The node keeps the ranking, and searches a little further each time that it is asked.
 
-import { address } from "./address.js";
+import { linkTo } from "./address.js";
 import { getJson, lightCurves } from "./api.js";
 import { inSexagesimal } from "./coordinates.js";
-import { byId, fillTable, html, isInUse, minor, patch } from "./dom.js";
+import { byId, fillTable, html, isInUse, minor, patch, spare } from "./dom.js";
 import { band, count, magnitude, number, objectLink } from "./format.js";
 import { smallLightCurve } from "./lightcurve.js";
-import { dateOf } from "./time.js";
+import { nightDateOf } from "./time.js";
 
 const USUAL_NIGHTS = 7;
 const WORTH_FOLLOWING = 0.5;
 
+function nightLink({ objectId, mjd }) {
+  const date = nightDateOf(mjd);
+  return html("a", { href: linkTo("night", "", { date, where: `objectId = ${objectId}` }) }, date);
+}
+
 const COLUMNS = {
   Object: (c) => [objectLink(c), html("small", {}, inSexagesimal(c))],
-  Score: (c) =>
+  "Score, night": (c) => [
     html("b", { class: c.outburst > WORTH_FOLLOWING ? "fair" : "" }, number(c.outburst, 2)),
-  On: minor((c) => dateOf(c.mjd)),
+    html("small", {}, nightLink(c)),
+  ],
   Detections: minor((c) => number(c.curve.length)),
-  "Last seen": minor((c) => dateOf(c.curve.at(-1).mjd)),
-  "Last flux (nJy)": minor((c) => number(c.curve.at(-1).flux)),
+  "Last night": minor((c) => nightDateOf(c.curve.at(-1).mjd)),
+  "Last flux (nJy)": spare((c) => number(c.curve.at(-1).flux)),
   "Last mag": minor((c) => [band(c.curve.at(-1).band), " ", magnitude(c.curve.at(-1).flux)]),
   "Light curve": (c) => smallLightCurve(c.curve),
 };
 
-/** The last exposure of a finished search, and the light curves by their candidates' alerts. */
+/** How many nights the table is of, and the last exposure of a finished search. */
+let nights = null;
 let finishedAt = null;
-let curves = new Map();
+
+/** Light curves by their objects. Any exposure may add to any of them. */
+let kept = { asOf: null, curves: new Map() };
+
+async function withCurves(candidates, asOf, signal) {
+  const known = kept.asOf === asOf ? kept.curves : new Map();
+  const lacking = candidates.map((c) => c.objectId).filter((id) => !known.has(id));
+  const curves = new Map([...known, ...(await lightCurves(lacking, signal))]);
+  kept = { asOf, curves };
+  return candidates.map((c) => ({
+    ...c,
+    curve: curves.get(c.objectId).filter((d) => d.exposureId <= asOf),
+  }));
+}
 
 export const outburstsView = {
-  open() {
+  open({ options }) {
+    const wanted = Number(options.nights ?? USUAL_NIGHTS);
     finishedAt = null;
-    curves = new Map();
-    patch(byId("outbursts-note"), "searching");
-    patch(byId("candidates"));
+    if (wanted !== nights) {
+      nights = wanted;
+      patch(byId("outbursts-note"), "searching");
+      patch(byId("candidates"));
+    }
   },
 
   async refresh(status, signal) {
     if (finishedAt >= status.lastPublished && finishedAt !== null) {
       return;
     }
-    const nights = Number(address().options.nights ?? USUAL_NIGHTS);
     const { asOf, searchedNights, candidates } = await getJson("v1/outbursts", { nights }, signal);
-    const lacking = candidates.filter((c) => !curves.has(c.alertId));
-    const fetched = await lightCurves(
-      lacking.map((c) => c.objectId),
-      signal,
-    );
-    curves = new Map(
-      candidates.map((c) => [c.alertId, curves.get(c.alertId) ?? fetched.get(c.objectId)]),
-    );
+    const rows = await withCurves(candidates, asOf, signal);
+    signal.throwIfAborted();
     if (isInUse(byId("candidates"))) {
       patch(byId("outbursts-note"), "paused until you click elsewhere");
       return;
     }
-    const rows = candidates.map((c) => ({ ...c, curve: curves.get(c.alertId) }));
     fillTable(byId("candidates"), COLUMNS, rows, (c) => ({ "data-key": c.objectId }));
     const isFinished = searchedNights === nights;
     const progress = isFinished

@@ -6,53 +6,67 @@ import { count, number, seconds } from "./format.js";
 export const PROMISE_SECONDS = 60;
 const LATE_SHARE = 0.01;
 
-/** An exposure that is still waiting has waited at least as long as this page has seen it wait. */
+/** Of the exposures that are still waiting, the node tells the age of the oldest alone. */
 export const waitOf = (exposure) =>
-  exposure.published
-    ? exposure.waitSeconds
-    : Math.floor((exposure.lastSeenMs - exposure.seenMs) / 1000);
+  exposure.published ? exposure.waitSeconds : exposure.waitedSeconds;
 
 export const isLate = (exposure) => waitOf(exposure) > PROMISE_SECONDS;
 
-export const waitText = (exposure) =>
-  exposure.published ? seconds(exposure.waitSeconds) : `waiting, ${waitOf(exposure)} s or more`;
+export function waitText(exposure) {
+  if (exposure.published) {
+    return seconds(exposure.waitSeconds);
+  }
+  return waitOf(exposure) === null ? "waiting" : `waiting, ${seconds(waitOf(exposure))} so far`;
+}
 
 const alertsOf = (exposures) => d3.sum(exposures, (exposure) => exposure.alerts);
 
-function verdict(exposures, isStale) {
-  const timed = exposures.filter((exposure) => waitOf(exposure) !== null);
-  const late = timed.filter(isLate);
-  const waiting = exposures.filter((exposure) => !exposure.published).length;
-  const untimed = exposures.length - timed.length;
-  const share = alertsOf(late) / Math.max(1, alertsOf(timed));
+function verdict(exposures, status) {
+  const isStale = !status || Boolean(status.error);
+  const isOverdue = status?.oldestWaitSeconds > PROMISE_SECONDS;
+  const late = exposures.filter(isLate);
+  const [published, waiting] = [true, false].map((is) =>
+    exposures.filter((exposure) => exposure.published === is),
+  );
+  const untimed = published.filter((exposure) => waitOf(exposure) === null);
+  const share = alertsOf(late) / Math.max(1, alertsOf(exposures) - alertsOf(untimed));
+  const age = seconds(status?.oldestWaitSeconds);
   const facts = [
+    isOverdue && !isStale && `An exposure has waited ${age} so far.`,
     late.length > 0 &&
-      `${count(late.length, "exposure")} took over ${PROMISE_SECONDS} s, with ${number(100 * share, 1)}% of the alerts.`,
+      `${isOverdue ? "At least " : ""}${count(late.length, "exposure")} took over ${PROMISE_SECONDS} s, with ${number(100 * share, 1)}% of the alerts.`,
     late.length === 0 &&
-      timed.length > waiting &&
-      `No ${untimed ? "known " : ""}wait was over ${PROMISE_SECONDS} s.`,
-    waiting > 0 && `Still waiting: ${count(waiting, "exposure")}.`,
-    untimed > 0 && `No wait is recorded here for ${count(untimed, "exposure")}.`,
+      !isOverdue &&
+      published.length > untimed.length &&
+      `No ${untimed.length > 0 ? "known " : ""}wait was over ${PROMISE_SECONDS} s.`,
+    waiting.length > 0 && `Still waiting: ${count(waiting.length, "exposure")}.`,
+    untimed.length > 0 && `No wait is recorded here for ${count(untimed.length, "exposure")}.`,
   ].filter(Boolean);
   if (share > LATE_SHARE) {
     return ["✕ Promise broken", "bad", facts];
   }
   if (isStale) {
-    return ["Promise not known", "quiet", ["Exposures may be waiting, unseen from here."]];
+    const fact = isOverdue
+      ? `An exposure that was acknowledged ${age} ago may still be waiting.`
+      : "Exposures may be waiting, unseen from here.";
+    return ["Promise not known", "quiet", [fact]];
+  }
+  if (isOverdue) {
+    return ["✕ Alerts are late", "bad", facts];
   }
   if (exposures.length === 0) {
     return ["No exposures", "quiet", []];
   }
-  if (untimed > 0) {
+  if (untimed.length > 0) {
     return ["Promise not known", "quiet", facts];
   }
-  return waiting > 0
+  return waiting.length > 0
     ? ["Promise open", "fair", facts]
     : ["✓ Promise kept", late.length > 0 ? "fair" : "good", facts];
 }
 
-export function showPromise(exposures, isStale) {
-  const [headline, kind, facts] = verdict(exposures, isStale);
+export function showPromise(exposures, status) {
+  const [headline, kind, facts] = verdict(exposures, status);
   byId("promise").className = `narrow ${kind}`;
   patch(
     byId("promise"),

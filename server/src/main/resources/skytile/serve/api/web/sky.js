@@ -31,9 +31,10 @@ const describe = (f) =>
   `RA ${number(f.ra, 1)}, Dec ${number(f.dec, 1)}: ${count(f.alerts, "alert")} in ${count(f.visits, "exposure")}`;
 
 function addLegend(picture, right, bottom, [least, most]) {
-  const left = right - 64 - LEGEND.steps * LEGEND.step;
-  addLabel(picture, left - 6, bottom, `alerts in a field: ${number(least)}`, "end");
-  addLabel(picture, right - 58, bottom, number(most));
+  const short = d3.format(".3~s");
+  const left = right - 44 - LEGEND.steps * LEGEND.step;
+  addLabel(picture, left - 6, bottom, `alerts in a field: ${short(least)}`, "end");
+  addLabel(picture, right - 38, bottom, short(most));
   addMarks(picture, "rect", d3.range(LEGEND.steps), "")
     .attr("x", (i) => left + i * LEGEND.step)
     .attr("y", bottom - 9)

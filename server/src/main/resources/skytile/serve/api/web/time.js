@@ -10,5 +10,6 @@ export const mjdOf = (date) => new Date(date) / DAY_MS + MJD_OF_1970;
 export const nightOf = (mjd) => Math.floor(mjd - NIGHT_TURN);
 export const nightStart = (night) => night + NIGHT_TURN;
 export const dateOf = (mjd) => iso(mjd).slice(0, 10);
+export const nightDateOf = (mjd) => dateOf(nightOf(mjd));
 export const clockOf = (mjd) => iso(mjd).slice(11, 16);
 export const momentOf = (mjd) => `${dateOf(mjd)} ${clockOf(mjd)}`;
