@@ -61,8 +61,7 @@ class Cluster:
         if coverage is None:
             body = {"data": table, "headers": headers | {"Content-Type": "text/csv"}}
         else:
-            part = "detections" if "chip" in columns else "0"
-            body = {"files": {part: table, "coverage": coverage}, "headers": headers}
+            body = {"files": {"detections": table, "coverage": coverage}, "headers": headers}
         while True:
             answer = requests.put(
                 f"{self.working_url()}/v1/exposures/{self.last}",

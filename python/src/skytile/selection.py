@@ -1,38 +1,13 @@
 """Which alerts a stream carries."""
 
-import csv
-import io
 import os
-from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, Literal, Protocol, TypeAlias, TypedDict, runtime_checkable
+from typing import Any, Literal, TypeAlias, TypedDict
+
+from .tables import Table, table_bytes
 
 AnyPath: TypeAlias = str | os.PathLike[str]
-Cones: TypeAlias = Iterable[
-    tuple[float | str, float | str]
-    | tuple[float | str, float | str, float]
-    | tuple[float | str, float | str, float | None, str]
-]
-
-
-@runtime_checkable
-class DataFrame(Protocol):
-    """What is used of a pandas DataFrame."""
-
-    def to_csv(self, *args: Any, **kwargs: Any) -> Any: ...
-
-
-@runtime_checkable
-class AstropyTable(Protocol):
-    """What is used of an Astropy table."""
-
-    @property
-    def colnames(self) -> list[str]: ...
-
-    def write(self, *args: Any, **kwargs: Any) -> Any: ...
-
-
-Watchlist: TypeAlias = AnyPath | bytes | DataFrame | AstropyTable | Cones
+Watchlist: TypeAlias = AnyPath | bytes | Table
 
 
 class Selection(TypedDict, total=False):
@@ -47,7 +22,7 @@ class Selection(TypedDict, total=False):
     where: str | None
     """An SQL condition, such as ``brighteningMag < 21 AND band = 'r'``."""
     watchlist: Watchlist | None
-    """A table's file or bytes, a DataFrame, an Astropy table, or (ra, dec[, radius[, name]])s."""
+    """A table's file or bytes, a table in memory, or (ra, dec[, radius[, name]])s."""
     matches: bool
     """True gives each alert its ``matches``: the watchlist's cones that hold it."""
     exclude: Watchlist | None
@@ -97,15 +72,4 @@ def _read(source: Watchlist) -> bytes:
         return source
     if isinstance(source, str | os.PathLike):
         return Path(source).read_bytes()
-    text = io.StringIO()
-    if isinstance(source, AstropyTable):
-        # ECSV keeps the units and the frame, for the cluster to convert or refuse.
-        source.write(text, format="ascii.ecsv")
-    elif isinstance(source, DataFrame):
-        # In quotes, a name such as #1 does not start a comment.
-        source.to_csv(text, index=False, quoting=csv.QUOTE_NONNUMERIC)
-    else:
-        table = csv.writer(text)
-        table.writerow(("ra", "dec", "radius", "name"))
-        table.writerows(row + ("",) * (4 - len(row)) for row in map(tuple, source))
-    return text.getvalue().encode()
+    return table_bytes(source)

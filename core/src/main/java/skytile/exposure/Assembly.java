@@ -54,7 +54,9 @@ public final class Assembly {
         Stream.concat(assembly.badRows().stream(), coverage.badRows().stream())
             .limit(CheckedExposure.MAX_LISTED)
             .toList(),
-        assembly.dropped.size() + coverage.badRows().size());
+        assembly.dropped.size() + coverage.badRows().size(),
+        coverage.misfit(exposure),
+        coverage.asInVersion2());
   }
 
   public static void checkSize(long rows, int maxRows) {
@@ -68,7 +70,7 @@ public final class Assembly {
     for (int number = 0; number < batches.length; number++) {
       RowBatch batch = batches[number];
       for (int index = 0; index < batch.size; index++) {
-        int chip = batch.chips[index];
+        int chip = batch.chip(index);
         int ordinal = chip == RowBatch.NO_CHIP ? 0 : rowsOfChip[chip]++;
         int source = batch.sources[index] == RowBatch.NO_SOURCE ? ordinal : batch.sources[index];
         long place = (long) number << INDEX_BITS | index;
@@ -132,7 +134,7 @@ public final class Assembly {
   }
 
   private static String sourceProblem(RowBatch batch, int index, boolean repeat) {
-    int chip = batch.chips[index];
+    int chip = batch.chip(index);
     if (!repeat) {
       return "chip %s has more than %s rows; spread them over chips"
           .formatted(chip, Ids.MAX_SOURCE + 1);

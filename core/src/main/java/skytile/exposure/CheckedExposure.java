@@ -1,14 +1,23 @@
 package skytile.exposure;
 
 import java.util.List;
+import java.util.Optional;
 import skytile.world.BadInput;
 
 /**
  * The valid rows of an exposure, and those that were left out.
  *
  * @param badRows the first {@link #MAX_LISTED} of them, in the order of the input
+ * @param misfit why its coverage seems to be of another place, if it does
+ * @param version2Coverage what version 2 saved of the same input, which kept more chips. It serves
+ *     only to recognize such an exposure when it is sent again.
  */
-public record CheckedExposure(Exposure exposure, List<BadRow> badRows, int badRowCount) {
+public record CheckedExposure(
+    Exposure exposure,
+    List<BadRow> badRows,
+    int badRowCount,
+    Optional<String> misfit,
+    Coverage version2Coverage) {
   public static final int MAX_LISTED = 1000;
 
   /** The exposure, unless a row was left out. */

@@ -5,6 +5,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import skytile.world.BadInput;
 
 /**
@@ -15,8 +17,19 @@ public final class CoverageRows {
   /** Far more than can be right, so that a chip that is given twice is named as that. */
   private static final int MAX_ROWS = 1 << 16;
 
+  private static final int CHIPS = Ids.MAX_CHIP + 1;
+
   private final Map<Integer, Coverage.Chip> chips = new HashMap<>();
-  private final BitSet leftOut = new BitSet();
+
+  /** The chips whose row of coverage is bad or repeated. */
+  private final BitSet rejected = new BitSet();
+
+  /** The chips whose detections may not all be here, since a lost one would pass for a limit. */
+  private final BitSet incomplete = new BitSet();
+
+  /** Those of them that version 2 left out too. */
+  private final BitSet incompleteInVersion2 = new BitSet();
+
   private final List<BadRow> badRows = new ArrayList<>();
 
   public void add(String table, long row, long line, Coverage.Chip chip) {
@@ -32,29 +45,54 @@ public final class CoverageRows {
       throw new BadInput.TooLarge("a coverage has one row for each chip, and this has thousands");
     }
     badRows.add(fault);
-    leaveOut(chip);
+    reject(chip);
   }
 
-  /** The chip gives no limits. It may be {@link RowBatch#NO_CHIP}. */
-  public void leaveOut(int chip) {
+  /** The same for a row whose fault has been reported. */
+  public void reject(int chip) {
     if (chip != RowBatch.NO_CHIP) {
-      leftOut.set(chip);
+      rejected.set(chip);
     }
   }
 
-  /** A detection was skipped, and must not pass for a limit. If its chip is unknown, any may be. */
+  /** A detection is lost. If its chip is unknown or unstated, it may have been on any. */
   public void skippedDetectionOn(int chip) {
     if (chip == RowBatch.NO_CHIP) {
-      leftOut.set(0, Ids.MAX_CHIP + 1);
+      incompleteInVersion2.set(0, CHIPS);
+    } else if (chip == RowBatch.UNSTATED_CHIP) {
+      incompleteInVersion2.set(0);
+      incomplete.set(0, CHIPS);
+    } else {
+      incompleteInVersion2.set(chip);
     }
-    leaveOut(chip);
+    incomplete.or(incompleteInVersion2);
+  }
+
+  /** The detections came as a table for each chip, and only these chips had one. */
+  public void keepOnly(BitSet withTables) {
+    IntStream.range(0, CHIPS).filter(chip -> !withTables.get(chip)).forEach(incomplete::set);
   }
 
   List<BadRow> badRows() {
     return badRows;
   }
 
+  Optional<String> misfit(Exposure exposure) {
+    return CoverageFit.misfit(exposure, chips.values(), rejected);
+  }
+
   Coverage coverage() {
-    return Coverage.of(chips.values().stream().filter(chip -> !leftOut.get(chip.chip())).toList());
+    return without(incomplete);
+  }
+
+  Coverage asInVersion2() {
+    return without(incompleteInVersion2);
+  }
+
+  private Coverage without(BitSet leftOut) {
+    return Coverage.of(
+        chips.values().stream()
+            .filter(chip -> !rejected.get(chip.chip()) && !leftOut.get(chip.chip()))
+            .toList());
   }
 }

@@ -6,6 +6,7 @@ import skytile.world.BadInput;
 /**
  * One valid row of an exposure, and the checks of each value.
  *
+ * @param chip or {@link RowBatch#UNSTATED_CHIP}
  * @param source or {@link RowBatch#NO_SOURCE}
  */
 public record Detection(

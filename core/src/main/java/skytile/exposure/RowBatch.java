@@ -15,6 +15,9 @@ public final class RowBatch {
   /** As the chip of a bad row: it cannot be read, so the row counts towards no chip. */
   public static final int NO_CHIP = -1;
 
+  /** As a chip: nothing states it. The row counts as chip 0's, but may lie on any chip. */
+  public static final int UNSTATED_CHIP = -2;
+
   static final int BAD = -2;
 
   private final String table;
@@ -62,6 +65,11 @@ public final class RowBatch {
   public void follow(long rows, long lines) {
     rowsBefore = rows;
     linesBefore = lines;
+  }
+
+  /** The chip that the row counts towards, or {@link #NO_CHIP}. */
+  int chip(int index) {
+    return chips[index] == UNSTATED_CHIP ? 0 : chips[index];
   }
 
   BadRow rejected(int nth) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
@@ -25,7 +26,8 @@ public final class Binding {
   private static final List<Field> MAY_BE_CONSTANT =
       List.of(Field.CHIP, Field.EXPOSURE_ID, Field.MJD, Field.BAND);
   private static final Set<String> KNOWN_NAMES =
-      Stream.concat(Field.OF_FILE.stream(), Field.OF_CONE.stream())
+      Stream.of(Field.OF_FILE, Field.OF_CONE, Field.OF_COVERAGE)
+          .flatMap(List::stream)
           .flatMap(field -> Stream.concat(Stream.of(field.label()), field.aliasKeys().stream()))
           .map(ColumnNames::key)
           .collect(Collectors.toUnmodifiableSet());
@@ -232,6 +234,13 @@ public final class Binding {
     return findRa(table, mapping) != Row.ABSENT;
   }
 
+  static boolean hasFlux(Table table, Mapping mapping) {
+    String mapped = mapping.columns().get(Field.FLUX);
+    return mapped == null
+        ? ColumnNames.findAtAnyDepth(table.columns(), Field.FLUX) != Row.ABSENT
+        : !mapped.isEmpty() && ColumnNames.find(table.columns(), mapped) != Row.ABSENT;
+  }
+
   /** How many of these columns are known by name, or named in the mapping. */
   static int knownNames(List<Column> columns, Mapping mapping) {
     int known = 0;
@@ -260,9 +269,12 @@ public final class Binding {
 
   private void convert(Field field, Column source, List<Declaration> around) {
     sources.put(field, source);
-    conversions[field.slot] =
-        new Conversion(
-            field, new Declarations(source, around, mapping.units().get(field.quantity())));
+    Declarations declared = new Declarations(field, source, around, mapping.units().get(field));
+    if (field != field.quantity()) {
+      // The user spoke of the detections' column, so a column of coverage keeps what it declares.
+      declared.assume(mapping.units().get(field.quantity()));
+    }
+    conversions[field.slot] = new Conversion(field, declared);
   }
 
   /**
@@ -312,6 +324,10 @@ public final class Binding {
 
   public boolean has(Field field) {
     return columns[field.slot] != Row.ABSENT || constants.containsKey(field);
+  }
+
+  public boolean isConstant(Field field) {
+    return constants.containsKey(field);
   }
 
   /** Whether the table says which exposure it is even if it has no rows. */
@@ -380,6 +396,14 @@ public final class Binding {
 
   String text(Row row, Field field) {
     return isEmpty(row, field) ? "" : row.text(field.slot);
+  }
+
+  /** The titles of the columns that no field is read from. */
+  public List<String> leftOut() {
+    return IntStream.range(0, table.columns().size())
+        .filter(column -> Arrays.stream(columns).noneMatch(taken -> taken == column))
+        .mapToObj(column -> Row.quote(table.columns().get(column).title()))
+        .toList();
   }
 
   /** Such as "ra=RA (x 57.3), band='r'". */

@@ -40,6 +40,17 @@ final class ColumnNames {
   }
 
   private static int find(List<Column> columns, Field field, UnaryOperator<String> part) {
+    // VizieR repeats a catalog's RAJ2000 and DEJ2000 in degrees, under names that start with _.
+    String computed = field == Field.RA ? "_RAJ2000" : field == Field.DEC ? "_DEJ2000" : "";
+    List<String> names =
+        computed.isEmpty()
+            ? List.of()
+            : columns.stream().map(column -> part.apply(column.name())).toList();
+    if (names.contains(computed)
+        && names.contains(computed.substring(1))
+        && byKey(columns, field.label(), List.of(field.label()), part) == Row.ABSENT) {
+      return names.indexOf(computed);
+    }
     // A plain MJD is often an exposure's start, so a name that says "middle" goes before it.
     int middle =
         field == Field.MJD ? byKey(columns, field.label(), field.aliasKeys(), part) : Row.ABSENT;
@@ -90,7 +101,7 @@ final class ColumnNames {
       if (fits.test(columns.get(at))) {
         if (found != Row.ABSENT) {
           throw new BadInput(
-              "the columns %s and %s could each be %s; rename one"
+              "the columns %s and %s could each be %s; give that name to the right one alone"
                   .formatted(
                       Row.quote(columns.get(found).title()),
                       Row.quote(columns.get(at).title()),

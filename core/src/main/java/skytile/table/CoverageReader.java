@@ -21,11 +21,13 @@ public final class CoverageReader {
     this.binding = binding;
   }
 
-  /** Whether a table is of coverage, and not of detections. */
+  /** Whether a table is of coverage, which may also give each chip's centre, but has no flux. */
   public static boolean isCoverage(Table table, Mapping mapping) {
-    return !Binding.hasPositions(table, mapping)
-        && (ColumnNames.find(table.columns(), Field.LIMIT_FLUX) != Row.ABSENT
-            || ColumnNames.find(table.columns(), Field.RA1) != Row.ABSENT);
+    boolean hasDepth = ColumnNames.find(table.columns(), Field.LIMIT_FLUX) != Row.ABSENT;
+    boolean hasCorner = ColumnNames.find(table.columns(), Field.RA1) != Row.ABSENT;
+    return Binding.hasPositions(table, mapping)
+        ? hasDepth && hasCorner && !Binding.hasFlux(table, mapping)
+        : hasDepth || hasCorner;
   }
 
   /** The part of an upload, in any format. */
@@ -86,6 +88,11 @@ public final class CoverageReader {
       throw new BadInput("chip " + chip + ": " + e.getMessage());
     }
     return read;
+  }
+
+  /** The depth alone, of a row that has been read. */
+  public float depth(Row row) {
+    return (float) real(row, Field.LIMIT_FLUX);
   }
 
   /** The column at which reading failed, or empty if the fault was the whole row's. */

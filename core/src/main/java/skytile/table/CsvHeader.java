@@ -11,13 +11,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
+import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 import skytile.world.BadInput;
 
 /**
  * The line of a text table that names its columns. It is known by the names that the reader wants,
  * which also settles the separator, and what is a title above the table.
+ *
+ * @param line the header's last line, after which the rows begin
  */
 record CsvHeader(char separator, long line, List<Column> columns) {
   /** The header is within so many bytes of the start. */
@@ -29,6 +33,9 @@ record CsvHeader(char separator, long line, List<Column> columns) {
 
   /** SExtractor names each column on a numbered line. */
   private static final Pattern SEXTRACTOR = Pattern.compile("# +1 +[A-Z]");
+
+  private static final Pattern RULE = Pattern.compile("(?=.*---)[- ]+");
+  private static final Pattern NUMBER = Pattern.compile("[-+ ]*+[0-9.][-+0-9.:eE hdms]*+");
 
   /** Every table here has a position, so a header names at least two wanted columns. */
   private static final int ENOUGH_NAMES = 2;
@@ -49,7 +56,7 @@ record CsvHeader(char separator, long line, List<Column> columns) {
           }
           CsvHeader candidate = of(separator, record);
           if (!record.isComment() && wantedNames.applyAsInt(candidate.columns) >= ENOUGH_NAMES) {
-            return candidate;
+            return candidate.withRule(start);
           }
           (record.isComment() ? comments : others).add(candidate);
         }
@@ -75,6 +82,39 @@ record CsvHeader(char separator, long line, List<Column> columns) {
                 others.stream()
                     .max(Comparator.comparingInt(h -> wantedNames.applyAsInt(h.columns))))
         .orElseThrow(() -> new BadInput("there is no header line that names the columns"));
+  }
+
+  /** Takes in a line of dashes below the names, and the units that VizieR puts between the two. */
+  private CsvHeader withRule(MemorySegment start) {
+    List<CsvRecord> below;
+    try {
+      below =
+          dialect(separator).ofCsvRecord(new SegmentStream(start)).stream()
+              .filter(record -> record.getStartingLineNumber() > line && !record.isComment())
+              .limit(2)
+              .toList();
+    } catch (CsvParseException reportedWithTheRows) {
+      return this;
+    }
+    int rule =
+        below.stream()
+            .map(record -> RULE.matcher(String.join(" ", record.getFields())).matches())
+            .toList()
+            .indexOf(true);
+    List<String> units = rule == 1 ? below.getFirst().getFields() : List.of();
+    // A row of data above the dashes has digits, and spaces cannot show whose unit is empty.
+    if (rule < 0
+        || (rule == 1 && separator == ' ')
+        || units.stream().anyMatch(unit -> NUMBER.matcher(unit).matches())) {
+      return this;
+    }
+    return new CsvHeader(
+        separator,
+        below.get(rule).getStartingLineNumber(),
+        IntStream.range(0, columns.size())
+            .mapToObj(
+                at -> columns.get(at).with(Aspect.UNIT, at < units.size() ? units.get(at) : null))
+            .toList());
   }
 
   static CsvReader.CsvReaderBuilder dialect(char separator) {

@@ -2,8 +2,11 @@ package skytile.table;
 
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.RecordType;
-import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the CSV parser's fields straight into a {@link Row}, passing over lines with no data. */
@@ -11,6 +14,8 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   /** What follows the # of a spreadsheet's error, as in #DIV/0!, #NAME? and #N/A. */
   private static final Pattern SPREADSHEET_ERROR =
       Pattern.compile("(N/A|[A-Z/0]{3,8}[!?])[,;|\\s]");
+
+  private static final Pattern NUMBER = Pattern.compile("\"?[-+\u2212]?\\.?[0-9]");
 
   private final char separator;
   private final int width;
@@ -69,18 +74,33 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   @Override
   protected void setComment(char[] chars, int offset, int length) {
-    // No detection may vanish because its row starts with a #.
-    CharBuffer text = CharBuffer.wrap(chars, offset, length);
+    // No row may vanish because it starts with a #.
     if (skipping) {
       return;
     }
+    String text = new String(chars, offset, length);
     if (SPREADSHEET_ERROR.matcher(text).lookingAt()) {
       commentProblem = "its first value is a spreadsheet's error; correct it, or remove the row";
-    } else if (separator != ' '
-        && row.takesAnyText(0) // such as the name #1
-        && text.chars().filter(c -> c == separator).count() == width - 1) {
+    } else if (row.takesAnyText(0) && mayBeARow("#" + text)) { // such as one with the name #1
       commentProblem = "it may be a comment or a row; remove it, or quote its first value";
     }
+  }
+
+  private boolean mayBeARow(String line) {
+    Pattern cell = Pattern.compile("((?:\"[^\"]*+\")*+[^%1$c]*+)[%1$c]".formatted(separator));
+    List<String> cells = new ArrayList<>();
+    for (Matcher each = cell.matcher(line + separator); each.find(); ) {
+      if (separator != ' ' || !each.group(1).isEmpty()) {
+        cells.add(each.group(1));
+      }
+    }
+    // Any sentence has spaces, so between those only a number in a wanted column suggests a row.
+    return cells.size() >= width
+        && cells.subList(width, cells.size()).stream().allMatch(String::isBlank)
+        && (separator != ' '
+            || IntStream.range(0, width)
+                .anyMatch(
+                    at -> !row.takesAnyText(at) && NUMBER.matcher(cells.get(at)).lookingAt()));
   }
 
   @Override

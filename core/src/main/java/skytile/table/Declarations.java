@@ -2,6 +2,7 @@ package skytile.table;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -25,31 +26,46 @@ final class Declarations {
   private static final Pattern FRAME = Pattern.compile("(EQ_)?(ICRS|FK[45]|GALACTIC|ECLIPTIC).*");
   private static final Pattern SCALE = Pattern.compile("TAI|UTC?|UT1|TT|TDB|TC[BG]|GPS");
 
-  /** Names that state a unit or a time scale, by their {@link ColumnNames#key}. */
-  private static final Pattern TELLING_NAME =
-      Pattern.compile("(?:.*\\.)?(?:(?:ra|dec|radius)(deg|arcmin|arcsec)|(?:mjd|mid).*(tai|utc))");
-
   private static final int MAX_WORDS = 4;
 
   private final String title;
   private final Map<Aspect, List<String>> values = new EnumMap<>(Aspect.class);
 
+  /** What the column or the user says, and not just the table. */
+  private final Set<Aspect> stated = EnumSet.noneOf(Aspect.class);
+
   /**
    * @param given what the user says, in the words that may stand in a title's brackets
    */
-  Declarations(Column column, List<Declaration> tableWide, @Nullable String given) {
+  Declarations(Field field, Column column, List<Declaration> tableWide, @Nullable String given) {
     title = column.title();
     overlay(tableWide);
     List<Declaration> own = new ArrayList<>();
     for (Declaration each : column.declarations()) {
       own.addAll(each.aspect() == Aspect.UNIT ? words(each.value()) : List.of(each));
     }
-    var name = TELLING_NAME.matcher(ColumnNames.key(Row.shortened(column.name())));
-    if (name.matches()) {
-      own.addAll(words(name.group(name.group(1) == null ? 2 : 1)));
+    own.addAll(NameDeclarations.of(field, column.name()));
+    state(own);
+    state(given == null ? List.of() : words(given));
+  }
+
+  private void state(List<Declaration> declarations) {
+    overlay(declarations);
+    declarations.forEach(each -> stated.add(each.aspect()));
+  }
+
+  /** Takes the user's words on another column, for the aspects that nothing states of this one. */
+  void assume(@Nullable String given) {
+    if (given != null) {
+      boolean isPlaced = stated.contains(Aspect.FRAME) || stated.contains(Aspect.EQUINOX);
+      overlay(
+          words(given).stream()
+              .filter(
+                  each ->
+                      !stated.contains(each.aspect())
+                          && (!isPlaced || each.aspect() == Aspect.UNIT))
+              .toList());
     }
-    overlay(own);
-    overlay(given == null ? List.of() : words(given));
   }
 
   /** What a table's keywords, by their names in FITS, declare for all of its columns. */

@@ -37,7 +37,7 @@ public final class DetectionReader {
 
   public Detection read(Row row) {
     reading = null;
-    chip = tableChip.orElse(binding.has(Field.CHIP) ? RowBatch.NO_CHIP : 0);
+    chip = tableChip.orElse(binding.has(Field.CHIP) ? RowBatch.NO_CHIP : RowBatch.UNSTATED_CHIP);
     row.checkShape();
     chip = readChip(row);
     return new Detection(
@@ -52,6 +52,15 @@ public final class DetectionReader {
         readFlags(row));
   }
 
+  /** The chip that is given for all rows of a file's table, unless that is no chip's number. */
+  public OptionalInt tableChip(Row row) {
+    try {
+      return OptionalInt.of(Detection.checkChip(binding.integer(row, Field.CHIP)));
+    } catch (BadInput reportedWithEachRow) {
+      return OptionalInt.empty();
+    }
+  }
+
   /** The column at which reading failed, or empty if the fault was the whole row's. */
   public String failedColumn() {
     return reading == null ? "" : binding.nameOf(reading);
@@ -64,7 +73,7 @@ public final class DetectionReader {
 
   private int readChip(Row row) {
     if (isEmpty(row, Field.CHIP)) {
-      return tableChip.orElse(0);
+      return tableChip.orElse(RowBatch.UNSTATED_CHIP);
     }
     int named = Detection.checkChip(binding.integer(row, Field.CHIP));
     if (named != tableChip.orElse(named)) {

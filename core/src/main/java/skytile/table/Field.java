@@ -12,8 +12,8 @@ import skytile.world.BadInput;
 public enum Field {
   CHIP(0, "chip", "chipId detector ccd ccdId ccdNum"),
   SOURCE(1, "source", ""),
-  RA(2, "ra", "raDeg RAJ2000 RA_ICRS ALPHA_J2000 coord_ra"),
-  DEC(3, "dec", "decDeg decl de DEJ2000 DECJ2000 DE_ICRS DELTA_J2000 coord_dec"),
+  RA(2, "ra", "raDeg rightAscension RAJ2000 RA_ICRS ALPHA_J2000 coord_ra"),
+  DEC(3, "dec", "decDeg declination decl de DEJ2000 DECJ2000 DE_ICRS DELTA_J2000 coord_dec"),
   FLUX(4, "flux", "psfFlux psFlux"),
   FLUX_ERR(5, "fluxErr", "fluxError e_flux psfFluxErr psFluxErr"),
   FLAGS(6, "flags", ""),
@@ -40,6 +40,9 @@ public enum Field {
   /** The fields of a row in a file, which also says what exposure it is of. */
   static final List<Field> OF_FILE =
       List.of(CHIP, SOURCE, RA, DEC, FLUX, FLUX_ERR, FLAGS, EXPOSURE_ID, MJD, BAND);
+
+  private static final List<Field> NAMED_BY_USERS =
+      Stream.concat(OF_FILE.stream(), Stream.of(LIMIT_FLUX)).toList();
 
   /** The fields of a row in a watchlist. */
   static final List<Field> OF_CONE = List.of(RA, DEC, RADIUS);
@@ -76,7 +79,7 @@ public enum Field {
 
   /** The field with this label, in any letter case. */
   public static Field labelled(String label) {
-    return OF_FILE.stream()
+    return NAMED_BY_USERS.stream()
         .filter(field -> field.label.equalsIgnoreCase(label))
         .findAny()
         .orElseThrow(
@@ -84,7 +87,7 @@ public enum Field {
                 new BadInput(
                     Row.quote(label)
                         + " is not one of "
-                        + OF_FILE.stream().map(Field::label).toList()));
+                        + NAMED_BY_USERS.stream().map(Field::label).toList()));
   }
 
   /** Its other names, each as a {@link ColumnNames#key}. */

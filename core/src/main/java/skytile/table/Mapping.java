@@ -1,6 +1,8 @@
 package skytile.table;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What the user says of the files, over what they say themselves.
@@ -12,4 +14,12 @@ import java.util.Map;
 public record Mapping(
     Map<Field, String> columns, Map<Field, String> units, Map<Field, String> values) {
   public static final Mapping NONE = new Mapping(Map.of(), Map.of(), Map.of());
+
+  /** Version 2 read a coverage's depth in the unit that was given for the flux. */
+  public Mapping asInVersion2() {
+    Map<Field, String> all = new HashMap<>(units);
+    Optional.ofNullable(units.get(Field.FLUX))
+        .ifPresent(unit -> all.putIfAbsent(Field.LIMIT_FLUX, unit));
+    return new Mapping(columns, all, values);
+  }
 }

@@ -3,6 +3,7 @@ package skytile.table;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -98,6 +99,11 @@ public final class UploadReader {
     }
     CoverageRows covered =
         coverage.map(bytes -> upload.readCoverage(bytes, faults)).orElseGet(CoverageRows::new);
+    if (!parts.isEmpty() && parts.stream().allMatch(part -> part.chip().isPresent())) {
+      BitSet withParts = new BitSet();
+      parts.forEach(part -> part.chip().ifPresent(withParts::set));
+      covered.keepOnly(withParts);
+    }
     CheckedExposure checked =
         Assembly.of(heading, readings.stream().map(Reading::batch).toList(), covered);
     if (!faults.isEmpty()) {

@@ -119,7 +119,7 @@ final class VoTableRows {
       // The VOTable's fields say what the values mean, but only the FITS header shows an array.
       for (int column : row.wantedColumns()) {
         Declarations declared =
-            new Declarations(inner.getFirst().columns().get(column), List.of(), null);
+            new Declarations(Field.NAME, inner.getFirst().columns().get(column), List.of(), null);
         declared.agreed(Aspect.UNSUPPORTED, "", _ -> null, "holds %s, which is not read");
       }
       inner.getFirst().scan(row, visitor);

@@ -59,12 +59,17 @@ public final class WatchlistReader {
       double dec = angle(row, Field.DEC);
       column = binding.nameOf(Field.RADIUS);
       double radius = binding.real(row, Field.RADIUS);
+      column = binding.nameOf(Field.NAME);
+      String name = binding.text(row, Field.NAME);
+      // Decoders put this character for bytes that are not text in their encoding.
+      if (name.indexOf('\ufffd') >= 0) {
+        throw new BadInput(
+            Row.quote(name)
+                + " is not valid UTF-8; save the file in that encoding, and not in Windows-1252 or"
+                + " Latin-1");
+      }
       column = "";
-      visitor.cone(
-          ra,
-          dec,
-          Double.isNaN(radius) ? defaultRadiusArcsec : radius,
-          binding.text(row, Field.NAME));
+      visitor.cone(ra, dec, Double.isNaN(radius) ? defaultRadiusArcsec : radius, name);
     } catch (BadInput.TooLarge e) {
       throw e;
     } catch (BadInput e) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skytile.exposure.Detection;
+import skytile.exposure.RowBatch;
 import skytile.world.BadInput;
 
 /** A file means what it declares, or is refused. */
@@ -65,7 +66,15 @@ class ConversionTest {
     Read read = read(DECLARED.resolve(file), Mapping.NONE);
     assertThat(read.mjd).isCloseTo(MJD, within(1e-10));
     assertThat(read.row)
-        .isEqualTo(new Detection(chip, read.row.source(), 150.125, 2.25, flux, fluxErr, flags));
+        .isEqualTo(
+            new Detection(
+                chip == 0 ? RowBatch.UNSTATED_CHIP : chip,
+                read.row.source(),
+                150.125,
+                2.25,
+                flux,
+                fluxErr,
+                flags));
   }
 
   @ParameterizedTest
@@ -150,7 +159,8 @@ class ConversionTest {
             """,
             Map.of());
     assertThat(read.mjd).isEqualTo(MJD + 37 / 86_400.0);
-    assertThat(read.row).isEqualTo(new Detection(0, read.row.source(), 1, 2, 5e6f, 5e5f, 0));
+    assertThat(read.row)
+        .isEqualTo(new Detection(RowBatch.UNSTATED_CHIP, read.row.source(), 1, 2, 5e6f, 5e5f, 0));
     Map.of(
             "mjd,band,RA (B1950),dec,flux,fluxErr", "equinox 'B1950'",
             "mjd,band,ra [rad],dec,flux,fluxErr", "'dec' has no unit",
@@ -226,10 +236,55 @@ class ConversionTest {
             .formatted(source.formatted(1), source.formatted(7));
     Read read = avro(schema.formatted("\"double\""), alert);
     assertThat(read)
-        .isEqualTo(new Read(61409, new Detection(0, read.row.source(), 1, 2, 3000, 4000, 0)));
+        .isEqualTo(
+            new Read(
+                61409,
+                new Detection(RowBatch.UNSTATED_CHIP, read.row.source(), 1, 2, 3000, 4000, 0)));
     assertThatThrownBy(
             () -> avro(schema.formatted("{\"type\": \"int\", \"logicalType\": \"date\"}"), alert))
         .hasMessageContaining("holds 'date'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "obs_mjd_utc, 37",
+    "obsMjdUTC, 37",
+    "MJDUTC, 37",
+    "UTC-MJD, 37",
+    "mjd_tt, -32.184",
+    "timeGps, 19",
+    "mjd_tai_mid, 0",
+    "detail_time, 0",
+    "output, 0"
+  })
+  void aTimeIsInTheScaleThatItsNameSays(String name, double seconds) throws IOException {
+    assertThat((named(Field.MJD, name).mjd - MJD) * 86_400).isCloseTo(seconds, within(1e-4));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"flux_uJy, 5e3", "FLUX_MJY, 5e6", "flux_u_Jy, 5e9", "sum_nJy, 5", "image, 5"})
+  void aFluxIsInTheUnitThatItsNameSays(String name, float flux) throws IOException {
+    assertThat(named(Field.FLUX, name).row.flux()).isEqualTo(flux);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MJD, mjd_tdb, time scale 'TDB'",
+    "MJD, bmjd, BARYCENTER",
+    "FLUX, psf_mag, is in 'mag'",
+    "FLUX, fluxMilliJy, not a known unit",
+    "RA, ra_rad, has no unit",
+    "RA, RA_B1950, equinox 'B1950'"
+  })
+  void aNameThatSaysWhatIsNotConvertedIsRefused(Field field, String name, String cause) {
+    assertThatThrownBy(() -> named(field, name)).hasMessageContaining(cause);
+  }
+
+  private Read named(Field field, String name) throws IOException {
+    String header = "ra,dec,flux,fluxErr,mjd,band".replaceFirst(field.label(), name);
+    return read(
+        Files.writeString(dir.resolve("t.csv"), header + "\n1,2,5,1," + MJD + ",r"),
+        new Mapping(Map.of(field, name), Map.of(), Map.of()));
   }
 
   private Read avro(String schemaText, String json) throws IOException {

@@ -75,6 +75,46 @@ class WatchlistReaderTest {
   }
 
   @Test
+  void noRowVanishesBecauseItsNameBeginsAsACommentDoes() {
+    for (String separator : List.of(",", ";", "\t", "|", " ", "   ")) {
+      for (String row : List.of("#1,10,2,x", "#1,10,2,x,", "#M31,\"10\",-2,\"a,b\"", "#,.5,+2,x")) {
+        String text = ("name,ra,dec,note\n" + row + "\nB,11,3,y").replace(",", separator);
+        assertThatThrownBy(() -> read(text)).as(text).hasMessageContaining("a comment or a row");
+      }
+    }
+    assertThat(read("name ra dec\n# from Simbad\n# A 10 2\n\"#1\" 11 3")).hasSize(1);
+  }
+
+  @Test
+  void aNameInAnotherEncodingIsRefusedIfItIsUsed() {
+    byte[] file = "name,ra,dec\n\u00b5 Cep,10,2\n".getBytes(ISO_8859_1);
+    assertThat(read(file)).hasSize(1);
+    assertThatThrownBy(
+            () -> WatchlistReader.read(file, OptionalDouble.of(1), true, 9, (_, _, _, _) -> {}))
+        .hasMessageContainingAll("row 1 (line 2), column name", "UTF-8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#RESOURCE=x\n\n_RAJ2000|_DEJ2000|Name\ndeg|deg| \n-----|-----|---\n150.0|-02.5|A\n",
+        "RAJ2000\tDEJ2000\n\"h:m:s\"\t\"d:m:s\"\n-----\t-----\n10 00 00\t-02 30 00\n",
+        "ra;dec\nh;deg\n---;---\n10;-2.5\n",
+        " ra   dec\n----- -----\n150.0  -2.5\n",
+        "_RAJ2000,_DEJ2000,RAJ2000,DEJ2000\n150,-2.5,10 00 00.1,-02 30 01\n",
+        "RA,Dec,_RAJ2000,_DEJ2000,RAJ2000,DEJ2000\n150,-2.5,1,1,2,2\n",
+        "\"ra\",\"declination\"\n\"150\",\"-2.5\"\n"
+      })
+  void aCatalogsExportIsRead(String text) {
+    assertThat(read(text)).containsExactly(new Cone(150, -2.5, DEFAULT_RADIUS));
+  }
+
+  @Test
+  void aRowAboveDashesIsNotTakenForUnits() {
+    assertThatThrownBy(() -> read("ra,dec\n10,2\n---,---\n11,3")).hasMessageContaining("row 2");
+  }
+
+  @Test
   void sexagesimalTextGivesBackItsAngle() {
     SplittableRandom random = new SplittableRandom(1);
     for (int trial = 0; trial < 500; trial++) {

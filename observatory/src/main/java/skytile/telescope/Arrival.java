@@ -88,6 +88,12 @@ record Arrival(String name, List<Path> paths, long fingerprint) {
     return files().stream().anyMatch(FileNames::isCoverage);
   }
 
+  /** Whether it has such a file, and no detections. */
+  boolean isOnlyCoverage() throws IOException {
+    List<Path> tables = tablesAndMissing();
+    return !tables.isEmpty() && tables.stream().allMatch(FileNames::isCoverage);
+  }
+
   /** Changes when any of these is written, replaced, or as a folder gains or loses a file. */
   static long fingerprint(List<Path> paths) throws IOException {
     long hash = 0;

@@ -25,7 +25,8 @@ import skytile.world.BadInput;
 
 /**
  * The tables of coverage among some files, and which exposure each of their rows is of. A chip
- * waits in the {@link Spool} as an entry for each corner, or as one bad entry.
+ * waits in the {@link Spool} as an entry for each corner, or as one bad entry. A corner's flux is
+ * the chip's depth, and its fluxErr the depth as version 2 read it.
  */
 final class CoverageFiles {
   /** What a row says of its exposure: an id, or else a time, or else nothing (NaN). */
@@ -49,12 +50,14 @@ final class CoverageFiles {
 
   void read(Path file, String name, Table table) {
     Binding binding = Binding.ofCoverageFile(table, settings.mapping(), FileNames.values(file));
-    tables.add(new Source(name, file, binding.describe(), true));
+    tables.add(Source.of(name, file, binding));
     CoverageReader reader = new CoverageReader(binding);
-    table.scan(binding.newRow(), row -> add(row, reader));
+    Binding version2 =
+        Binding.ofCoverageFile(table, settings.mapping().asInVersion2(), FileNames.values(file));
+    table.scan(binding.newRow(), row -> add(row, reader, new CoverageReader(version2)));
   }
 
-  private void add(Row row, CoverageReader reader) {
+  private void add(Row row, CoverageReader reader, CoverageReader version2) {
     int table = tables.size() - 1;
     int number = Math.toIntExact(row.number());
     int line = Math.toIntExact(row.line());
@@ -64,7 +67,9 @@ final class CoverageFiles {
       chain = chains.computeIfAbsent(owner, _ -> new Spool.Chain());
       Coverage.Chip chip = reader.read(row);
       for (Position at : chip.corners()) {
-        var corner = new Detection(chip.chip(), 0, at.raDeg(), at.decDeg(), chip.limitFlux(), 0, 0);
+        var corner =
+            new Detection(
+                chip.chip(), 0, at.raDeg(), at.decDeg(), chip.limitFlux(), version2.depth(row), 0);
         spool.append(chain, new Spool.Entry(table, number, line, false, corner));
       }
     } catch (BadInput e) {
@@ -131,21 +136,26 @@ final class CoverageFiles {
   }
 
   /** Once the spool can be read. */
-  CoverageRows rowsOf(SpooledExposure exposure) {
+  CoverageRows rowsOf(SpooledExposure exposure, boolean asInVersion2) {
     CoverageRows rows = new CoverageRows();
-    exposure.uncovered.stream().forEach(rows::leaveOut);
+    exposure.uncovered.stream().forEach(rows::skippedDetectionOn);
+    exposure.chipTables.ifPresent(rows::keepOnly);
     List<Position> corners = new ArrayList<>();
     for (Spool.Chain chain : exposure.coverage) {
       for (long index : spool.indexes(chain)) {
         Spool.Entry entry = spool.get(index);
         Detection corner = entry.detection();
         if (entry.bad()) {
-          rows.leaveOut(corner.chip());
+          rows.reject(corner.chip());
           continue;
         }
         corners.add(new Position(corner.ra(), corner.dec()));
         if (corners.size() == Coverage.CORNERS) {
-          var chip = new Coverage.Chip(corner.chip(), corner.flux(), List.copyOf(corners));
+          var chip =
+              new Coverage.Chip(
+                  corner.chip(),
+                  asInVersion2 ? corner.fluxErr() : corner.flux(),
+                  List.copyOf(corners));
           rows.add(tables.get(entry.table()).name(), entry.row(), entry.line(), chip);
           corners.clear();
         }

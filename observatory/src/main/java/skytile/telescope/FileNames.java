@@ -87,13 +87,20 @@ final class FileNames {
    * e7-chip3.csv}, {@code e7-coverage.csv} and {@code e7/coverage.csv}.
    */
   static String stem(Path file) {
-    String name =
-        isTable(file) || isMissingChip(file)
-            ? ENDINGS.matcher(nameOf(file)).replaceFirst("")
-            : nameOf(file);
-    String stem =
-        CHIP.matcher(name).replaceAll("").replaceAll("(?i)^[-_.]+|[-_.]*(coverage)?$", "");
+    String stem = stemOf(nameOf(file));
     return folderOf(file) + (stem.isEmpty() ? "" : "/" + stem);
+  }
+
+  private static String stemOf(String name) {
+    String bare =
+        isTable(name) || name.endsWith(MISSING) ? ENDINGS.matcher(name).replaceFirst("") : name;
+    return CHIP.matcher(bare).replaceAll("").replaceAll("(?i)^[-_.]+|[-_.]*(coverage)?$", "");
+  }
+
+  /** Whether a name's stem is that of the other, or sorts before it. */
+  static boolean isNoLater(String name, String other) {
+    return !isBefore(
+        stemOf(other.replace("chip*", "chip0")), stemOf(name.replace("chip*", "chip0")));
   }
 
   static Path folderOf(Path file) {
@@ -118,6 +125,15 @@ final class FileNames {
   /** The name with any chip that it names taken out, which is the same for all of an exposure. */
   static String withoutChip(String name) {
     return CHIP.matcher(name).replaceAll("chip*");
+  }
+
+  /** What the chip files of one exposure share: their path without the number of {@link #chip}. */
+  static String apartFromChip(Path file) {
+    String name = ENDINGS.matcher(nameOf(file)).replaceFirst("");
+    String named = withoutChip(name);
+    return folderOf(file)
+        + "/"
+        + (named.equals(name) ? name.replaceFirst("[0-9]+(?=[^0-9]*$)", "*") : named);
   }
 
   /** The chip that a file holds if it is one of several: the one it names, or its last number. */

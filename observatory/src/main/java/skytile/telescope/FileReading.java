@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import skytile.exposure.BadRow;
 import skytile.exposure.CheckedExposure;
@@ -24,11 +25,33 @@ import skytile.world.BadInput;
 
 /** One pass over files, which sorts their rows into exposures in the {@link Spool}. */
 final class FileReading {
-  /** A table that was read. */
-  record Source(String name, Path file, String columns, boolean namesItsChip) {}
+  /**
+   * A table that was read.
+   *
+   * @param leftOut the columns that are not read
+   * @param chips those that it states: one for the whole table, or those of its rows
+   */
+  record Source(
+      String name,
+      Path file,
+      String columns,
+      List<String> leftOut,
+      boolean namesItsChip,
+      BitSet chips) {
+    static Source of(String name, Path file, Binding binding) {
+      return new Source(
+          name, file, binding.describe(), binding.leftOut(), binding.has(Field.CHIP), new BitSet());
+    }
+  }
 
   final List<Source> sources = new ArrayList<>();
   final List<Path> emptyFiles = new ArrayList<>();
+
+  /** The tables without rows, each with its exposure if it says which. */
+  final Map<Integer, Optional<SpooledExposure>> emptyTables = new HashMap<>();
+
+  /** The tables whose chip is given for the whole of them, by a keyword or by the file's name. */
+  final BitSet ofOneChip = new BitSet();
 
   /** By id, or by time and band where there are no ids. */
   final Map<Object, SpooledExposure> groups = new LinkedHashMap<>();
@@ -77,7 +100,7 @@ final class FileReading {
       return;
     }
     Binding binding = Binding.ofFile(table, settings.mapping(), FileNames.values(file));
-    sources.add(new Source(name, file, binding.describe(), binding.has(Field.CHIP)));
+    sources.add(Source.of(name, file, binding));
     DetectionReader reader = new DetectionReader(binding, OptionalInt.empty());
     Row cursor = binding.newRow();
     table.scan(
@@ -89,9 +112,15 @@ final class FileReading {
           add(row, reader);
         });
     rows += cursor.number();
-    if (cursor.number() == 0 && binding.isStampedAsAWhole()) {
-      ExposureStamp stamp = reader.stamp(cursor);
-      groupOf(stamp).admit(stamp);
+    if (binding.isConstant(Field.CHIP)) {
+      ofOneChip.set(sources.size() - 1);
+      reader.tableChip(cursor).ifPresent(sources.getLast().chips()::set);
+    }
+    if (cursor.number() == 0) {
+      Optional<ExposureStamp> stamp =
+          binding.isStampedAsAWhole() ? Optional.of(reader.stamp(cursor)) : Optional.empty();
+      stamp.ifPresent(own -> groupOf(own).admit(own));
+      emptyTables.put(sources.size() - 1, stamp.map(this::groupOf));
     }
   }
 
@@ -144,6 +173,9 @@ final class FileReading {
     int line = Math.toIntExact(row.line());
     Spool.Entry entry = new Spool.Entry(table, number, line, bad, detection);
     spooled.add(entry, spool);
+    if (detection.chip() >= 0) {
+      sources.getLast().chips().set(detection.chip());
+    }
     return entry;
   }
 }

@@ -47,7 +47,9 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, St
     return temporary.stream()
         .filter(each -> isComparable(each, arrival))
         .filter(
-            each -> isBefore(lastSent, placeOf(each)) && !isBefore(arrival.name(), placeOf(each)))
+            each ->
+                !FileNames.isNoLater(placeOf(each), lastSent)
+                    && !isBefore(arrival.name(), placeOf(each)))
         .toList();
   }
 

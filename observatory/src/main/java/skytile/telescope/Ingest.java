@@ -31,6 +31,7 @@ public final class Ingest {
     Inputs inputs = Inputs.of(paths, output::note);
     try (Staged staged = Staged.read(inputs.files(), settings, output)) {
       Numbering plan = plan(inputs, staged, settings, Optional.of(client));
+      staged.leftOut().forEach(output::note);
       inputs.awaitStillness();
       new Sender(() -> client, patience, output).deliver(staged, plan, settings.allowJumps());
       output.result(summary("saved", plan));
@@ -49,6 +50,7 @@ public final class Ingest {
           .sources()
           .forEach(table -> firstWithColumns.putIfAbsent(table.columns(), table.name()));
       firstWithColumns.forEach((columns, name) -> output.note(name + ": " + columns));
+      staged.leftOut().forEach(output::note);
       plan.repeats().forEach(step -> output.result(describe(staged, step) + ", already saved"));
       plan.fresh().forEach(step -> output.result(describe(staged, step)));
       output.result(summary("would save", plan));
@@ -62,6 +64,7 @@ public final class Ingest {
     Inputs inputs = Inputs.of(paths, output::note);
     try (Staged staged = Staged.read(inputs.files(), settings, output)) {
       List<Step> steps = plan(inputs, staged, settings, Optional.empty()).fresh();
+      staged.leftOut().forEach(output::note);
       inputs.awaitStillness();
       steps.stream()
           .filter(Step::isRenumbered)

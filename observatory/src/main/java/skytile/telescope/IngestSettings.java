@@ -10,6 +10,7 @@ import skytile.table.Mapping;
  * @param allowGaps whether ids may be given up without their own {@code .skip}
  * @param allowJumps the server's {@code jump}: time may go back or over a year on, and ids far
  *     ahead
+ * @param partialCoverage whether a coverage may miss most of its exposure's detections
  * @param chips those that an exposure in chip files must have, if the user has said
  */
 public record IngestSettings(
@@ -17,7 +18,8 @@ public record IngestSettings(
     boolean skipBadRows,
     boolean allowGaps,
     boolean allowJumps,
+    boolean partialCoverage,
     Optional<BitSet> chips) {
   public static final IngestSettings DEFAULT =
-      new IngestSettings(Mapping.NONE, false, false, false, Optional.empty());
+      new IngestSettings(Mapping.NONE, false, false, false, false, Optional.empty());
 }

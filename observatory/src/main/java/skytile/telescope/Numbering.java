@@ -54,6 +54,9 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
       plan.numberOn(spooled, saved, lastSaved);
       plan.checkApartInTime(saved);
     }
+    if (!settings.partialCoverage()) {
+      plan.fresh.forEach(step -> step.group().checkCoverageFits());
+    }
     if (!settings.allowJumps() && !plan.fresh.isEmpty()) {
       double firstMjd = plan.fresh.getFirst().group().stamp.mjd();
       plan.checkNoJump(saved.isEmpty() ? firstMjd : saved.lastEntry().getValue().mjd());

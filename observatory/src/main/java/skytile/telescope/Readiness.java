@@ -17,9 +17,9 @@ import skytile.table.TableFile;
 
 /**
  * Judges whether an arrival is whole: its writer has said so, nothing in it shows unfinished work,
- * and it has all its chips and its coverage. No one of these excuses another, since a copy may
- * bring a marker before its files, or rename a partial file in. Quiet counts only where the
- * operator has said for how long, since a writer may pause for any time. For one thread.
+ * and it has all its chips. No one of these excuses another, since a copy may bring a marker before
+ * its files, or rename a partial file in. Quiet counts only where the operator has said for how
+ * long, since a writer may pause for any time. For one thread.
  */
 public final class Readiness {
   /** How a writer says that it has finished. */
@@ -39,8 +39,6 @@ public final class Readiness {
 
   private final Optional<Duration> settle;
   private final BitSet chips;
-  private final Optional<Boolean> coverage;
-  private boolean lastHadCoverage;
   private final Trust trust;
   private final Renames renames;
   private final LongSupplier nanoTime;
@@ -51,20 +49,16 @@ public final class Readiness {
    *
    * @param settle after how long without a change files count as finished, if ever
    * @param chips those that an exposure in chip files must have
-   * @param coverage whether an arrival must have a file of coverage. If not said, it must once the
-   *     one before it had one.
    */
   public Readiness(
       Optional<Duration> settle,
       BitSet chips,
-      Optional<Boolean> coverage,
       Trust trust,
       Renames renames,
       LongSupplier nanoTime) {
     this.renames = renames;
     this.settle = settle;
     this.chips = chips;
-    this.coverage = coverage;
     this.trust = trust;
     this.nanoTime = nanoTime;
   }
@@ -103,11 +97,6 @@ public final class Readiness {
     return look != null && nanoTime.getAsLong() - look.sinceNanos >= duration.toNanos();
   }
 
-  /** Notes the arrival that was saved last. */
-  void follow(Arrival last) throws IOException {
-    lastHadCoverage = last.hasCoverageFile();
-  }
-
   /** Why an arrival that has stopped changing is not whole. */
   Optional<String> lacks(Arrival arrival) throws IOException {
     BitSet absent = arrival.isChips() ? (BitSet) chips.clone() : new BitSet();
@@ -116,11 +105,6 @@ public final class Readiness {
         .forEach(file -> FileNames.chip(file).ifPresent(absent::clear));
     if (!absent.isEmpty()) {
       return Optional.of(ChipSets.describe(absent, "--chips"));
-    }
-    if (coverage.orElse(lastHadCoverage) && !arrival.hasCoverageFile()) {
-      return Optional.of(
-          "it has no file of coverage yet. If none will come, create an empty file named as that, with %s added. If none will ever again, run with --no-coverage"
-              .formatted(FileNames.MISSING));
     }
     for (Path entry : arrival.written()) {
       Listing inside = Listing.below(entry);

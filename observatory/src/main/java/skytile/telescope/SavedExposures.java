@@ -10,6 +10,8 @@ import skytile.client.Client.SavedExposure;
 
 /** What a cluster has saved. Only a restore changes an entry, so only new ones are fetched. */
 final class SavedExposures {
+  private static final int RECENT_IDS = 10;
+
   private final Supplier<Client> client;
   private final NavigableMap<Long, SavedExposure> known = new TreeMap<>();
   private long knownFromId = Long.MAX_VALUE;
@@ -31,6 +33,18 @@ final class SavedExposures {
     known.clear();
     knownFromId = fromId;
     return with(all);
+  }
+
+  /** Whether each of the last few has coverage, oldest first. */
+  List<Boolean> haveCoverage() throws InterruptedException {
+    long from = Math.max(1, client.get().status().lastSaved() - RECENT_IDS + 1);
+    return client
+        .get()
+        .json("/v1/exposures?from=" + from)
+        .required("exposures")
+        .valueStream()
+        .map(each -> each.path("hasCoverage").asBoolean())
+        .toList();
   }
 
   private NavigableMap<Long, SavedExposure> with(List<SavedExposure> news) {

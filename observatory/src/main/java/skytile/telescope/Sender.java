@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
+import skytile.exposure.Exposure;
 import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
@@ -29,10 +30,12 @@ final class Sender {
   /** The cluster's final answer, with its HTTP status. */
   static final class Refusal extends BadInput {
     final int status;
+    private final transient Step step;
 
-    Refusal(String which, int status, String message) {
+    Refusal(Step step, String which, int status, String message) {
       super("%s was refused (%s): %s".formatted(which, status, message));
       this.status = status;
+      this.step = step;
     }
   }
 
@@ -49,15 +52,33 @@ final class Sender {
     this.output = output;
   }
 
-  /** Returns once all is saved. Nothing new is sent if a repeat differs from what was saved. */
+  /**
+   * Returns once all is saved. Nothing new is sent if a repeat differs from what was saved, unless
+   * it is just what version 2 made of the same files.
+   */
   void deliver(Staged staged, Numbering plan, boolean jump) throws InterruptedException {
     Function<Step, Upload> encoder =
-        step ->
-            Uploads.avro(staged.exposure(step.group(), step.id()))
-                .with("previous", step.previous())
-                .with("jump", jump);
-    send("compared", plan.repeats(), encoder);
+        step -> upload(step, staged.exposure(step.group(), step.id()), jump);
+    for (List<Step> repeats = plan.repeats(); !repeats.isEmpty(); ) {
+      try {
+        send("compared", repeats, encoder);
+        break;
+      } catch (Refusal refusal) {
+        if (refusal.status != 409 || refusal.step.group().coverage.isEmpty()) {
+          throw refusal;
+        }
+        send(
+            "compared",
+            List.of(refusal.step),
+            step -> upload(step, staged.asInVersion2(step.group(), step.id()), jump));
+        repeats = repeats.subList(repeats.indexOf(refusal.step) + 1, repeats.size());
+      }
+    }
     send("saved", plan.fresh(), encoder);
+  }
+
+  private static Upload upload(Step step, Exposure exposure, boolean jump) {
+    return Uploads.checked(exposure).with("previous", step.previous()).with("jump", jump);
   }
 
   /**
@@ -115,7 +136,8 @@ final class Sender {
     String which = step.group().stamp + (step.keepsItsId() ? "" : ", sent as " + step.id() + ",");
     switch (outcome) {
       case Outcome.Saved _ -> {}
-      case Outcome.Refused(int status, String message) -> throw new Refusal(which, status, message);
+      case Outcome.Refused(int status, String message) ->
+          throw new Refusal(step, which, status, message);
       case Outcome.TooEarly(long lastSaved) ->
           throw new Unavailable(
               "%s is not saved: it follows %s, and the last saved is %s"

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import skytile.exposure.Assembly;
 import skytile.exposure.Exposure;
 import skytile.table.ExposureStamp;
+import skytile.world.BadInput;
 
 /** The rows of one exposure, as a chain of entries in the {@link Spool}. */
 final class SpooledExposure {
@@ -22,13 +24,17 @@ final class SpooledExposure {
   final Spool.Chain rows = new Spool.Chain();
   final List<Spool.Chain> coverage = new ArrayList<>();
 
-  /** The chips that give no limits, whatever the coverage says. */
+  /** The chips that are marked as missing, or may have lost a row. */
   final BitSet uncovered = new BitSet();
 
-  // These three are known once all files are read and checked.
+  // These are known once all files are read and checked.
   boolean spansFiles;
   int detections;
   final BitSet chips = new BitSet();
+  Optional<String> misfit = Optional.empty();
+
+  /** The chips that have a table, if the rows come as a table for each chip. */
+  Optional<BitSet> chipTables = Optional.empty();
 
   SpooledExposure(ExposureStamp stamp, int firstTable) {
     this.stamp = stamp;
@@ -46,6 +52,14 @@ final class SpooledExposure {
     stamp = earliest;
     latestMjd = latest;
     return true;
+  }
+
+  void checkCoverageFits() {
+    if (misfit.isPresent()) {
+      throw new BadInput(
+          "%s: %s. If it leaves out most chips on purpose, add --partial-coverage"
+              .formatted(stamp, misfit.get()));
+    }
   }
 
   void add(Spool.Entry entry, Spool spool) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -53,7 +54,8 @@ final class Staged implements Closeable {
       staged.findChipFiles();
       staged.assignCoverage(files.stream().filter(FileNames::isMissingChip).toList());
       for (SpooledExposure spooled : staged.groups()) {
-        CheckedExposure checked = staged.check(spooled, 1);
+        CheckedExposure checked = staged.check(spooled, 1, false);
+        spooled.misfit = checked.misfit();
         Exposure exposure = settings.skipBadRows() ? checked.exposure() : checked.whole();
         spooled.detections = exposure.size();
         Arrays.stream(exposure.keys()).map(Ids::chipOf).forEach(spooled.chips::set);
@@ -75,6 +77,22 @@ final class Staged implements Closeable {
     return Stream.concat(reading.sources.stream(), reading.coverage.tables().stream()).toList();
   }
 
+  /** A line for each distinct set of columns that are not read. */
+  List<String> leftOut() {
+    Set<List<String>> seen = new HashSet<>();
+    return sources().stream()
+        .filter(table -> !table.leftOut().isEmpty() && seen.add(table.leftOut()))
+        .map(
+            table ->
+                "leaving out the columns %s, as in %s"
+                    .formatted(String.join(", ", table.leftOut()), table.name()))
+        .toList();
+  }
+
+  boolean hasCoverage() {
+    return !reading.coverage.tables().isEmpty();
+  }
+
   List<Path> emptyFiles() {
     return reading.emptyFiles;
   }
@@ -84,7 +102,13 @@ final class Staged implements Closeable {
   }
 
   Exposure exposure(SpooledExposure spooled, long id) {
-    return check(spooled, id).exposure();
+    return check(spooled, id, false).exposure();
+  }
+
+  /** What version 2 saved of the same files. It differs at most in its coverage. */
+  Exposure asInVersion2(SpooledExposure spooled, long id) {
+    CheckedExposure checked = check(spooled, id, true);
+    return checked.exposure().with(checked.version2Coverage());
   }
 
   /**
@@ -119,10 +143,14 @@ final class Staged implements Closeable {
   private void assignCoverage(List<Path> missingChips) {
     reading.coverage.assign(groups(), spooled -> firstSource(spooled).file());
     Map<String, BitSet> missing = ChipSets.bySet(missingChips.stream());
+    ChipTables chipTables = new ChipTables(reading);
     BitSet ownerless = (BitSet) reading.withStrayRows.clone();
     groups().forEach(spooled -> spooled.tables.forEach(ownerless::clear));
     for (SpooledExposure spooled : groups()) {
       String set = ChipSets.setOf(firstSource(spooled).file());
+      if (!spooled.coverage.isEmpty()) {
+        spooled.chipTables = chipTables.of(spooled);
+      }
       spooled.uncovered.or(missing.getOrDefault(set, new BitSet()));
       if (!ownerless.isEmpty() || spooled.tables.stream().anyMatch(reading.withStrayRows::get)) {
         spooled.uncovered.set(0, Ids.MAX_CHIP + 1);
@@ -130,7 +158,7 @@ final class Staged implements Closeable {
     }
   }
 
-  private CheckedExposure check(SpooledExposure spooled, long id) {
+  private CheckedExposure check(SpooledExposure spooled, long id, boolean asInVersion2) {
     long[] entries = spool.indexes(spooled.rows);
     List<RowBatch> batches = new ArrayList<>();
     Map<Detection, String> firstRows = new HashMap<>();
@@ -142,7 +170,7 @@ final class Staged implements Closeable {
       return Assembly.of(
           new Heading(id, spooled.stamp.mjd(), spooled.stamp.band()),
           batches,
-          reading.coverage.rowsOf(spooled));
+          reading.coverage.rowsOf(spooled, asInVersion2));
     } catch (BadInput e) {
       String name = firstSource(spooled).name();
       throw new BadInput(name + ": " + spooled.stamp + ": " + e.getMessage());

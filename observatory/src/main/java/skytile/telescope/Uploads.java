@@ -17,4 +17,11 @@ public final class Uploads {
         ? rows
         : rows.withCoverage(ExposureWriter.write(exposure.coverage()));
   }
+
+  /** One whose coverage has been checked, and may since have lost the chips that give no limits. */
+  public static Upload checked(Exposure exposure) {
+    return exposure.coverage().isEmpty()
+        ? avro(exposure)
+        : avro(exposure).with("partialCoverage", true);
+  }
 }

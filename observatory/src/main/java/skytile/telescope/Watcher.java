@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.client.Client.SavedExposure;
 import skytile.world.BadInput;
@@ -40,6 +43,7 @@ public final class Watcher {
   private final Path log;
   private final IngestSettings settings;
   private final Readiness readiness;
+  private final CoverageWait coverageWait;
   private final Connection connection;
   private final IngestOutput output;
   private final SentLog sent;
@@ -50,18 +54,29 @@ public final class Watcher {
   /** Not in the log, but before one that is saved. They are compared when there is time. */
   private final Set<String> unconfirmed = new HashSet<>();
 
+  /** Coverage that came after its exposure's files were sent and tidied away. */
+  private final Set<Arrival> tooLate = new HashSet<>();
+
+  private final Set<String> saidLeftOut = new HashSet<>();
+  private Optional<Arrival> lastCompared = Optional.empty();
   private boolean knowsItsPlace;
   private long retryNanos = System.nanoTime();
   private Optional<Inbox> heldAt = Optional.empty();
   private String lastTrouble = "";
   private volatile Optional<Long> waitingSinceNanos = Optional.empty();
 
-  /** The log is the file in which the watcher remembers what it has sent. */
+  /**
+   * Makes a watcher.
+   *
+   * @param log the file in which it remembers what it has sent
+   * @param coverage whether every arrival has coverage, if the operator has said
+   */
   public Watcher(
       Path folder,
       Path log,
       IngestSettings settings,
       Readiness readiness,
+      Optional<Boolean> coverage,
       Connection connection,
       IngestOutput output)
       throws IOException {
@@ -73,6 +88,7 @@ public final class Watcher {
     this.output = output;
     sent = new SentLog(log);
     register = new SavedExposures(connection);
+    coverageWait = new CoverageWait(coverage, register::haveCoverage);
     sender = new Sender(connection, PATIENCE, output);
   }
 
@@ -141,7 +157,9 @@ public final class Watcher {
       }
     }
     return new Inbox(
-        Arrival.among(listing.named()).stream().filter(arrival -> !sent.has(arrival)).toList(),
+        Arrival.among(listing.named()).stream()
+            .filter(arrival -> !sent.has(arrival) && !tooLate.contains(arrival))
+            .toList(),
         listing.temporary().stream()
             .filter(path -> !FileNames.nameOf(path).startsWith(FileNames.nameOf(log)))
             .map(path -> new Arrival(folder.relativize(path).toString(), List.of(path), 0))
@@ -169,7 +187,13 @@ public final class Watcher {
   private void findPlace() throws IOException, InterruptedException {
     sent.forgetUnsaved(register);
     unconfirmed.clear();
-    List<Arrival> unsent = look().unsent();
+    tooLate.clear();
+    List<Arrival> unsent = new ArrayList<>();
+    for (Arrival each : look().unsent()) {
+      if (!each.isOnlyCoverage()) {
+        unsent.add(each);
+      }
+    }
     int saved = 0;
     for (int end = unsent.size(); saved < end; ) {
       int middle = (saved + end) / 2;
@@ -185,15 +209,31 @@ public final class Watcher {
     String lastName = sent.lastName();
     for (Arrival each : Arrival.among(Listing.of(folder).named())) {
       if (each.name().equals(lastName)) {
-        readiness.follow(each);
+        coverageWait.follow(each.hasCoverageFile());
       }
     }
     knowsItsPlace = true;
   }
 
-  /** Logs an arrival if the cluster has just its content. Nothing new is sent. */
+  /**
+   * Logs an arrival if the cluster has just its content, or that without a coverage that came too
+   * late. Nothing new is sent.
+   */
   private boolean confirm(Arrival arrival) throws IOException, InterruptedException {
-    try (Staged staged = read(arrival)) {
+    if (confirm(arrival, _ -> true)) {
+      return true;
+    }
+    boolean isLate =
+        arrival.hasCoverageFile() && confirm(arrival, file -> !FileNames.isCoverage(file));
+    if (isLate) {
+      noteLateCoverage(arrival);
+    }
+    return isLate;
+  }
+
+  private boolean confirm(Arrival arrival, Predicate<Path> wanted)
+      throws IOException, InterruptedException {
+    try (Staged staged = read(arrival, wanted)) {
       Numbering plan = plan(arrival, staged);
       if (plan.fresh().isEmpty()) {
         send(arrival, staged, plan);
@@ -204,11 +244,38 @@ public final class Watcher {
     }
   }
 
+  /** Whether only its coverage is new, and its exposure is saved. It then holds nothing up. */
+  private boolean isLate(Arrival arrival, String lastSent)
+      throws IOException, InterruptedException {
+    boolean isPassed = !lastSent.isEmpty() && FileNames.isNoLater(arrival.name(), lastSent);
+    if (arrival.isOnlyCoverage()) {
+      // With no log, the cluster may have any exposure, unless it has none.
+      if (isPassed || (lastSent.isEmpty() && !register.from(Long.MAX_VALUE).isEmpty())) {
+        tooLate.add(arrival);
+        noteLateCoverage(arrival);
+      }
+      return tooLate.contains(arrival);
+    } else if (!isPassed || lastCompared.equals(Optional.of(arrival))) {
+      return false;
+    }
+    boolean isSaved = confirm(arrival);
+    lastCompared = Optional.of(arrival);
+    return isSaved;
+  }
+
+  private void noteLateCoverage(Arrival arrival) {
+    output.note(arrival.name() + ": the coverage came too late, and is left out");
+    coverageWait.follow(true);
+  }
+
   /** Returns whether the queue may go on past this arrival. */
   private boolean take(Arrival arrival, Inbox inbox)
       throws Hold, IOException, InterruptedException {
     if (readiness.hasChanged(arrival) || !readiness.isStill(arrival)) {
       return false;
+    }
+    if (isLate(arrival, inbox.lastSent())) {
+      return true;
     }
     awaitWriters(inbox.namedBefore(arrival));
     waitIf(arrival, readiness.lacks(arrival));
@@ -217,15 +284,21 @@ public final class Watcher {
     }
     // Unless it goes now, it is read again only once the folder changes, or at the next retry.
     heldAt = Optional.of(inbox);
-    try (Staged staged = read(arrival)) {
+    try (Staged staged = read(arrival, _ -> true)) {
       Numbering plan = plan(arrival, staged);
+      if (!plan.fresh().isEmpty() && !staged.hasCoverage() && !arrival.hasCoverageFile()) {
+        waitIf(arrival, coverageWait.reason(arrival, Instant.now()));
+      }
       if (readiness.hasChanged(arrival)
           || !(plan.fresh().isEmpty() || isNext(arrival, plan, inbox))) {
         return false;
       }
+      staged.leftOut().stream()
+          .filter(line -> saidLeftOut.add(line.replaceFirst(", as in .*", "")))
+          .forEach(output::note);
       send(arrival, staged, plan);
     }
-    readiness.follow(arrival);
+    coverageWait.follow(arrival.hasCoverageFile());
     heldAt = Optional.empty();
     waitingSinceNanos = Optional.of(System.nanoTime());
     lastTrouble = "";
@@ -268,9 +341,9 @@ public final class Watcher {
     }
   }
 
-  private Staged read(Arrival arrival) throws Hold, IOException {
+  private Staged read(Arrival arrival, Predicate<Path> wanted) throws Hold, IOException {
     try {
-      List<Path> tables = arrival.tablesAndMissing();
+      List<Path> tables = arrival.tablesAndMissing().stream().filter(wanted).toList();
       BadInput.require(tables.stream().anyMatch(FileNames::isTable), "it holds no table");
       return Staged.read(tables, settings, output);
     } catch (BadInput e) {

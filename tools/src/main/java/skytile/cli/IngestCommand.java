@@ -85,8 +85,8 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
       names = "--coverage",
       negatable = true,
       description =
-          "With --watch: whether an entry waits for its file of coverage. Default: if the last one"
-              + " had one.")
+          "With --watch: whether an entry waits for its file of coverage. Default: if the last"
+              + " exposure had one, and for 30 s where nothing shows that.")
   private @Nullable Boolean coverage;
 
   @Option(
@@ -147,10 +147,16 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
     BitSet chips = options.intake().chips().orElse(Chips.parse("0-199"));
     try (Connection connection = new Connection(cluster::client);
         Renames renames = new Renames(folder, Path.of(log + ".seen"))) {
-      Readiness readiness =
-          new Readiness(
-              settle, chips, Optional.ofNullable(coverage), trust(), renames, System::nanoTime);
-      Watcher watcher = new Watcher(folder, log, options.intake(), readiness, connection, output);
+      Readiness readiness = new Readiness(settle, chips, trust(), renames, System::nanoTime);
+      Watcher watcher =
+          new Watcher(
+              folder,
+              log,
+              options.intake(),
+              readiness,
+              Optional.ofNullable(coverage),
+              connection,
+              output);
       if (metrics != null) {
         WatcherMetrics.serve(metrics, watcher);
       }

@@ -38,8 +38,8 @@ final class IngestOptions {
       paramLabel = "FIELD=NAME",
       showDefaultValue = Visibility.NEVER,
       description =
-          "The column that holds chip, source, ra, dec, flux, fluxErr, flags, exposureId, mjd or"
-              + " band. An empty NAME says that none does.")
+          "The column that holds chip, source, ra, dec, flux, fluxErr, flags, exposureId, mjd,"
+              + " band or limitFlux. An empty NAME says that none does.")
   private Map<String, String> columns = new LinkedHashMap<>();
 
   @Option(
@@ -69,6 +69,11 @@ final class IngestOptions {
   private boolean jump;
 
   @Option(
+      names = "--partial-coverage",
+      description = "Allow coverage whose chips miss most of the exposure's detections.")
+  private boolean partialCoverage;
+
+  @Option(
       names = "--chips",
       paramLabel = "LIST",
       description =
@@ -87,7 +92,12 @@ final class IngestOptions {
     Optional.ofNullable(band).ifPresent(value -> values.put(Field.BAND, value));
     Optional.ofNullable(id).ifPresent(value -> values.put(Field.EXPOSURE_ID, value.toString()));
     return new IngestSettings(
-        new Mapping(byField(columns), byField(units), values), skipBadRows, gaps, jump, chips());
+        new Mapping(byField(columns), byField(units), values),
+        skipBadRows,
+        gaps,
+        jump,
+        partialCoverage,
+        chips());
   }
 
   private static Map<Field, String> byField(Map<String, String> byLabel) {

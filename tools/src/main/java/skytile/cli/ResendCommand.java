@@ -70,8 +70,8 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
   private void send(Client client, Exposure rows) throws InterruptedException {
     long id = rows.id();
     long previous = allowGaps ? Math.min(id - 1, client.status().lastSaved()) : id - 1;
-    // Its time and id were admitted once.
-    Upload upload = Uploads.avro(rows).with("previous", previous).with("jump", true);
+    // Its time, id and coverage were admitted once.
+    Upload upload = Uploads.checked(rows).with("previous", previous).with("jump", true);
     switch (client.save(upload, PATIENCE)) {
       case Outcome.Saved saved ->
           out().printf("exposure %s %s%n", id, saved.repeat() ? "was saved already" : "is saved");

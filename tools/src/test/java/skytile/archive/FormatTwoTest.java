@@ -126,7 +126,8 @@ class FormatTwoTest {
       }
     }
     Process watcher =
-        CommandRun.process("ingest", "--watch", inbox.toString(), "--dir", home.toString())
+        CommandRun.process(
+                "ingest", "--watch", inbox.toString(), "--no-coverage", "--dir", home.toString())
             .redirectErrorStream(true)
             .start();
     try (BufferedReader said = watcher.inputReader()) {

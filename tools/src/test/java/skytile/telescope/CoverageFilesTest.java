@@ -7,8 +7,7 @@ import static skytile.telescope.IngestRun.write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.BitSet;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -54,7 +53,7 @@ class CoverageFilesTest {
     write(dir, "by-id.csv", "visit," + CHIPS + "4," + chip(0));
     write(dir, "by-time.csv", "mjd," + CHIPS + "61006," + chip(0) + "61006," + chip(1));
 
-    assertThat(covered()).containsExactly(1, 2, 3, 1, 0, 2);
+    assertThat(covered()).containsExactly(1, 2, 1, 1, 0, 2);
   }
 
   @Test
@@ -80,37 +79,98 @@ class CoverageFilesTest {
     }
     write(dir, "coverage.csv", coverage.toString());
 
-    assertThat(covered("--skip-bad-rows")).containsExactly(2, 1, 0);
+    assertThat(covered("--skip-bad-rows")).containsExactly(2, 0, 0);
   }
 
   @Test
-  void theWatcherWaitsForCoverageOnceAnEntryHasHadIt() throws IOException {
+  void aChipWithoutItsFileGivesNoLimits() throws IOException {
+    String three = CHIPS + chip(0) + chip(1) + chip(2);
+    write(dir, "e1/0.csv", ROWS + row(1));
+    write(dir, "e1/2.csv", ROWS + "1,61001,r,1.5,1,1,1\n");
+    write(dir, "e1/coverage.csv", three);
+    write(dir, "e2/0.csv", ROWS + row(2));
+    write(dir, "e2/1.csv", ROWS);
+    write(dir, "e2/coverage.csv", three);
+    write(dir, "e3/1.csv", ROWS + row(3));
+    write(dir, "e3/coverage.csv", three);
+    write(dir, "e4-chip2.csv", ROWS + row(4));
+    write(dir, "e4-coverage.csv", three);
+    // The empty file of one exposure says nothing for the next.
+    for (int id = 5; id <= 6; id++) {
+      write(dir, "n/e" + id + "_0.csv", "chip," + ROWS + "0," + row(id));
+      write(dir, "n/e" + id + "_1.csv", "chip," + ROWS + "1," + row(id));
+      write(
+          dir,
+          "n/c" + id + ".csv",
+          ("\n" + three)
+              .replaceAll("\n(?=[0-9])", "\n" + id + ",")
+              .replace("\nchip", "visit,chip"));
+    }
+    write(dir, "n/e5_2.csv", ROWS);
+    write(dir, "7.csv", ROWS + row(7));
+    write(dir, "7-coverage.csv", three);
+
+    assertThat(covered()).containsExactly(2, 2, 1, 1, 3, 2, 3);
+  }
+
+  @Test
+  void coverageOfAnotherPlaceIsRefused() throws IOException {
+    write(dir, "e1.csv", ROWS + "1,61001,r,30,-10,1,1\n");
+    write(dir, "e1-coverage.csv", CHIPS + chip(0));
+    assertThat(ingest("--dry-run", dir).refusal()).contains("1 of the 1 detections lie outside");
+    assertThat(covered("--partial-coverage")).containsExactly(1);
+  }
+
+  @Test
+  void coverageMayGiveEachChipsCentre() throws IOException {
+    write(dir, "e1.csv", "reliability," + ROWS + "0.9," + row(1));
+    write(dir, "e1-coverage.csv", "ra,dec," + CHIPS + "1,1," + chip(0));
+    assertThat(covered()).containsExactly(1);
+    assertThat(ingest("--dry-run", dir).err())
+        .contains("leaving out the columns 'reliability', as", "the columns 'ra', 'dec', as");
+  }
+
+  @Test
+  void aUnitForTheFluxIsThatOfADepthThatDeclaresNone() throws IOException {
+    write(dir, "e1.csv", ROWS + row(1));
+    Path coverage = write(dir, "e1-coverage.csv", CHIPS + chip(0));
+    assertThat(ingest("--dry-run", dir, "--unit=flux=uJy").err()).contains("limitFlux (x 1000.0)");
+    Files.writeString(coverage, CHIPS.replace("Flux", "Flux [nJy]") + chip(0));
+    assertThat(ingest("--dry-run", dir, "--unit=flux=uJy").err()).contains("=limitFlux, ra1");
+    assertThat(ingest("--dry-run", dir, "--unit=limitFlux=uJy").err())
+        .contains("limitFlux (x 1000.0)");
+  }
+
+  @Test
+  void theWatcherWaitsForCoverageWhileTheSurveyHasItOrMayHave() throws Exception {
     write(dir, "e1-chip0.csv", ROWS + row(1));
     write(dir, "e1-coverage.csv", CHIPS + chip(0));
     write(dir, "e2-chip0.csv", ROWS + row(2));
-    try (Renames renames = new Renames(dir, dir.resolve(".seen"))) {
-      BitSet chips = BitSet.valueOf(new long[] {1});
-      Readiness readiness =
-          new Readiness(
-              Optional.of(Duration.ZERO),
-              chips,
-              Optional.empty(),
-              Readiness.Trust.SEEN_RENAMES,
-              renames,
-              () -> 0);
-      assertThat(queue()).extracting(each -> each.paths().size()).containsExactly(2, 1);
-      readiness.lookAt(queue());
-      assertThat(readiness.lacks(queue().getLast())).isEmpty();
+    assertThat(queue()).extracting(each -> each.paths().size()).containsExactly(2, 1);
 
-      readiness.follow(queue().getFirst());
-      assertThat(readiness.lacks(queue().getLast()))
-          .get()
-          .asString()
-          .contains("no file of coverage");
-      write(dir, "e2-coverage.csv.missing", "");
-      assertThat(queue()).hasSize(2);
-      assertThat(readiness.lacks(queue().getLast())).isEmpty();
-    }
+    assertThat(waits(new CoverageWait(Optional.empty(), List::of))).containsExactly(true, false);
+    assertThat(waits(new CoverageWait(Optional.of(true), List::of))).containsExactly(true, true);
+    assertThat(waits(after(false, true))).containsExactly(true, true);
+    assertThat(waits(after(true, false))).containsExactly(true, false);
+    assertThat(waits(new CoverageWait(Optional.of(false), () -> List.of(true))))
+        .containsExactly(false, false);
+    CoverageWait without = after(false, false);
+    assertThat(waits(without)).containsExactly(false, false);
+    without.follow(true);
+    assertThat(waits(without)).containsExactly(true, true);
+  }
+
+  private static CoverageWait after(Boolean... savedHaveCoverage) {
+    return new CoverageWait(Optional.empty(), () -> List.of(savedHaveCoverage));
+  }
+
+  /** Whether the last arrival waits as it comes, and whether it still does a cadence later. */
+  private List<Boolean> waits(CoverageWait wait) throws Exception {
+    Arrival arrival = queue().getLast();
+    Instant came = Files.getLastModifiedTime(arrival.paths().getFirst()).toInstant();
+    return List.of(
+        wait.reason(arrival, came).isPresent(),
+        wait.reason(arrival, came.plus(CoverageWait.CADENCE)).isPresent());
   }
 
   private List<Arrival> queue() throws IOException {

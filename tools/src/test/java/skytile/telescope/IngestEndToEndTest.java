@@ -1,11 +1,13 @@
 package skytile.telescope;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.telescope.IngestRun.HEADER;
 import static skytile.telescope.IngestRun.write;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,13 +22,51 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
+import skytile.client.Outcome;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
+import skytile.client.Upload;
 import skytile.node.TestCluster;
 
 @Timeout(300)
 class IngestEndToEndTest {
   @TempDir Path dir;
+
+  @Test
+  void whatVersion2SavedWithMoreCoverageIsStillARepeat() throws Exception {
+    Path home = dir.resolve("cluster");
+    String chips =
+        """
+        chip,limitFlux [nJy],ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4
+        0,9,0,0,2,0,2,2,0,2
+        1,9,2,0,4,0,4,2,2,2
+        """;
+    Path night = dir.resolve("night");
+    try (TestCluster cluster = TestCluster.start(home, 1);
+        Client client = cluster.client()) {
+      // The first lacks chip 1, the second lies elsewhere, and both were read with --unit flux=uJy.
+      for (int id = 1; id <= 2; id++) {
+        String place = id == 1 ? "1,1," : "50,1,";
+        write(night, "e" + id + "/0.csv", HEADER + id + ",61000,r," + place + "1,1\n");
+        write(night, "e" + id + "/coverage.csv", chips);
+        byte[] rows = ("ra,dec,flux,fluxErr\n" + place + "1000,1000").getBytes(UTF_8);
+        Upload asSaved =
+            new Upload(id, 61_000, "r", Upload.CSV, rows)
+                .withCoverage(chips.replace(",9,", ",9000,").getBytes(UTF_8));
+        Duration patience = Duration.ofMinutes(1);
+        assertThat(client.save(asSaved, patience))
+            .isInstanceOf(id == 1 ? Outcome.Saved.class : Outcome.Refused.class);
+        assertThat(client.save(asSaved.with("partialCoverage", true), patience))
+            .isInstanceOf(Outcome.Saved.class);
+        assertThat(client.save(asSaved, patience)).isInstanceOf(Outcome.Saved.class);
+      }
+      assertThat(IngestRun.ingest("--dir", home, night, "--unit=flux=uJy").results().getLast())
+          .endsWith("skipped 2 already saved");
+      write(night, "e2/coverage.csv", chips.replace(",9,", ",8,"));
+      assertThat(IngestRun.ingest("--dir", home, night, "--unit=flux=uJy").refusal())
+          .contains("exposure 2", "409");
+    }
+  }
 
   @Test
   void everyFormatIsTheSameExposureAndARefusalSavesNothing() throws Exception {

@@ -235,8 +235,7 @@ class ReadinessTest {
   }
 
   private List<String> readyAfter(Duration quiet) throws IOException {
-    Readiness readiness =
-        new Readiness(settle, chips, Optional.empty(), trust, renames, () -> nanos);
+    Readiness readiness = new Readiness(settle, chips, trust, renames, () -> nanos);
     List<String> names = new ArrayList<>();
     for (Arrival arrival : Arrival.among(Listing.of(dir).named())) {
       readiness.hasChanged(arrival);

@@ -44,6 +44,8 @@ import skytile.world.Folders;
 class WatchEndToEndTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String SETTLE = "--settle=0.3";
+  private static final String COVERAGE =
+      "chip,limitFlux,ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4\n0,900,0,0,2,0,2,2,0,2\n";
   private static final String HELD = "skytile_watcher_held_seconds";
 
   @TempDir Path dir;
@@ -52,6 +54,7 @@ class WatchEndToEndTest {
   private Process watcher;
   private TestCluster cluster;
   private Client client;
+  private boolean learnsOfCoverage;
 
   @BeforeEach
   void start() throws Exception {
@@ -208,6 +211,57 @@ class WatchEndToEndTest {
     assertThat(all)
         .hasSize(51)
         .allSatisfy(each -> assertThat(each).isEqualTo(saved(each.exposureId(), 1)));
+  }
+
+  @Test
+  void theFirstEntryWaitsForItsCoverageAlsoOnceTheSentFilesAreGone() throws Exception {
+    learnsOfCoverage = true;
+    startWatcher(SETTLE);
+    awaitOutput("watching");
+    write(inbox, "e1.csv", HEADER + row(1, 1));
+    awaitOutput("waiting at e1.csv: nothing shows whether the survey has coverage");
+    write(inbox, "e1-coverage.csv", COVERAGE);
+    awaitOutput("e1.csv: saved 1");
+
+    watcher.destroyForcibly().waitFor();
+    for (String name : List.of("e1.csv", "e1-coverage.csv", ".skytile-sent")) {
+      Files.delete(inbox.resolve(name));
+    }
+    write(inbox, "e2.csv", HEADER + row(2, 1));
+    startWatcher(SETTLE);
+    awaitOutput("waiting at e2.csv: it has no file of coverage yet");
+    write(inbox, "e2-coverage.csv", COVERAGE);
+    awaitOutput("e2.csv: saved 1");
+    assertThat(new SavedExposures(() -> client).haveCoverage()).containsExactly(true, true);
+  }
+
+  @Test
+  void aLateCoverageHoldsNothingUp() throws Exception {
+    startWatcher("--markers", "--chips=0");
+    List<String> entries = List.of("e1.csv", "e2", "e3-chip0.csv", "e4.csv");
+    List<String> late =
+        List.of("e1-coverage.csv", "e2/coverage.csv", "e3-coverage.csv", "e4_coverage.csv");
+    for (int at = 0; at < entries.size(); at++) {
+      String entry = entries.get(at);
+      Path table = write(inbox, at == 1 ? entry + "/0.csv" : entry, HEADER + row(at + 1, 1));
+      write(inbox, entry + ".done", "");
+      awaitOutput("saved 1 exposure (id " + (at + 1));
+      if (at == 3) {
+        Files.delete(table);
+      }
+      write(inbox, late.get(at), COVERAGE);
+    }
+    write(inbox, "e5.csv", HEADER + row(5, 1));
+    write(inbox, "e5.csv.done", "");
+    awaitOutput("e5.csv: saved 1");
+    assertThat(Files.readAllLines(output)).filteredOn(line -> line.contains("too late")).hasSize(4);
+
+    watcher.destroyForcibly().waitFor();
+    Files.delete(inbox.resolve(".skytile-sent"));
+    write(inbox, "e6.csv", HEADER + row(6, 1));
+    write(inbox, "e6.csv.done", "");
+    startWatcher("--markers", "--chips=0");
+    awaitOutput("e6.csv: saved 1");
   }
 
   @Test
@@ -429,6 +483,9 @@ class WatchEndToEndTest {
     command.addAll(List.of(options));
     if (command.stream().noneMatch(word -> word.startsWith("--chips"))) {
       command.add("--chips=0-2");
+    }
+    if (!learnsOfCoverage) {
+      command.add("--no-coverage");
     }
     ProcessBuilder process = new ProcessBuilder(command);
     process.environment().keySet().removeIf(name -> name.matches("LANG|LC_.*")); // As under cron.

@@ -13,9 +13,15 @@ import skytile.serve.http.Query;
  * What the path and the query say of an exposure.
  *
  * @param chips the parts that the body must have
+ * @param partialCoverage whether the coverage may miss most of the detections
  */
 record IngestParameters(
-    Heading heading, long previous, Optional<BitSet> chips, boolean jump, boolean skipBadRows) {
+    Heading heading,
+    long previous,
+    Optional<BitSet> chips,
+    boolean jump,
+    boolean skipBadRows,
+    boolean partialCoverage) {
   static IngestParameters of(Call call) {
     long id = call.pathWhole("exposureId", 1, Ids.MAX_EXPOSURE);
     Query query = call.query();
@@ -26,6 +32,7 @@ record IngestParameters(
         query.whole("previous", 0, id - 1).orElse(id - 1),
         query.text("chips").map(Chips::parse),
         query.flag("jump").orElse(false),
-        query.oneOf("badRows", "skip", "refuse").equals(Optional.of("skip")));
+        query.oneOf("badRows", "skip", "refuse").equals(Optional.of("skip")),
+        query.flag("partialCoverage").orElse(false));
   }
 }

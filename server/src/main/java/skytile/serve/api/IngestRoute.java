@@ -13,7 +13,9 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import skytile.exposure.Band;
 import skytile.exposure.CheckedExposure;
+import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.Heading;
 import skytile.exposure.Ids;
 import skytile.limit.BulkWork;
@@ -43,6 +45,11 @@ final class IngestRoute {
     CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump);
   }
 
+  /** Finds the first saved exposure at or past an id, if there is one. */
+  interface Finder {
+    CompletableFuture<List<ExposureRecord>> from(long exposureId);
+  }
+
   private static final long BUDGET_BYTES = MemoryShare.UPLOADS.bytes();
   static final int MAX_BODY_BYTES = 384 << 20;
 
@@ -59,6 +66,7 @@ final class IngestRoute {
   private record Tables(List<UploadReader.Part> detections, Optional<ByteBuffer> coverage) {}
 
   private final Saver saver;
+  private final Finder finder;
   private final IntSupplier leastMemoryMib;
   private final BodyReader bodies =
       new BodyReader(MAX_BODY_BYTES, BUDGET_BYTES, MemoryShare.UPLOADS.statedBytes() / 3);
@@ -68,15 +76,16 @@ final class IngestRoute {
    *
    * @param leastMemoryMib of the nodes that must carry an exposure
    */
-  IngestRoute(Saver saver, IntSupplier leastMemoryMib) {
+  IngestRoute(Saver saver, Finder finder, IntSupplier leastMemoryMib) {
     this.leastMemoryMib = leastMemoryMib;
     this.saver = saver;
+    this.finder = finder;
   }
 
   Route route() {
     return Route.of("PUT", "/v1/exposures/{exposureId}", this::put)
         .needing(Route.Access.INGEST)
-        .taking("mjd", "band", "previous", "chips", "jump", "badRows")
+        .taking("mjd", "band", "previous", "chips", "jump", "badRows", "partialCoverage")
         .withQueryUnchecked();
   }
 
@@ -191,10 +200,10 @@ final class IngestRoute {
   }
 
   private Response save(IngestParameters parameters, CheckedExposure checked) {
-    Exposure exposure = parameters.skipBadRows() ? checked.exposure() : checked.whole();
+    Exposure exposure = toSave(parameters, checked);
     return switch (Call.await(saver.save(exposure, parameters.previous(), parameters.jump()))) {
-      case Admission.Saved _ -> receipt(201, checked);
-      case Admission.AlreadySaved _ -> receipt(200, checked);
+      case Admission.Saved _ -> receipt(201, exposure, checked);
+      case Admission.AlreadySaved _ -> receipt(200, exposure, checked);
       case Admission.Conflict conflict -> throw new HttpError(409, conflict.reason());
       case Admission.TooEarly early -> {
         String error =
@@ -212,11 +221,33 @@ final class IngestRoute {
     };
   }
 
-  private static Response receipt(int status, CheckedExposure checked) {
+  /** What version 2 saved is still a repeat, though its coverage would now be cut or refused. */
+  private Exposure toSave(IngestParameters parameters, CheckedExposure checked) {
+    Exposure exposure = parameters.skipBadRows() ? checked.exposure() : checked.whole();
+    Optional<String> misfit = checked.misfit().filter(_ -> !parameters.partialCoverage());
+    Exposure earlier = exposure.with(checked.version2Coverage());
+    if ((misfit.isPresent() || !earlier.coverage().equals(exposure.coverage()))
+        && isSaved(earlier)) {
+      return earlier;
+    }
+    if (misfit.isPresent() && !isSaved(exposure)) {
+      throw new BadInput(
+          misfit.get() + ". If it leaves out most chips on purpose, add partialCoverage=true");
+    }
+    return exposure;
+  }
+
+  private boolean isSaved(Exposure exposure) {
+    return Call.await(finder.from(exposure.id())).stream()
+        .anyMatch(
+            saved -> saved.id() == exposure.id() && saved.hash().equals(ContentHash.of(exposure)));
+  }
+
+  private static Response receipt(int status, Exposure exposure, CheckedExposure checked) {
     Map<String, Object> receipt = new LinkedHashMap<>();
-    receipt.put("exposureId", checked.exposure().id());
-    receipt.put("detections", checked.exposure().size());
-    receipt.put("coveredChips", checked.exposure().coverage().size());
+    receipt.put("exposureId", exposure.id());
+    receipt.put("detections", exposure.size());
+    receipt.put("coveredChips", exposure.coverage().size());
     receipt.put("badRowCount", checked.badRowCount());
     receipt.put("badRows", checked.badRows());
     return Response.json(status, receipt);

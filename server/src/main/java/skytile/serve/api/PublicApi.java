@@ -20,7 +20,9 @@ public final class PublicApi {
       Lookups lookups,
       Optional<Publisher> kafka) {
     return Stream.concat(
-            Stream.of(new IngestRoute(ledger::save, leastMemoryMib).route()),
+            Stream.of(
+                new IngestRoute(ledger::save, id -> ledger.exposures(id, 0, 1), leastMemoryMib)
+                    .route()),
             reading(ledger, lookups, kafka).stream())
         .toList();
   }

@@ -6,8 +6,11 @@ import static skytile.serve.http.RawClient.assertRefused;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,6 +20,7 @@ import skytile.exposure.ContentHash;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
+import skytile.exposure.ExposureRecord;
 import skytile.save.ledger.Admission;
 import skytile.serve.http.Bodies;
 import skytile.serve.http.HttpLimits;
@@ -30,9 +34,11 @@ class CoverageUploadTest {
   private static final String ONE = "1,900,359,0,1,0,1,1,359,1\n";
   private static final String TWO = "2,800,2,0,3,0,3,1,2,1\n";
   private static final String ROWS = "chip,ra,dec,flux,fluxErr\n1,0,0.5,1,1\n";
+  private static final String NO_ROWS = "ra,dec,flux,fluxErr\n";
   private static final String SKIP = "&badRows=skip";
 
   private volatile Exposure saved;
+  private volatile List<ExposureRecord> register = List.of();
   private ProbeServer server;
 
   @BeforeEach
@@ -43,6 +49,7 @@ class CoverageUploadTest {
               saved = exposure;
               return CompletableFuture.completedFuture(new Admission.Saved());
             },
+            _ -> CompletableFuture.completedFuture(register),
             () -> 4096);
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
@@ -54,7 +61,8 @@ class CoverageUploadTest {
 
   @Test
   void theSameCoverageIsTheSameContentInAnyOrderFormatAndUnit() throws IOException {
-    ContentHash plain = hash(put("", part("1", ROWS), part("coverage", HEADER + ONE + TWO)));
+    ContentHash plain =
+        hash(put("", part("1", ROWS), part("2", NO_ROWS), part("coverage", HEADER + ONE + TWO)));
     assertThat(saved.coverage().chips().getFirst().corners().getFirst().raDeg()).isEqualTo(359);
     assertThat(ExposureFile.decodeRows(ExposureFile.encode(saved)).coverage())
         .isEqualTo(saved.coverage());
@@ -95,6 +103,72 @@ class CoverageUploadTest {
     Answer answer = covered(SKIP, ROWS, ONE + TWO + ONE + "3,0,2,0,3,0,3,1,2,1\n");
     assertThat(chips(answer)).containsExactly(2);
     assertThat(answer.text()).contains("\"badRowCount\":2", "\"table\":\"coverage\"");
+  }
+
+  @Test
+  void aChipWithoutItsPartGivesNoLimits() throws IOException {
+    Part coverage = part("coverage", "# " + HEADER + ONE + TWO);
+    assertThat(chips(put("", part("1", ROWS), coverage))).containsExactly(1);
+    assertThat(chips(put("", part("1", ROWS), part("2", NO_ROWS), coverage))).containsExactly(1, 2);
+    assertThat(chips(put("", part("detections", ROWS), coverage))).containsExactly(1, 2);
+  }
+
+  @Test
+  void aSkippedRowThatStatesNoChipTakesAllCoverage() throws IOException {
+    for (String rows :
+        List.of(
+            NO_ROWS + "0,0.5,1,1\n2.5,0.5,inf,1\n",
+            NO_ROWS + "0,0.5,1,1\n2.5\n",
+            ROWS + ",2.5,0.5,inf,1\n",
+            "source," + NO_ROWS + "5,0,0.5,1,1\n5,2.5,0.5,1,1\n")) {
+      assertThat(chips(covered(SKIP, rows, ONE + TWO))).as(rows).isEmpty();
+    }
+    assertThat(chips(covered(SKIP, ROWS + "0,5,5,inf,1\n", ONE + TWO))).containsExactly(1, 2);
+    // The skipped row still keeps its number within chip 0.
+    covered(SKIP, NO_ROWS + "x,0.5,1,1\n0,0.5,1,1\n", ONE);
+    assertThat(saved.keys()).containsExactly(1);
+  }
+
+  @Test
+  void coverageThatMissesMostDetectionsIsRefused() throws IOException {
+    Random random = new Random(1);
+    for (int inside : new int[] {1, 2, 100, 3000}) {
+      List<String> rows = new ArrayList<>();
+      for (int row = 0; row < 2 * inside; row++) {
+        rows.add((row < inside ? 2 : 12) + random.nextDouble() + ",0.5,1,1\n");
+      }
+      Collections.shuffle(rows, random);
+      String half = NO_ROWS + String.join("", rows);
+      assertThat(chips(covered("", half, ONE + TWO))).containsExactly(1, 2);
+      String most = half + "50,50,1,1\n";
+      assertRefused(
+          covered("", most, ONE + TWO), 400, (inside + 1) + " of the " + (2 * inside + 1));
+      assertThat(chips(covered("&partialCoverage=true", most, ONE + TWO))).containsExactly(1, 2);
+    }
+    // The outlines count before any is dropped.
+    assertThat(chips(covered(SKIP, ROWS + "1,x,0,1,1\n", ONE + TWO))).containsExactly(2);
+    assertThat(chips(covered(SKIP, ROWS, ONE.replace("900", "x") + TWO))).containsExactly(2);
+  }
+
+  @Test
+  void whatVersion2SavedIsPassedOnAsTheSameContent() throws IOException {
+    Part both = part("coverage", HEADER + ONE + TWO);
+    ContentHash earlier = remember(put("", part("detections", ROWS), both));
+    assertThat(hash(put("", part("1", ROWS), both))).isEqualTo(earlier);
+
+    String good = NO_ROWS + "0,0.5,1,1\n";
+    earlier = remember(covered("", good, ONE + TWO));
+    assertThat(hash(covered(SKIP, good + "x,0,1,1\n", "0" + ONE.substring(1) + ONE + TWO)))
+        .isEqualTo(earlier);
+
+    earlier = remember(covered("&partialCoverage=true", ROWS, TWO));
+    assertThat(hash(covered("", ROWS, TWO))).isEqualTo(earlier);
+    assertRefused(covered("", ROWS, TWO.replace("800", "801")), 400, "outside all chips");
+  }
+
+  private ContentHash remember(Answer answer) {
+    register = List.of(ExposureRecord.of(saved, 2));
+    return hash(answer);
   }
 
   @Test

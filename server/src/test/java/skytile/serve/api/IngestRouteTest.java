@@ -51,6 +51,7 @@ class IngestRouteTest {
               saves.add(new Save(exposure, previous, jump));
               return outcome;
             },
+            _ -> CompletableFuture.completedFuture(List.of()),
             () -> memoryMib);
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }

@@ -64,7 +64,9 @@ class MalformedRequestTest {
   void noDamagedRequestIsAServerErrorOrKeepsItsPlace(@TempDir Path folder) throws Exception {
     Route ingest =
         new IngestRoute(
-                (_, _, _) -> CompletableFuture.completedFuture(new Admission.Saved()), () -> 4096)
+                (_, _, _) -> CompletableFuture.completedFuture(new Admission.Saved()),
+                _ -> CompletableFuture.completedFuture(List.of()),
+                () -> 4096)
             .route();
     int places = 2 * CLIENTS;
     HttpLimits limits = new HttpLimits(1000, places, places, 1 << 20, SHORT, SHORT, SHORT);

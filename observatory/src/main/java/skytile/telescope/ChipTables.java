@@ -1,0 +1,100 @@
+package skytile.telescope;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import skytile.telescope.FileReading.Source;
+
+/** Which chips of an exposure have a table, where its rows are divided into tables by chip. */
+final class ChipTables {
+  private final FileReading reading;
+  private final Map<String, List<Integer>> emptyByName;
+  private final Map<Path, Long> tablesInFolder;
+  private final Map<Integer, Long> exposuresInTable;
+  private final Set<String> coverageStems;
+
+  ChipTables(FileReading reading) {
+    this.reading = reading;
+    emptyByName = reading.emptyTables.keySet().stream().collect(groupingBy(this::sharedName));
+    tablesInFolder =
+        reading.sources.stream()
+            .collect(groupingBy(each -> FileNames.folderOf(each.file()), counting()));
+    exposuresInTable =
+        reading.groups.values().stream()
+            .flatMap(each -> each.tables.stream())
+            .collect(groupingBy(table -> table, counting()));
+    coverageStems =
+        reading.coverage.tables().stream()
+            .map(each -> FileNames.stem(each.file()))
+            .collect(toSet());
+  }
+
+  /** Empty unless the exposure comes in that way. */
+  Optional<BitSet> of(SpooledExposure spooled) {
+    if (spooled.tables.size() == 1 && !isOneChip(spooled)) {
+      return Optional.empty();
+    }
+    BitSet chips = new BitSet();
+    for (int table : spooled.tables) {
+      BitSet own = chipsOf(table);
+      boolean isByChip =
+          own.cardinality() > 1
+              ? !own.intersects(chips) && exposuresInTable.getOrDefault(table, 0L) == 1
+              : !own.isEmpty() || reading.emptyTables.containsKey(table);
+      if (!isByChip) {
+        return Optional.empty(); // It is divided by something else, as an export is by place.
+      }
+      chips.or(own);
+    }
+    spooled.tables.stream()
+        .map(this::sharedName)
+        .distinct()
+        .flatMap(name -> emptyByName.getOrDefault(name, List.of()).stream())
+        .filter(
+            table ->
+                reading
+                    .emptyTables
+                    .getOrDefault(table, Optional.empty())
+                    .orElse(spooled)
+                    .equals(spooled))
+        .forEach(table -> chips.or(chipsOf(table)));
+    return Optional.of(chips);
+  }
+
+  /** Whether its only table is a chip's, as {@code e7/3.csv} is beside {@code e7/coverage.csv}. */
+  private boolean isOneChip(SpooledExposure spooled) {
+    int table = spooled.tables.first();
+    Path file = reading.sources.get(table).file();
+    Path folder = FileNames.folderOf(file);
+    boolean isNamedSo =
+        FileNames.nameOf(file).matches("[0-9]+\\.[^0-9]*")
+            && tablesInFolder.getOrDefault(folder, 0L) == 1
+            && coverageStems.contains(folder.toString());
+    boolean hasEmptySiblings =
+        emptyByName.getOrDefault(sharedName(table), List.of()).stream()
+            .anyMatch(other -> other != table);
+    return chipsOf(table).cardinality() == 1
+        && ((spooled.spansFiles && hasEmptySiblings) || isNamedSo || reading.ofOneChip.get(table));
+  }
+
+  /** Those that the table states, or else the one that its file is named for. */
+  private BitSet chipsOf(int table) {
+    Source source = reading.sources.get(table);
+    BitSet chips = (BitSet) source.chips().clone();
+    if (chips.isEmpty()) {
+      FileNames.chip(source.file()).ifPresent(chips::set);
+    }
+    return chips;
+  }
+
+  private String sharedName(int table) {
+    return FileNames.apartFromChip(reading.sources.get(table).file());
+  }
+}

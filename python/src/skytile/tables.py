@@ -1,0 +1,115 @@
+"""Turns a table in memory into a file, which the cluster reads by the names of its columns."""
+
+import csv
+import io
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Protocol, TypeAlias, runtime_checkable
+
+Cones: TypeAlias = Iterable[
+    tuple[float | str, float | str]
+    | tuple[float | str, float | str, float]
+    | tuple[float | str, float | str, float | None, str]
+]
+
+
+@runtime_checkable
+class DataFrame(Protocol):
+    """What is used of a pandas DataFrame."""
+
+    @property
+    def index(self) -> Any: ...
+
+    def to_csv(self, *args: Any, **kwargs: Any) -> Any: ...
+
+
+@runtime_checkable
+class AstropyTable(Protocol):
+    """What is used of an Astropy table."""
+
+    @property
+    def colnames(self) -> list[str]: ...
+
+    def write(self, *args: Any, **kwargs: Any) -> Any: ...
+
+
+@runtime_checkable
+class ArrowTable(Protocol):
+    """A table of pyarrow, polars or any other library with Arrow's interface."""
+
+    def __arrow_c_stream__(self, *args: Any, **kwargs: Any) -> Any: ...
+
+
+Table: TypeAlias = DataFrame | AstropyTable | ArrowTable | Mapping[str, Any] | Cones
+
+_CONE = ("ra", "dec", "radius", "name")
+
+
+def table_bytes(source: Any) -> bytes:
+    if isinstance(source, AstropyTable):
+        return _ecsv(source)
+    if isinstance(source, DataFrame):
+        return _of_pandas(source)
+    if isinstance(source, ArrowTable):
+        return _parquet(source)
+    if isinstance(source, Mapping):
+        return _csv(list(source), zip(*source.values(), strict=True))
+    if names := getattr(getattr(source, "dtype", None), "names", None):
+        return _csv(names, source.tolist())
+    return _of_rows(list(source))
+
+
+def _of_rows(rows: list[Any]) -> bytes:
+    """Rows that name their values are read by those names, and others by position."""
+    if rows and all(hasattr(row, "_asdict") for row in rows):
+        named = [row._asdict() for row in rows]
+        # Other names than these may be the user's own words for a cone's values.
+        if {"ra", "dec"} <= {name.lower() for name in named[0]}:
+            rows = named
+    if rows and all(isinstance(row, Mapping) for row in rows):
+        names = list(dict.fromkeys(name for row in rows for name in row))
+        return _csv(names, ([row.get(name) for name in names] for row in rows))
+    return _csv(_CONE, (row + ("",) * (len(_CONE) - len(row)) for row in map(tuple, rows)))
+
+
+def _of_pandas(frame: Any) -> bytes:
+    levels = [name for name in frame.index.names if name is not None and name not in frame]
+    frame = frame.reset_index(levels) if levels else frame.copy(deep=False)
+    for at, kind in enumerate(frame.dtypes):
+        if kind.kind in "OS":
+            frame.isetitem(at, frame.iloc[:, at].astype(object).map(_text))
+    # In quotes, a name such as #1 does not start a comment.
+    return str(frame.to_csv(index=False, quoting=csv.QUOTE_NONNUMERIC)).encode()
+
+
+def _ecsv(table: Any) -> bytes:
+    """ECSV keeps the units and the frame, for the cluster to convert or refuse."""
+    numbered = table.copy(copy_data=False)
+    # Astropy does not quote a name such as #1, so no name may begin its line.
+    numbered.add_column(range(len(table)), index=0, name="skytile_row", rename_duplicate=True)
+    text = io.StringIO()
+    numbered.write(text, format="ascii.ecsv")
+    return text.getvalue().encode()
+
+
+def _parquet(table: Any) -> bytes:
+    file = io.BytesIO()
+    if type(table).__module__.startswith("polars"):
+        table.write_parquet(file)  # Its users need not have pyarrow.
+    else:
+        import pyarrow.parquet
+
+        pyarrow.parquet.write_table(pyarrow.table(table), file)
+    return file.getvalue()
+
+
+def _csv(names: Sequence[str], rows: Iterable[Iterable[Any]]) -> bytes:
+    text = io.StringIO()
+    table = csv.writer(text, quoting=csv.QUOTE_NONNUMERIC)
+    table.writerow(names)
+    table.writerows(map(_text, row) for row in rows)
+    return text.getvalue().encode()
+
+
+def _text(value: Any) -> Any:
+    """FITS gives names as bytes."""
+    return value.decode() if isinstance(value, bytes) else value

@@ -1,0 +1,69 @@
+"""A watchlist in memory is read by the names of its columns, whichever library holds it."""
+
+from collections import namedtuple
+
+import numpy
+import pandas
+import polars
+import pyarrow
+import pytest
+from astropy.table import Table
+
+import skytile
+
+NAMES = ["#1", "β Pic"]
+# Two rows of two numbers can be read crosswise, and dec before ra by position.
+COLUMNS = {"name": NAMES, "dec": [-0.25, -0.5], "ra": [86.5, 10.5]}
+AS_BYTES = COLUMNS | {"name": [name.encode() for name in NAMES]}
+ROWS = list(zip(*COLUMNS.values(), strict=True))
+
+TABLES = {
+    "astropy": Table(COLUMNS),
+    "astropy with bytes": Table(AS_BYTES),
+    "pandas": pandas.DataFrame(COLUMNS),
+    "pandas with bytes": pandas.DataFrame(AS_BYTES),
+    "pandas with an index": pandas.DataFrame(COLUMNS).set_index("name"),
+    "pandas with an index that it keeps": pandas.DataFrame(COLUMNS).set_index("name", drop=False),
+    "pandas with two indexes": pandas.DataFrame(AS_BYTES).set_index(["name", "ra"]),
+    "polars": polars.DataFrame(COLUMNS),
+    "pyarrow": pyarrow.table(COLUMNS),
+    "pyarrow batch": pyarrow.record_batch(AS_BYTES),
+    "numpy records": numpy.rec.fromarrays(list(AS_BYTES.values()), names=list(AS_BYTES)),
+    "columns": COLUMNS,
+    "dicts": [dict(zip(COLUMNS, row, strict=True)) for row in ROWS],
+    "named tuples": [namedtuple("Star", list(COLUMNS))(*row) for row in ROWS],
+    "tuples": [(ra, dec, None, name) for name, dec, ra in zip(*AS_BYTES.values(), strict=True)],
+}
+
+
+@pytest.fixture(scope="module")
+def matches(cluster):
+    cluster.save([(ra, dec, 900, 10) for _, dec, ra in ROWS])
+    client = skytile.Client(cluster.urls[0])
+    bounds = {"from_exposure": cluster.last, "until_exposure": cluster.last}
+
+    def of(watchlist):
+        alerts = client.alerts(watchlist=watchlist, radius=2, matches=True, **bounds)
+        return sorted(
+            (each["row"], each["name"], alert["detection"]["ra"])
+            for alert in alerts
+            for each in alert["matches"]
+        )
+
+    return of
+
+
+@pytest.mark.parametrize("kind", TABLES)
+def test_every_kind_of_table_gives_the_same_matches(matches, kind):
+    assert matches(TABLES[kind]) == [(0, NAMES[0], 86.5), (1, NAMES[1], 10.5)]
+
+
+@pytest.mark.parametrize("kind", [polars.DataFrame, pyarrow.table])
+def test_a_square_table_is_not_read_crosswise(matches, kind):
+    square = kind({name: COLUMNS[name] for name in ("ra", "dec")})
+    assert matches(square) == [(0, None, 86.5), (1, None, 10.5)]
+
+
+def test_bytes_in_another_encoding_are_refused(matches):
+    with pytest.raises(UnicodeDecodeError, match="utf-8"):
+        matches(pandas.DataFrame(COLUMNS | {"name": [b"\xb5 Cep", b"B"]}))
