@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import skytile.cluster.Protocol;
 import skytile.cluster.security.Tokens;
-import skytile.node.DataFolder;
 import skytile.node.Health;
 import skytile.node.NodeMain;
 import skytile.node.Ports;
@@ -127,10 +127,11 @@ public final class LocalCluster implements AutoCloseable {
     }
     polling.await(others, Health.READY);
     for (LocalNode other : others) {
+      int release = other.release();
       BadInput.require(
-          !DataFolder.isOfReleaseOne(other.settings()),
-          "node %s runs release 1, which cannot share a cluster with this one. See the changelog, and run 'cluster down' and 'cluster up'"
-              .formatted(other.settings().nodeId()));
+          release >= Protocol.FIRST_RELEASE,
+          "node %s runs release %s, which cannot share a cluster with this one. %s: run 'cluster down' and 'cluster up'"
+              .formatted(other.settings().nodeId(), release, Protocol.REMEDY));
     }
     node(id).stop();
     startNode(id);

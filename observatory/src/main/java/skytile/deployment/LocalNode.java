@@ -7,14 +7,19 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import skytile.client.NodeRequests;
 import skytile.node.Health;
 import skytile.node.NodeMain;
 import skytile.node.settings.Settings;
+import skytile.world.Unavailable;
 
 /** A node's process on this machine, seen from outside. */
 public final class LocalNode extends LocalProcess {
   private static final Duration PROBE = Duration.ofSeconds(3);
+  private static final Pattern BUILD_INFO =
+      Pattern.compile("skytile_build_info\\{version=\"(\\d+)");
 
   private final Settings settings;
 
@@ -37,16 +42,32 @@ public final class LocalNode extends LocalProcess {
 
   /** Empty if this route of {@link Health} answers 200, and otherwise what is wrong. */
   Optional<String> probe(String path) throws InterruptedException {
-    try (HttpClient http =
-        NodeRequests.client(
-            Optional.of(settings.identity().ca()).filter(_ -> settings.usesHttps()))) {
-      HttpResponse<String> answer =
-          http.send(
-              NodeRequests.to(http, settings.url(), path).timeout(PROBE).build(),
-              HttpResponse.BodyHandlers.ofString(UTF_8));
+    try {
+      HttpResponse<String> answer = get(path);
       return answer.statusCode() == 200 ? Optional.empty() : Optional.of(answer.body().strip());
     } catch (IOException e) {
       return Optional.of(e.toString());
+    }
+  }
+
+  /** The first number of the release that it runs. The earliest did not tell theirs. */
+  int release() throws IOException, InterruptedException {
+    HttpResponse<String> metrics = get("/metrics");
+    if (metrics.statusCode() != 200) {
+      throw new Unavailable(
+          "node " + settings.nodeId() + " does not tell its release: " + metrics.body());
+    }
+    Matcher version = BUILD_INFO.matcher(metrics.body());
+    return version.find() ? Integer.parseInt(version.group(1)) : 1;
+  }
+
+  private HttpResponse<String> get(String path) throws IOException, InterruptedException {
+    try (HttpClient http =
+        NodeRequests.client(
+            Optional.of(settings.identity().ca()).filter(_ -> settings.usesHttps()))) {
+      return http.send(
+          NodeRequests.to(http, settings.url(), path).timeout(PROBE).build(),
+          HttpResponse.BodyHandlers.ofString(UTF_8));
     }
   }
 }

@@ -31,12 +31,37 @@ public final class Refounding {
         return false;
       }
     }
-    if (nodes.size() != nodes.getFirst().members().size()) {
-      throw new BadInput(
-          "this cluster has lost its log, and cannot be founded again here because nodes were"
-              + " removed from it. Use a new folder.");
-    }
+    requireNoneRemoved(nodes);
     return true;
+  }
+
+  /**
+   * Refuses to fill a node that has lost the log of a cluster that ran. It would wait for that log
+   * for ever, so the cluster needs a new id first.
+   */
+  public static void requireNewCluster(Settings node) throws IOException {
+    if (!holdsFiles(DataFolder.logOf(node)) && Wiring.hasVotedHere(node)) {
+      throw new BadInput(
+          "these settings are of a cluster that has run here, and a new one needs a new cluster-id."
+              + " Run 'skytile cluster replan --dir PLAN', which keeps the certificates and tokens."
+              + " Then copy each node.properties to its machine, and empty the data folders.");
+    }
+  }
+
+  /** Gives the nodes of a plan a new id, and returns their settings. It can be repeated. */
+  public static List<Settings> replan(List<Settings> nodes) throws IOException {
+    for (Settings node : nodes) {
+      BadInput.require(
+          !holdsFiles(DataFolder.logOf(node)),
+          "node %s still has its log, in %s".formatted(node.nodeId(), DataFolder.logOf(node)));
+    }
+    requireNoneRemoved(nodes);
+    Map<String, String> id = newId();
+    List<Settings> renewed = draft(nodes).stream().map(node -> node.with(id)).toList();
+    for (Settings node : renewed) {
+      node.write();
+    }
+    return renewed;
   }
 
   /** The settings with which the nodes will found it. Nothing is written yet. */
@@ -47,7 +72,7 @@ public final class Refounding {
 
   /** No log is written until every node has the new id, so this can be cut short and repeated. */
   public static void run(List<Settings> draft) throws IOException {
-    Map<String, String> id = Map.of(Setting.CLUSTER_ID.key(), UUID.randomUUID().toString());
+    Map<String, String> id = newId();
     for (Settings node : draft) {
       DataFolder.unlabel(node);
       node.with(id).write();
@@ -55,6 +80,17 @@ public final class Refounding {
     for (Settings node : draft) {
       Wiring.found(node.with(id));
     }
+  }
+
+  private static Map<String, String> newId() {
+    return Map.of(Setting.CLUSTER_ID.key(), UUID.randomUUID().toString());
+  }
+
+  private static void requireNoneRemoved(List<Settings> nodes) {
+    BadInput.require(
+        nodes.size() == nodes.getFirst().members().size(),
+        "this cluster cannot be founded again in this folder, because nodes were removed from it."
+            + " Use a new folder.");
   }
 
   private static boolean holdsFiles(Path folder) throws IOException {

@@ -49,7 +49,6 @@ public final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   static final Duration DEFAULT_LIMIT = Timeouts.LOST.multipliedBy(2);
   private static final int ANY_ERA = -2;
-  private static final byte VERSION = 4;
   private static final byte ANSWERED = 0;
   private static final byte UNAVAILABLE = 1;
   private static final byte BAD_INPUT = 2;
@@ -75,6 +74,7 @@ public final class Peers {
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final PeerHealth health;
+  private final Protocol protocol;
 
   private volatile IntSupplier era = () -> 0;
 
@@ -83,6 +83,7 @@ public final class Peers {
     this.loop = loop;
     this.network = network;
     this.health = new PeerHealth(loop, this);
+    this.protocol = new Protocol(self, loop);
     learn(seeds);
     handle(Ping.class, _ -> CompletableFuture.completedFuture(true));
     network.serve(this::answer);
@@ -105,6 +106,10 @@ public final class Peers {
   /** Every node whose address this one has learnt, by id. */
   public List<Member> known() {
     return members.values().stream().sorted(Comparator.comparingInt(Member::id)).toList();
+  }
+
+  public Protocol protocol() {
+    return protocol;
   }
 
   public PeerHealth health() {
@@ -167,7 +172,7 @@ public final class Peers {
     String name = Wire.tagOf(request.getClass());
     byte[] header =
         ByteBuffer.allocate(headerBytes(name.length()))
-            .put(VERSION)
+            .put(Protocol.VERSION)
             .put((byte) name.length())
             .put(name.getBytes(US_ASCII))
             .putInt(from)
@@ -190,18 +195,18 @@ public final class Peers {
           return switch (reply[0]) {
             case ANSWERED -> Wire.decode(replyType, reply, 1);
             case BAD_INPUT -> throw new BadInput((String) Wire.decode(String.class, reply, 1));
-            default -> throw new Unavailable((String) Wire.decode(String.class, reply, 1));
+            default -> throw protocol.explain(node, (String) Wire.decode(String.class, reply, 1));
           };
         });
   }
 
   private CompletableFuture<byte[]> answer(byte[] request) {
     if (request.length < 2
-        || request[0] != VERSION
+        || request[0] != Protocol.VERSION
         || request[1] < 0
         || headerBytes(request[1]) > request.length) {
       return CompletableFuture.completedFuture(
-          refusal(new Unavailable("node " + self + " speaks another protocol")));
+          refusal(protocol.refuse(request.length == 0 ? 0 : request[0])));
     }
     String name = new String(request, 2, request[1], US_ASCII);
     Handler handler = handlers.get(name);

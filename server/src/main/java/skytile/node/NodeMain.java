@@ -1,5 +1,6 @@
 package skytile.node;
 
+import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -35,6 +36,7 @@ public final class NodeMain {
   public static void main(String[] args) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> halt(bug));
     obeyLifetime();
+    requireZstandard();
     try {
       run(Settings.read(Path.of(args[0])));
     } catch (NoSuchFileException | AccessDeniedException e) {
@@ -64,6 +66,19 @@ public final class NodeMain {
       Posix.detach();
     }
     Optional.ofNullable(Long.getLong(OWNER)).ifPresent(NodeMain::endWith);
+  }
+
+  /** Without it, far subscribers, mirrors and Parquet would fail long after the start. */
+  public static void requireZstandard() {
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw new BadInput(
+          ("the Zstandard library cannot be loaded: %s. It is unpacked into the temporary folder,"
+                  + " which needs room and must allow programs to run. Name another with the Java"
+                  + " option -DZstdTempFolder=FOLDER")
+              .formatted(String.valueOf(e.getMessage()).lines().findFirst().orElse("")));
+    }
   }
 
   private static void endWith(long owner) {

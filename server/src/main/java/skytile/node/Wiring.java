@@ -1,6 +1,7 @@
 package skytile.node;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,14 +41,23 @@ public final class Wiring {
     }
   }
 
+  /** Whether this machine remembers, since its boot, having voted in the node's cluster. */
+  public static boolean hasVotedHere(Settings settings) throws IOException {
+    return RatisLog.isRemembered(log(settings, DataFolder.logOf(settings)));
+  }
+
   static LogSettings log(Settings settings, DataFolder data) {
+    return log(settings, data.log());
+  }
+
+  private static LogSettings log(Settings settings, Path folder) {
     List<Member> voters =
         firstMap(settings).voters().stream().map(settings.members()::get).toList();
     return new LogSettings(
         settings.get(Setting.CLUSTER_ID),
         settings.self(),
         voters,
-        data.log(),
+        folder,
         settings.find(Setting.MARKS_DIR).isPresent()
             ? settings.path(Setting.MARKS_DIR)
             : LogSettings.MARKS_IN_MEMORY);

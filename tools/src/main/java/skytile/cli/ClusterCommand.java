@@ -13,8 +13,10 @@ import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalNode;
 import skytile.deployment.LocalSetup;
+import skytile.deployment.Refounding;
 import skytile.node.Wiring;
 import skytile.node.settings.Address;
+import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.world.BadInput;
 
@@ -113,6 +115,27 @@ final class ClusterCommand extends Subcommand {
             Keep %s safe: it can make nodes.\
             """
                 .formatted(cluster.dir()));
+  }
+
+  @Command(
+      description = {
+        "Turn the plan of a cluster that has lost its data into that of a new one, for a restore.",
+        "Addresses, certificates and tokens stay. The old cluster's data folders are then refused."
+      })
+  void replan(@Mixin FolderOption folder) throws IOException {
+    List<Settings> nodes = folder.get().nodes();
+    out().println("The old cluster-id was " + nodes.getFirst().get(Setting.CLUSTER_ID));
+    for (Settings node : Refounding.replan(nodes)) {
+      out().println("Copy " + node.file() + " to " + node.self().host());
+    }
+    out()
+        .println(
+            """
+            Then, on each machine, with the node stopped and its data folder empty:
+              skytile restore BACKUP --settings node.properties
+              skytile cluster found --settings node.properties
+              skytile node --settings node.properties\
+            """);
   }
 
   @Command(

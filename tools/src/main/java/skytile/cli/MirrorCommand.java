@@ -146,6 +146,7 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
     }
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> NodeMain.halt(bug));
     NodeMain.obeyLifetime();
+    NodeMain.requireZstandard();
     try (MirrorFolder folder = MirrorFolder.open(dir)) {
       MirrorServer.start(folder, options(folder, trust));
       if (EMBEDDED.equals(kafka)) {

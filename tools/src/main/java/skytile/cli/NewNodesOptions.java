@@ -63,7 +63,9 @@ final class NewNodesOptions {
           "this node is set up already, so leave out --nodes, --base-port and --set");
     }
     if (dir.isEmpty()) {
-      return List.of(Settings.read(settings.orElseThrow()));
+      Settings node = Settings.read(settings.orElseThrow());
+      Refounding.requireNewCluster(node);
+      return List.of(node);
     }
     List<Settings> all = new ClusterFolder(dir.get()).nodes();
     return Refounding.isNeeded(all) ? Refounding.draft(all) : all;

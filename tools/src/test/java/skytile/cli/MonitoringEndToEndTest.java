@@ -102,7 +102,7 @@ class MonitoringEndToEndTest {
 
   @Test
   void theAlarmsAreValidAndFireWhenTheyShould() throws Exception {
-    promtool("", "check", "rules", "deploy/alarms.yml");
+    promtool("", "check", "config", "deploy/prometheus.yml"); // and the alarms that it names
     promtool("", "test", "rules", "tools/src/test/resources/skytile/cli/alarms-test.yml");
   }
 

@@ -1,8 +1,13 @@
 package skytile.cluster.security;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.Mapping;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,9 +53,46 @@ public final class Tls {
   private static SslContextBuilder server(Path certificateChain, Path key) throws IOException {
     PrivateFiles.require(key);
     try {
-      return SslContextBuilder.forServer(certificateChain.toFile(), key.toFile());
+      SslContextBuilder builder =
+          SslContextBuilder.forServer(certificateChain.toFile(), key.toFile());
+      if (!shakesHands(builder.build())) {
+        throw new BadInput(
+            "a TLS handshake fails with the key %s. It must be the key of the first certificate in %s"
+                .formatted(key, certificateChain));
+      }
+      return builder;
     } catch (IllegalArgumentException e) {
       throw new BadInput(e.getMessage() + ". Certificates are PEM, and keys are PKCS#8 PEM.");
+    }
+  }
+
+  /**
+   * Tries a handshake in memory, because building a context does not compare key and certificate.
+   */
+  private static boolean shakesHands(SslContext context) throws IOException {
+    SslHandler asking =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build()
+            .newHandler(UnpooledByteBufAllocator.DEFAULT);
+    EmbeddedChannel from = new EmbeddedChannel(asking);
+    EmbeddedChannel to = new EmbeddedChannel(context.newHandler(UnpooledByteBufAllocator.DEFAULT));
+    try {
+      while (!from.outboundMessages().isEmpty()) {
+        while (!from.outboundMessages().isEmpty()) {
+          to.writeInbound(from.<Object>readOutbound());
+        }
+        EmbeddedChannel answering = to;
+        to = from;
+        from = answering;
+      }
+      return asking.handshakeFuture().isSuccess();
+    } catch (DecoderException refused) {
+      return false;
+    } finally {
+      var _ = from.pipeline().close();
+      var _ = to.pipeline().close();
     }
   }
 }

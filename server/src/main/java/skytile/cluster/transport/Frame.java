@@ -10,15 +10,14 @@ import io.netty.handler.codec.CorruptedFrameException;
  */
 record Frame(Kind kind, long call, int messageBytes, int pieceBytes) {
   enum Kind {
+    /** A sign of life. The caller's first has a message: IP's type of service, for the replies. */
     HEARTBEAT,
     REQUEST,
     REPLY,
     /** The caller has cancelled the call. */
     CANCEL,
     /** There will be no reply. Its message is the reason. */
-    REFUSAL,
-    /** The caller's first frame. Its message is the byte of IP's type of service, for replies. */
-    SERVICE
+    REFUSAL
   }
 
   static final int HEADER_BYTES = 18;

@@ -25,7 +25,7 @@ final class PeerClient extends PeerConnection {
     super(loop);
     this.peer = peer;
     this.onEnd = onEnd;
-    outbox.add(Frame.Kind.SERVICE, 0, new byte[] {(byte) typeOfService});
+    outbox.add(Frame.Kind.HEARTBEAT, 0, new byte[] {(byte) typeOfService});
   }
 
   /** Any thread may call. */

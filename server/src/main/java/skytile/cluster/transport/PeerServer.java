@@ -32,7 +32,7 @@ final class PeerServer extends PeerConnection {
 
   @Override
   public boolean wants(Frame frame) {
-    return frame.kind() != Frame.Kind.HEARTBEAT;
+    return frame.kind() != Frame.Kind.HEARTBEAT || frame.messageBytes() > 0;
   }
 
   @Override
@@ -41,7 +41,7 @@ final class PeerServer extends PeerConnection {
       CompletableFuture<Void> left = new CompletableFuture<>();
       open.put(call, left);
       handOn(message, () -> handle(call, message, left));
-    } else if (kind == Frame.Kind.SERVICE) {
+    } else if (kind == Frame.Kind.HEARTBEAT) {
       channel.config().setOption(ChannelOption.IP_TOS, (int) message[0]);
     } else {
       Optional.ofNullable(open.remove(call)).ifPresent(left -> left.complete(null));

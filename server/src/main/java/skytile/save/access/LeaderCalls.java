@@ -121,7 +121,10 @@ final class LeaderCalls {
 
     String whyLate() {
       if (copies == 0) {
-        return "no leader with a majority has been heard from yet";
+        return peers
+            .protocol()
+            .mismatch()
+            .orElse("no leader with a majority has been heard from yet");
       }
       return "timed out after %s s waiting for node %s".formatted(limit.toSeconds(), leader)
           + ", the last known leader, which may be busy, out of reach or without a majority"

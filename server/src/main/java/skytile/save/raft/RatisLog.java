@@ -16,11 +16,13 @@ import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.save.log.ReplicatedLog;
 import skytile.save.rejoin.Guard;
+import skytile.save.rejoin.HighWaterMark;
 import skytile.save.rejoin.Inquiry;
 import skytile.save.rejoin.LogPosition;
 import skytile.save.rejoin.Verdict;
 import skytile.save.rejoin.Voter;
 import skytile.world.BadInput;
+import skytile.world.FolderDisk;
 import skytile.world.Futures;
 import skytile.world.Invariants;
 import skytile.world.Network;
@@ -67,6 +69,15 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
    */
   public static void found(LogSettings settings) {
     new LogFolder(settings).found();
+  }
+
+  /** Whether this machine remembers, since its boot, having voted in the cluster. */
+  public static boolean isRemembered(LogSettings settings) throws IOException {
+    new FolderDisk(settings.folder()); // the file is named after the real path of the folder
+    try (HighWaterFile file = new HighWaterFile(settings)) {
+      file.load();
+      return !file.mark().equals(HighWaterMark.NONE);
+    }
   }
 
   @Override

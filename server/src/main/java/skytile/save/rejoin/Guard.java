@@ -219,7 +219,7 @@ public final class Guard {
         ? "the log once reached %s, but the best that any voter now holds is %s. Bring back a newer folder.%s"
             .formatted(floor, best.log(), REMEDY)
         : "no voter has a log. Bring back a voter's data folder, or restore a backup into a new"
-            + " cluster.";
+            + " cluster. `skytile cluster replan` makes one from this cluster's plan.";
   }
 
   private Verdict enter(Grounds grounds, long term, LogPosition floor) {

@@ -1,0 +1,73 @@
+package skytile.cluster;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.world.Scheduler;
+import skytile.world.Unavailable;
+
+/**
+ * The version of the messages between nodes, and whether this node has just met another. Releases
+ * with different versions refuse each other's every request. Any thread may use it.
+ */
+public final class Protocol {
+  private record Meeting(String words, long nanos) {}
+
+  /** The first release that speaks this version. */
+  public static final int FIRST_RELEASE = 3;
+
+  public static final String REMEDY =
+      "Stop all nodes, and then start them all on the later release, as its changelog says";
+
+  static final byte VERSION = 5;
+
+  /** How releases 1 and 2 end their refusal of another version. */
+  private static final String EARLIER_REFUSAL = "speaks another protocol";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Protocol.class);
+
+  private final int self;
+  private final Scheduler clock;
+  private volatile @Nullable Meeting last;
+
+  Protocol(int self, Scheduler clock) {
+    this.self = self;
+    this.clock = clock;
+  }
+
+  /** What an operator should know, if another release has just called or refused a call. */
+  public Optional<String> mismatch() {
+    return Optional.ofNullable(last)
+        .filter(meeting -> !clock.hasPassed(Timeouts.SLOW, meeting.nanos()))
+        .map(Meeting::words);
+  }
+
+  /** The answer to a request that begins with another version. */
+  Unavailable refuse(int version) {
+    return meet(
+        switch (version) {
+          case 3 -> "a node of release 1";
+          case 4 -> "a node of release 2";
+          default -> "a node of another release";
+        });
+  }
+
+  /** A peer's refusal, which is put in this release's words if it is of the version. */
+  Unavailable explain(int node, String refusal) {
+    return refusal.endsWith(EARLIER_REFUSAL)
+        ? meet("node " + node + ", which runs release 2 or earlier")
+        : new Unavailable(refusal);
+  }
+
+  private Unavailable meet(String other) {
+    String words =
+        "node %s runs release %s, which cannot share a cluster with %s. %s"
+            .formatted(self, FIRST_RELEASE, other, REMEDY);
+    if (mismatch().isEmpty()) {
+      LOG.warn("{}", words);
+    }
+    last = new Meeting(words, clock.nanoTime());
+    return new Unavailable(words);
+  }
+}
