@@ -22,10 +22,14 @@ public final class Envelope {
    * @param name what they are, for the refusal of a format that this release does not know
    */
   public static <T> Optional<T> decode(Class<T> type, byte[] bytes, String name) {
-    if (bytes.length < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt() != checksum(bytes)) {
+    if (!isIntact(bytes)) {
       return Optional.empty();
     }
     return Optional.of(StoredFormat.decode(bytes[FORMAT_AT], type, bytes, HEADER_BYTES, name));
+  }
+
+  public static boolean isIntact(byte[] bytes) {
+    return bytes.length >= HEADER_BYTES && ByteBuffer.wrap(bytes).getInt() == checksum(bytes);
   }
 
   private static int checksum(byte[] bytes) {

@@ -146,7 +146,7 @@ public final class Bench {
         FeedReaders feeds =
             options.feedReaders > 0
                 ? new FeedReaders(
-                    client.endpoints(), options.feedReaders, options.client, firstId - 1)
+                    client.endpoints(), options.relays, options.feedReaders, firstId - 1)
                 : null) {
       rounds = programme.play(firstId, count);
       besideLines.addAll(lookUps == null ? List.of() : lookUps.finish());

@@ -2,6 +2,9 @@ package skytile.bench;
 
 import static skytile.world.BadInput.require;
 
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -43,6 +46,13 @@ public final class BenchOptions {
       paramLabel = "N",
       description = "Stand-ins for mirrors on this machine, which take the feed and only check it.")
   int feedReaders;
+
+  @Option(
+      names = "--relay-url",
+      split = ",",
+      paramLabel = "URL",
+      description = "What the stand-ins for mirrors follow, in place of the cluster.")
+  List<URI> relays = new ArrayList<>();
 
   @Option(
       names = "--exposures",
@@ -223,9 +233,7 @@ public final class BenchOptions {
     require(fields == null || fields >= 2, "--fields must be at least 2");
     require(kill == null || pause == null, "give --kill or --pause, not both");
     require(victim().isEmpty() || warmUps > 0, "a fault needs a warm-up, to learn the usual wait");
-    require(
-        victim().isEmpty() || (!lookUps && feedReaders == 0),
-        "look-ups and feed readers go to every node, so none may fail");
+    require(victim().isEmpty() || !lookUps, "look-ups go to every node, so none may fail");
     int most = NumberedWorkload.MAX_BALLAST_FIELDS * NumberedWorkload.BALLAST_OBJECTS;
     require(extraObjects >= 0 && extraObjects <= most, "--extra-objects must be from 0 to " + most);
   }

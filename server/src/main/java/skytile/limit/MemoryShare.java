@@ -24,7 +24,7 @@ public enum MemoryShare {
   FILTER_BODIES(64),
   LIGHT_CURVE_TABLES(192),
   UNSENT_ANSWERS(128),
-  UNSENT_FEEDS(64),
+  FEED_READS(64),
 
   // Caches on the heap.
   FILE_CACHE(80),

@@ -49,11 +49,9 @@ final class Freshness {
     }
   }
 
-  /** Says why the last upstream was left, and whether that is news. */
-  boolean lost(String why) {
-    boolean isNews = !why.equals(trouble);
+  /** Hears what is wrong with an upstream. */
+  void lost(String why) {
     trouble = why;
-    return isNews;
   }
 
   /** Takes the state of the tiles, which are none until the survey is known. */

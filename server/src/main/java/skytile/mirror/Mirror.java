@@ -12,6 +12,7 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.NoNetwork;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
+import skytile.mirror.feed.FeedReader;
 import skytile.publish.feed.Feed;
 import skytile.publish.lookup.TileLookups;
 import skytile.publish.stream.AlertSource;
@@ -45,14 +46,12 @@ public final class Mirror {
   /**
    * What the logic needs of a mirror's options.
    *
-   * @param connections how many stripes the feed is read in
-   * @param padding the bytes that open their congestion windows
+   * @param connections how many carry the feed's slices, at most
    * @param keptBytes of exposure files, for mirrors that follow this one
    * @param address where it serves, as its status shows
    */
   public record Config(
       int connections,
-      int padding,
       long keptBytes,
       TileSettings tiles,
       StreamLimits streams,
@@ -136,7 +135,11 @@ public final class Mirror {
     var _ = pointings.listen(feed::announce);
     Intake intake = new Intake(world, register, files, slices, upstream.register());
     reader =
-        new FeedReader(loop, upstream, config, register, intake, freshness, pointings::announce);
+        new FeedReader(
+            world,
+            upstream,
+            config.connections(),
+            new FeedInbox(loop, register, intake, freshness, pointings::announce));
   }
 
   public void start() {

@@ -16,7 +16,7 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.RegisterRow;
-import skytile.publish.feed.FeedMessage;
+import skytile.publish.feed.FeedNews;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.RegisterView;
 import skytile.save.register.RegisterKeeper;
@@ -177,13 +177,13 @@ final class MirrorRegister {
   }
 
   /** Waits come in order, so an exposure that has none before one that has will never have one. */
-  void setWaits(List<FeedMessage.Wait> waits) {
+  void setWaits(List<FeedNews.Wait> waits) {
     keeper.publish(
         waits.stream()
             .collect(
                 Collectors.toMap(
-                    FeedMessage.Wait::exposureId, FeedMessage.Wait::seconds, (first, _) -> first)),
-        waits.stream().mapToLong(FeedMessage.Wait::exposureId).max().orElse(0));
+                    FeedNews.Wait::exposureId, FeedNews.Wait::seconds, (first, _) -> first)),
+        waits.stream().mapToLong(FeedNews.Wait::exposureId).max().orElse(0));
     keeper.syncSoon();
   }
 }

@@ -21,7 +21,6 @@ import skytile.cluster.security.Tokens;
 import skytile.limit.MemoryShare;
 import skytile.mirror.Mirror;
 import skytile.mirror.Rewind;
-import skytile.publish.feed.FeedRequest;
 import skytile.publish.kafka.KafkaSettings;
 import skytile.publish.kafka.Publisher;
 import skytile.publish.kafka.Topic;
@@ -92,7 +91,6 @@ public final class MirrorServer {
             upstream,
             new Mirror.Config(
                 options.connections(),
-                FeedRequest.MAX_PADDING,
                 options.keptBytes(),
                 TILES,
                 limits,

@@ -25,12 +25,13 @@ import skytile.client.Endpoints;
 import skytile.cluster.security.Tls;
 import skytile.deployment.NodeJvm;
 import skytile.exposure.Ids;
+import skytile.mirror.feed.FeedReader;
 import skytile.node.MirrorFolder;
 import skytile.node.MirrorServer;
 import skytile.node.NodeMain;
 import skytile.node.settings.Address;
 import skytile.node.settings.SettingsFile;
-import skytile.publish.feed.FeedRequest;
+import skytile.publish.feed.SliceRange;
 import skytile.publish.kafka.KafkaSettings;
 import skytile.publish.kafka.Topic;
 import skytile.world.BadInput;
@@ -91,8 +92,11 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
   @Option(names = "--key", paramLabel = "FILE", description = "The certificate's private key.")
   private @Nullable Path key;
 
-  @Option(names = "--connections", paramLabel = "N", description = "How many carry the feed.")
-  private int connections = 8;
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "How many carry the feed, from all upstreams together.")
+  private int connections = FeedReader.DEFAULT_CONNECTIONS;
 
   @Option(
       names = "--keep-gib",
@@ -161,9 +165,8 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
   private void check() {
     BadInput.require(port >= 1 && port <= 65_535, "--port must be from 1 to 65535, not " + port);
     BadInput.require(
-        connections >= 1 && connections <= FeedRequest.MAX_STRIPES,
-        "--connections must be from 1 to %s, not %s"
-            .formatted(FeedRequest.MAX_STRIPES, connections));
+        connections >= 1 && connections <= SliceRange.SLICES,
+        "--connections must be from 1 to %s, not %s".formatted(SliceRange.SLICES, connections));
     BadInput.require(memoryMib >= 512, "--memory-mib must be at least 512, not " + memoryMib);
     BadInput.require(
         kafkaFrom >= 1 && kafkaFrom <= Ids.MAX_EXPOSURE,

@@ -89,10 +89,23 @@ class MirrorEndToEndTest {
     assertThat(mirror.client().json("/v1/status").at("/nodes/0/address").asText())
         .isEqualTo(mirror.url().getAuthority());
     assertThat(CommandRun.of(asOperatorOfMirror("subscribers", "list")).succeeds())
-        .containsPattern("127.0.0.1 +feed +[1-9][0-9]+ +0.0 +stripe=2/3");
+        .containsPattern("127.0.0.1 +feed ");
     assertThat(get(second.client(), "/v1/objects/12345").status()).isEqualTo(404);
     assertThat(mirror.client().save(upload(4, 400), PATIENCE).toString())
         .contains("takes no upload");
+  }
+
+  /** A mirror of release 2 asks in this way, and shows the first 300 bytes of a refusal. */
+  @Test
+  @Order(1)
+  void anOlderMirrorIsToldToUpgrade() throws Exception {
+    Reply reply = get(client, "/v1/feed?after=1&waitsAfter=1&stripe=0&stripes=8&padding=12582912");
+
+    assertThat(reply.status()).isEqualTo(410);
+    assertThat(reply.body())
+        .hasSizeLessThan(300)
+        .asString(UTF_8)
+        .contains("Upgrade it to skytile 3.0");
   }
 
   /** A replica that was asked would answer that it is catching up, and count itself as behind. */

@@ -144,18 +144,22 @@ class SubscribersEndToEndTest {
 
   @Test
   void anOperatorSeesAndLimitsReadersOfTheFeedToo() throws Exception {
-    RawClient feed = request(CARELESS, "/v1/feed?stripe=1&stripes=2&after=" + last);
+    RawClient feed = request(CARELESS, "/v1/feed/news?atOnce=true&held=" + last);
     assertThat(feed.answer().status()).isEqualTo(200);
     save("70,10,300,40\n");
-    until(() -> subscribers().getFirst().get("completeThrough").asLong() == last);
+    assertThat(feed.head("GET /v1/feed/news?atOnce=true&held=" + last).answer().status())
+        .isEqualTo(200);
+    assertThat(subscribers().getFirst().get("completeThrough").asLong()).isEqualTo(last);
     assertThat(CommandRun.of("subscribers list", dir).succeeds())
-        .containsPattern("127.0.0.2 +feed +[1-9][0-9]+ +0.0 +stripe=1/2");
+        .containsPattern("127.0.0.2 +feed +[0-9]+ +0.0");
 
     CommandRun.of("subscribers limit 127.0.0.2 1", dir).succeeds();
-    RawClient.assertRefused(request(CARELESS, "/v1/feed").answer(), 503, "operator limits");
+    RawClient.assertRefused(request(CARELESS, "/v1/feed/news").answer(), 503, "operator limits");
     assertThat(CommandRun.of("subscribers limit 127.0.0.2 0", dir).succeeds())
         .contains("1 streams");
-    assertThat(feed.rest()).doesNotEndWith("0\r\n\r\n");
+    assertThat(feed.rest()).isEmpty();
+    RawClient.assertRefused(
+        request(CARELESS, "/v1/feed/slices?after=0&of=rows").answer(), 503, "operator limits");
     RawClient.assertRefused(request(CARELESS, "/v1/feed/rows").answer(), 503, "operator limits");
     CommandRun.of("subscribers limit 127.0.0.2 none", dir).succeeds();
   }

@@ -12,11 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.alert.Recipe;
@@ -25,8 +23,9 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
-import skytile.publish.feed.FeedMessage;
-import skytile.publish.feed.FeedRequest;
+import skytile.publish.feed.FeedNews;
+import skytile.publish.feed.FileHead;
+import skytile.publish.feed.SliceRange;
 import skytile.save.access.LedgerClient;
 import skytile.sky.Pointing;
 import skytile.verify.Verifier;
@@ -96,12 +95,12 @@ class MirrorSimulationTest {
     Site site = Site.where(each -> each.machines.size() == 1);
     List<ExposureRecord> announced = new ArrayList<>();
     for (int i = 0; i < 4; i++, site.timeline.rest(Duration.ofMillis(1300))) {
-      mirrorOf(site, 1).tamper =
-          message -> {
-            if (message instanceof FeedMessage.Rows rows) {
-              announced.add(rows.exposure());
+      SimulatedMirror.of(site, 1).path.tamperFile =
+          (_, range, copy) -> {
+            if (range.kind() == SliceRange.Kind.ROWS) {
+              announced.add(copy.head().exposure());
             }
-            return message;
+            return copy;
           };
     }
     Telescope telescope = new Telescope(site, 10);
@@ -115,39 +114,9 @@ class MirrorSimulationTest {
   }
 
   @Test
-  void newConnectionsArePaddedOnceWhileIdleAndGiveWayToAnExposure() {
-    Site site = Site.where(each -> each.machines.size() == 1);
-    Telescope telescope = new Telescope(site, 2);
-    telescope.observeUpTo(1, SECOND);
-    site.timeline.rest(Duration.ofSeconds(10));
-    int padding = FeedRequest.MAX_PADDING;
-    SimulatedMirror mirror = new SimulatedMirror(site, "padded", 1, padding);
-    follow(site, mirror);
-    AtomicLong zeros = new AtomicLong();
-    List<Long> zerosAtRows = new ArrayList<>();
-    mirror.tamper =
-        message -> {
-          if (message instanceof FeedMessage.Padding(byte[] bytes)) {
-            zeros.addAndGet(bytes.length);
-          } else if (message instanceof FeedMessage.Rows) {
-            zerosAtRows.add(zeros.get());
-          }
-          return message;
-        };
-    assertThat(site.timeline.runUntil(() -> zeros.get() > 0, PROMISE)).isTrue();
-    telescope.observeUpTo(2, Timeline.MILLI);
-    site.timeline.rest(Duration.ofSeconds(30));
-
-    assertThat(zerosAtRows).hasSize(2).startsWith(0L);
-    assertThat(zerosAtRows.getLast()).isBetween(1L, padding / 2L);
-    assertThat(zeros).hasValue(padding);
-    assertThat(mirror.mirror().ledger().lastMarks().lastPublished()).isPositive();
-  }
-
-  @Test
   void aFullDiskIsNamedAsTheCauseUntilItTakesWritesAgain() {
     Site site = Site.where(each -> each.machines.size() == 1);
-    SimulatedMirror mirror = mirrorOf(site, 2);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
     Telescope telescope = new Telescope(site, 5);
     telescope.observeUpTo(1, SECOND);
     site.timeline.rest(Duration.ofSeconds(10));
@@ -169,34 +138,42 @@ class MirrorSimulationTest {
   void aPointingPassesDownAChainOnce() {
     Site site = Site.where(each -> each.machines.size() == 3);
     List<Pointing> heard = new ArrayList<>();
-    chain(site).getLast().tamper =
-        message -> {
-          if (message instanceof FeedMessage.Pointed(Pointing pointing)) {
-            heard.add(pointing);
-          }
-          return message;
+    List<SimulatedMirror> pair = chain(site);
+    pair.getFirst().upstreams.add(pair.getLast()::asSender);
+    SimulatedMirror third = new SimulatedMirror(site, "third", 1);
+    third.upstreams.add(pair.getLast()::asSender);
+    third.path.tamperNews =
+        news -> {
+          heard.addAll(news.pointings());
+          return news;
         };
     site.timeline.rest(Duration.ofSeconds(20));
 
     site.machines.getLast().services.pointings().announce(new Pointing(10, 20, 1.75));
-    site.timeline.rest(Duration.ofSeconds(5));
+    site.timeline.rest(Duration.ofSeconds(8));
 
-    assertThat(heard).containsExactly(new Pointing(10, 20, 1.75));
+    // Each poll of a few seconds repeats it, but a mirror announces it once, and it does not
+    // circle.
+    assertThat(heard).containsOnly(new Pointing(10, 20, 1.75)).hasSizeLessThanOrEqualTo(3);
+    heard.clear();
+    site.timeline.rest(PROMISE);
+    assertThat(heard).isEmpty();
   }
 
   @Test
   void rowsThatFailTheirHashAreNeverTaken() {
     Site site = Site.where(each -> each.machines.size() == 1);
-    SimulatedMirror mirror = mirrorOf(site, 1);
-    mirror.tamper =
-        message -> {
-          if (message instanceof FeedMessage.Rows(ExposureRecord exposure, byte[] file)
-              && exposure.detections() > 0) {
-            Exposure rows = ExposureFile.decodeRows(file);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 1);
+    mirror.path.tamperFile =
+        (_, range, copy) -> {
+          ExposureRecord exposure = copy.head().exposure();
+          if (range.kind() == SliceRange.Kind.ROWS && exposure.detections() > 0) {
+            Exposure rows = ExposureFile.decodeRows(copy.bytes());
             rows.flags()[0] ^= 1;
-            return new FeedMessage.Rows(exposure, ExposureFile.encode(rows));
+            byte[] file = ExposureFile.encode(rows);
+            return new FeedPath.Copy(FileHead.of(exposure, file), file);
           }
-          return message;
+          return copy;
         };
     Telescope telescope = new Telescope(site, 5);
     telescope.observeUpTo(5, SECOND);
@@ -206,7 +183,7 @@ class MirrorSimulationTest {
     assertThat(mirror.mirror().ledger().lastMarks().lastDecided()).isLessThan(firstWithRows);
     assertThat(mirror.isReady()).isFalse();
 
-    mirror.tamper = UnaryOperator.identity();
+    mirror.path.tamperFile = (_, _, copy) -> copy;
     assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).isTrue();
     assertThat(mirror.mirror().ledger().lastMarks().lastDecided())
         .isEqualTo(telescope.lastAcknowledged());
@@ -215,24 +192,19 @@ class MirrorSimulationTest {
   @Test
   void anUnknownRecipeStopsTheMirrorBeforeItTakesTheExposure() {
     Site site = Site.where(each -> each.machines.size() == 1);
-    SimulatedMirror mirror = mirrorOf(site, 2);
-    mirror.tamper =
-        message -> {
-          if (message instanceof FeedMessage.Decided(DecidedExposure decided, byte[] share)) {
-            ExposureRecord row = decided.exposure();
-            ExposureRecord later =
-                new ExposureRecord(
-                    row.id(),
-                    row.mjd(),
-                    row.band(),
-                    row.detections(),
-                    row.hash(),
-                    row.footprint(),
-                    Recipe.CURRENT + 1);
-            return new FeedMessage.Decided(new DecidedExposure(later, decided.digest()), share);
-          }
-          return message;
-        };
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
+    mirror.path.tamperNews =
+        news ->
+            new FeedNews(
+                news.charter(),
+                news.addresses(),
+                news.word(),
+                news.heldMillis(),
+                news.last(),
+                news.decided().stream().map(MirrorSimulationTest::withNextRecipe).toList(),
+                news.waits(),
+                news.pointings(),
+                news.connections());
     new Telescope(site, 1).observeUpTo(1, SECOND);
 
     assertThatThrownBy(() -> site.timeline.rest(PROMISE))
@@ -241,22 +213,16 @@ class MirrorSimulationTest {
     assertThat(mirror.mirror().ledger().lastMarks().lastDecided()).isZero();
   }
 
-  private static SimulatedMirror mirrorOf(Site site, int connections) {
-    return follow(site, new SimulatedMirror(site, "mirror", connections));
-  }
-
-  private static SimulatedMirror follow(Site site, SimulatedMirror first) {
-    for (Site.Machine node : site.machines) {
-      first.upstreams.add(
-          () -> new SimulatedUpstream.Sender(node, node.services.feed(), node.services.replicas()));
-    }
-    return first;
+  private static DecidedExposure withNextRecipe(DecidedExposure decided) {
+    ExposureRecord row = decided.exposure();
+    return new DecidedExposure(
+        row.decided(Recipe.CURRENT + 1, row.decision().orElseThrow()), decided.digest());
   }
 
   private static List<SimulatedMirror> chain(Site site) {
-    SimulatedMirror first = mirrorOf(site, site.timeline.random.nextInt(1, 4));
+    SimulatedMirror first = SimulatedMirror.of(site, site.timeline.random.nextInt(1, 10));
     SimulatedMirror second =
-        new SimulatedMirror(site, "mirror's mirror", site.timeline.random.nextInt(1, 4));
+        new SimulatedMirror(site, "mirror's mirror", site.timeline.random.nextInt(1, 10));
     second.upstreams.add(first::asSender);
     return List.of(first, second);
   }

@@ -10,11 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import skytile.cluster.Member;
 import skytile.mirror.Mirror;
-import skytile.publish.feed.FeedMessage;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.register.RegisterStore;
 import skytile.store.replica.TileSettings;
@@ -29,8 +27,7 @@ final class SimulatedMirror {
 
   final List<Supplier<SimulatedUpstream.Sender>> upstreams = new ArrayList<>();
 
-  /** Changes what the feed brings. */
-  UnaryOperator<FeedMessage> tamper = UnaryOperator.identity();
+  final FeedPath path;
 
   private final Site site;
   private final Timeline timeline;
@@ -40,19 +37,15 @@ final class SimulatedMirror {
   private final List<SimulatedDisk> disks;
   private final Mirror.Config config;
   private final List<Mirror> started = new ArrayList<>();
-  private boolean isCut;
   private boolean isHealed;
   private boolean hasCopiedPages;
 
   SimulatedMirror(Site site, String name, int connections) {
-    this(site, name, connections, 0);
-  }
-
-  SimulatedMirror(Site site, String name, int connections, int padding) {
     this.site = site;
     this.name = name;
     timeline = site.timeline;
     random = timeline.random;
+    path = new FeedPath(timeline);
     disks = Stream.generate(() -> new SimulatedDisk(random.nextLong())).limit(3).toList();
     machine =
         new Site.Machine(
@@ -61,7 +54,6 @@ final class SimulatedMirror {
     config =
         new Mirror.Config(
             connections,
-            padding,
             1L << random.nextInt(10, 24),
             new TileSettings(
                 1L << random.nextInt(12, 20),
@@ -71,6 +63,20 @@ final class SimulatedMirror {
             "simulated",
             InetSocketAddress.createUnresolved(name, 0));
     start();
+  }
+
+  /** One that follows all of the site's nodes. */
+  static SimulatedMirror of(Site site, int connections) {
+    SimulatedMirror mirror = new SimulatedMirror(site, "mirror", connections);
+    for (Site.Machine node : site.machines) {
+      mirror.upstreams.add(
+          () -> new SimulatedUpstream.Sender(node, node.services.feed(), node.services.replicas()));
+    }
+    return mirror;
+  }
+
+  long lastTaken() {
+    return mirror().ledger().decided().last();
   }
 
   Mirror mirror() {
@@ -104,12 +110,7 @@ final class SimulatedMirror {
                   disks.get(1),
                   new SegmentStore(disks.get(2))),
               new SimulatedUpstream(
-                  site,
-                  machine.life,
-                  upstreams,
-                  () -> isCut,
-                  () -> hasCopiedPages = true,
-                  message -> tamper.apply(message)),
+                  site, machine.life, upstreams, path, () -> hasCopiedPages = true),
               config));
       mirror().start();
     } catch (UncheckedIOException _) {
@@ -138,7 +139,16 @@ final class SimulatedMirror {
                       later(2 * SECOND, this::cutPower);
                     }),
                 new Kind("pause", this::pause),
-                new Kind("cut link", () -> lasting(() -> isCut = true, () -> isCut = false)),
+                new Kind(
+                    "cut link", () -> lasting(() -> path.isCut = true, () -> path.isCut = false)),
+                new Kind(
+                    "late slices",
+                    () -> lasting(() -> path.lateShare = 0.2, () -> path.lateShare = 0)),
+                new Kind(
+                    "lost slices",
+                    () -> lasting(() -> path.lostShare = 0.2, () -> path.lostShare = 0)),
+                new Kind("trickling upstream", () -> afflictAnUpstream(path.trickling)),
+                new Kind("stale cache", () -> afflictAnUpstream(path.stale)),
                 new Kind(
                     "full disk",
                     () ->
@@ -174,7 +184,7 @@ final class SimulatedMirror {
 
   void heal() {
     isHealed = true;
-    isCut = false;
+    path.heal();
     healDisks();
     machine.life.pause(false);
     revive();
@@ -198,6 +208,11 @@ final class SimulatedMirror {
 
   private SimulatedDisk anyDisk() {
     return disks.get(random.nextInt(disks.size()));
+  }
+
+  private void afflictAnUpstream(Set<Integer> afflicted) {
+    int upstream = random.nextInt(upstreams.size());
+    lasting(() -> afflicted.add(upstream), () -> afflicted.remove(upstream));
   }
 
   private void cutPower() {

@@ -1,25 +1,22 @@
 package skytile.simulation;
 
 import static skytile.simulation.Timeline.MILLI;
-import static skytile.simulation.Timeline.SECOND;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import skytile.cluster.ReplicaCalls;
 import skytile.mirror.Upstream;
 import skytile.publish.feed.Feed;
-import skytile.publish.feed.FeedMessage;
-import skytile.publish.feed.FeedRequest;
-import skytile.publish.feed.FeedSink;
+import skytile.publish.feed.FeedNews;
+import skytile.publish.feed.SliceRange;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.store.replica.ShardCopy;
@@ -32,52 +29,42 @@ final class SimulatedUpstream implements Upstream {
   /** A node's or a mirror's present process. */
   record Sender(Site.Machine machine, Feed feed, ReplicaCalls replicas) {}
 
-  private static final long SILENCE = 3 * SECOND;
-  private static final int MESSAGES_IN_FLIGHT = 4;
-
   private final Site site;
   private final Timeline timeline;
   private final Life life;
   private final List<Supplier<Sender>> senders;
-  private final BooleanSupplier isCut;
+  private final FeedPath path;
   private final Runnable onPage;
-  private final UnaryOperator<FeedMessage> tamper;
-  private int turn;
+  private Optional<Integer> preferred = Optional.empty();
 
   SimulatedUpstream(
-      Site site,
-      Life life,
-      List<Supplier<Sender>> senders,
-      BooleanSupplier isCut,
-      Runnable onPage,
-      UnaryOperator<FeedMessage> tamper) {
-    this.tamper = tamper;
+      Site site, Life life, List<Supplier<Sender>> senders, FeedPath path, Runnable onPage) {
+    this.path = path;
     this.onPage = onPage;
     this.site = site;
     this.timeline = site.timeline;
     this.life = life;
     this.senders = senders;
-    this.isCut = isCut;
-  }
-
-  private Sender present() {
-    return senders.get(turn % senders.size()).get();
   }
 
   @Override
-  public FeedConnection open(FeedRequest request) {
-    Sender sender = present();
-    Pipe pipe = new Pipe(sender.machine().life);
-    sender.feed().open(request, pipe);
-    return pipe;
+  public List<String> urls() {
+    return IntStream.range(0, senders.size()).mapToObj(Integer::toString).toList();
   }
 
   @Override
-  public void greeted(List<String> addresses) {}
+  public Connection connect(String url) {
+    path.connectionsMade++;
+    path.connectedTo.add(Integer.valueOf(url));
+    return new Pipe(Integer.parseInt(url));
+  }
 
   @Override
-  public void failOver() {
-    turn++;
+  public void learn(String url, List<String> addresses) {}
+
+  @Override
+  public void prefer(Optional<String> url) {
+    preferred = url.map(Integer::valueOf);
   }
 
   @Override
@@ -108,86 +95,162 @@ final class SimulatedUpstream implements Upstream {
   }
 
   private <T> CompletableFuture<T> ask(Function<Sender, CompletableFuture<T>> request) {
-    Sender sender = present();
+    if (preferred.isEmpty()) {
+      return Futures.unavailable("none is connected");
+    }
+    Sender sender = senders.get(preferred.get()).get();
     CompletableFuture<T> answer = new CompletableFuture<>();
     site.ask(
         sender.machine(),
-        _ -> isCut.getAsBoolean() ? Futures.unavailable("the link is cut") : request.apply(sender),
+        _ -> path.isCut ? Futures.unavailable("the link is cut") : request.apply(sender),
         value -> life.execute(() -> answer.complete(value)),
         failure -> life.execute(() -> answer.completeExceptionally(failure)));
     return answer;
   }
 
-  @Override
-  public String toString() {
-    return "upstream " + turn % senders.size();
-  }
-
-  /** A connection: in order, with backpressure, and silent for good once the link has been cut. */
-  private final class Pipe implements FeedSink, FeedConnection {
-    private record Sent(FeedMessage message, CompletableFuture<Void> taken) {}
-
-    private final Life senderLife;
-    private final Deque<Sent> queue = new ArrayDeque<>();
-    private Optional<CompletableFuture<FeedMessage>> wanted = Optional.empty();
+  /**
+   * A connection. It serves one request at a time and delivers in order. Once a packet is lost for
+   * good, or the sender has died without a reset, it is silent.
+   */
+  private final class Pipe implements Connection {
+    private final int upstream;
+    private final Deque<Runnable> unserved = new ArrayDeque<>();
+    private final Deque<CompletableFuture<?>> unanswered = new ArrayDeque<>();
+    private Optional<Sender> sender = Optional.empty();
+    private Life senderLife = life;
+    private long clearNanos;
+    private boolean isServing;
+    private boolean isSilent;
     private boolean isClosed;
 
-    Pipe(Life senderLife) {
-      this.senderLife = senderLife;
+    Pipe(int upstream) {
+      this.upstream = upstream;
     }
 
     @Override
-    public CompletableFuture<Void> send(FeedMessage message) {
-      if (isClosed || life.isDead() || isCut.getAsBoolean()) {
-        isClosed = true;
-        return Futures.unavailable("the reader has gone");
+    public CompletableFuture<FeedNews> news(FeedNews.Poll poll) {
+      CompletableFuture<FeedNews> answer = new CompletableFuture<>();
+      return request(
+          answer,
+          feed ->
+              feed.news(poll, path.mirrors)
+                  .thenAccept(
+                      news -> {
+                        FeedNews sent = path.tamperNews.apply(news);
+                        send(0, () -> answer.complete(sent));
+                      }));
+    }
+
+    @Override
+    public CompletableFuture<Ending> slices(SliceRange range, Receiver receiver) {
+      CompletableFuture<Ending> answer = new CompletableFuture<>();
+      return request(
+          answer,
+          feed -> {
+            Optional<FeedPath.Copy> stale = path.staleCopy(upstream, range);
+            if (stale.isPresent()) {
+              sendSlices(range, stale.get(), receiver, answer);
+              return CompletableFuture.completedFuture(null);
+            }
+            return feed.file(range, path.mirrors, () -> isClosed || life.isDead())
+                .thenCompose(found -> sendAnswer(range, found, receiver, answer));
+          });
+    }
+
+    private CompletableFuture<Void> sendAnswer(
+        SliceRange range, Feed.Answer found, Receiver receiver, CompletableFuture<Ending> answer) {
+      switch (found) {
+        case Feed.Answer.NotYet _ -> send(0, () -> answer.complete(new Ending.NotYet()));
+        case Feed.Answer.Gone(long through) ->
+            send(0, () -> answer.complete(new Ending.Gone(through)));
+        case Feed.Answer.Found(var head, var file) -> {
+          return file.get()
+              .thenAccept(
+                  bytes ->
+                      sendSlices(
+                          range,
+                          path.passed(upstream, range, new FeedPath.Copy(head, bytes)),
+                          receiver,
+                          answer));
+        }
       }
-      CompletableFuture<Void> taken = new CompletableFuture<>();
-      if (queue.size() < MESSAGES_IN_FLIGHT) {
-        taken.complete(null);
+      return CompletableFuture.completedFuture(null);
+    }
+
+    private void sendSlices(
+        SliceRange range, FeedPath.Copy copy, Receiver receiver, CompletableFuture<Ending> answer) {
+      int from = SliceRange.offset(range.from(), copy.bytes().length);
+      int to = SliceRange.offset(range.to(), copy.bytes().length);
+      int middle = timeline.random.nextInt(from, to + 1);
+      path.sentSlices += range.to() - range.from();
+      send(0, () -> receiver.begin(copy.head()));
+      for (byte[] piece :
+          List.of(
+              Arrays.copyOfRange(copy.bytes(), from, middle),
+              Arrays.copyOfRange(copy.bytes(), middle, to))) {
+        isSilent |= path.losesPiece();
+        send(path.delayOfPiece(upstream), () -> receiver.take(piece));
       }
-      queue.add(new Sent(message, taken));
-      deliver();
-      return taken;
+      send(0, () -> answer.complete(new Ending.Sent()));
     }
 
-    private void deliver() {
-      if (wanted.isPresent() && !queue.isEmpty()) {
-        CompletableFuture<FeedMessage> reader = wanted.get();
-        wanted = Optional.empty();
-        Sent sent = queue.remove();
-        senderLife.execute(() -> sent.taken().complete(null));
-        life.schedule(
-            Duration.ofNanos(timeline.delay(20 * MILLI)),
-            () -> reader.complete(tamper.apply(sent.message())));
+    private <T> CompletableFuture<T> request(
+        CompletableFuture<T> answer, Function<Feed, CompletableFuture<Void>> handler) {
+      if (sender.isEmpty()) {
+        sender = Optional.of(senders.get(upstream).get());
+        senderLife = sender.get().machine().life;
+      }
+      unanswered.removeIf(CompletableFuture::isDone);
+      unanswered.add(answer);
+      if (senderLife.isDead() && timeline.random.nextBoolean()) {
+        reset("the connection is refused");
+        return answer;
+      }
+      Feed feed = sender.get().feed();
+      Runnable serve =
+          () ->
+              Futures.listen(
+                  handler.apply(feed),
+                  _ -> serveNext(),
+                  why -> {
+                    Site.expectPassing(why);
+                    reset(String.valueOf(why.getMessage()));
+                  });
+      unserved.add(serve);
+      timeline.after(
+          path.oneWayNanos,
+          () -> {
+            if (!isServing) {
+              serveNext();
+            }
+          });
+      return answer;
+    }
+
+    private void serveNext() {
+      isServing = !unserved.isEmpty() && !isClosed;
+      if (isServing) {
+        senderLife.execute(unserved.remove());
       }
     }
 
-    @Override
-    public CompletableFuture<FeedMessage> next() {
-      CompletableFuture<FeedMessage> next = new CompletableFuture<>();
-      wanted = Optional.of(next);
-      deliver();
-      return Futures.within(life, Duration.ofNanos(SILENCE), next, () -> "it is silent");
+    private void reset(String why) {
+      send(0, () -> unanswered.forEach(it -> it.completeExceptionally(new Unavailable(why))));
     }
 
-    @Override
-    public <T> CompletableFuture<T> withRoom(
-        long bytes, long rank, Supplier<CompletableFuture<T>> job) {
-      return job.get();
-    }
-
-    @Override
-    public void abort() {
-      isClosed = true;
+    private void send(long extraNanos, Runnable arrival) {
+      isSilent |= path.isCut;
+      if (!isSilent) {
+        long arrivesNanos = timeline.now() + path.oneWayNanos + timeline.delay(5 * MILLI);
+        clearNanos = Math.max(clearNanos + 1, arrivesNanos) + extraNanos;
+        timeline.after(clearNanos - timeline.now(), () -> life.execute(arrival));
+      }
     }
 
     @Override
     public void close() {
       isClosed = true;
-      senderLife.execute(
-          () ->
-              queue.forEach(sent -> sent.taken().completeExceptionally(new Unavailable("closed"))));
+      isSilent = true;
     }
   }
 }

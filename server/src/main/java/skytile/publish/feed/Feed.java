@@ -1,49 +1,55 @@
 package skytile.publish.feed;
 
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import skytile.exposure.ContentHash;
-import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
-import skytile.limit.MemoryShare;
 import skytile.save.access.LedgerClient;
 import skytile.sky.Pointing;
-import skytile.world.BoundedCache;
 import skytile.world.Futures;
+import skytile.world.Scheduler;
 import skytile.world.World;
 
 /**
- * The public feed of a node or a mirror: each decided exposure's rows and decision, from which a
- * mirror builds the same alerts. It reads no light curve, keeps nothing about a reader once that
- * has gone, and makes each file once for all readers. Any thread may call its public methods.
+ * The public feed of a node or a mirror, from which a mirror builds the same alerts: news of what
+ * is decided, and each exposure's rows and decision as immutable files. Mirrors pull both, so a
+ * sender keeps nothing about one but its open requests. Any thread may call.
  */
 public final class Feed {
-  private static final Duration BEAT = Duration.ofMillis(100);
-  private static final long CACHE_BYTES = MemoryShare.FEED_CACHE.bytes();
+  /** The answer to a request for slices. */
+  public sealed interface Answer {
+    /**
+     * The file exists.
+     *
+     * @param file gives it from the cache, or reads it again. It is called for each piece that is
+     *     sent, so that a slow reader keeps no file in memory
+     */
+    record Found(FileHead head, Supplier<CompletableFuture<byte[]>> file) implements Answer {}
+
+    /** No files are kept from that exposure up to this id. Their detections come in pages. */
+    record Gone(long through) implements Answer {}
+
+    /** The request was held for its whole time. */
+    record NotYet() implements Answer {}
+  }
+
   private static final int FILE_OVERHEAD_BYTES = 512;
   private static final int ROW_BYTES = 22;
   private static final int DECISION_BYTES = 6;
 
-  private final World world;
-  private final LedgerClient ledger;
-  private final ExposureFiles files;
+  /** For all mirrors together, though each may have one. More would collapse on a full uplink. */
+  private static final int CONNECTIONS = 256;
+
+  /** More than this many fill the link for long enough to delay the cluster's own messages. */
+  private static final int FEW_MIRRORS = 8;
+
+  private final Scheduler loop;
+  private final NewsDesk news;
+  private final FeedFiles files;
   private final Supplier<CompletableFuture<Long>> readLastSaved;
-  private final Set<FeedSession> sessions = new LinkedHashSet<>();
-  private final Map<Long, CompletableFuture<Optional<ExposureRecord>>> polls = new HashMap<>();
-  private final BoundedCache<Record, CompletableFuture<ExposureFiles.Stored>> cache =
-      new BoundedCache<>(CACHE_BYTES);
   private CompletableFuture<Long> lastRead = CompletableFuture.completedFuture(0L);
   private Optional<CompletableFuture<Long>> nextRead = Optional.empty();
-  private boolean isBeating;
-
-  private record RowsKey(long exposureId, ContentHash hash) {}
 
   /**
    * Prepares to serve.
@@ -55,26 +61,35 @@ public final class Feed {
       LedgerClient ledger,
       ExposureFiles files,
       Supplier<CompletableFuture<Long>> readLastSaved) {
-    this.world = world;
-    this.ledger = ledger;
-    this.files = files;
+    loop = world.loop();
+    news = new NewsDesk(loop, ledger);
+    this.files = new FeedFiles(loop, ledger.decided(), files);
     this.readLastSaved = readLastSaved;
   }
 
-  /** Sends the feed until the sink closes, and aborts the sink at any failure. */
-  public void open(FeedRequest request, FeedSink sink) {
-    world
-        .loop()
-        .execute(
-            () -> {
-              FeedSession session = new FeedSession(world, this, ledger, request, sink);
-              sessions.add(session);
-              session.start();
-              if (!isBeating) {
-                isBeating = true;
-                world.loop().every(BEAT, this::beat);
-              }
-            });
+  /**
+   * Answers a poll, within about a second.
+   *
+   * @param mirrors how many follow this sender
+   */
+  public CompletableFuture<FeedNews> news(FeedNews.Poll poll, int mirrors) {
+    int connections = Math.clamp(CONNECTIONS / Math.max(1, mirrors), 1, FeedNews.MAX_CONNECTIONS);
+    return Futures.on(loop, () -> news.answer(poll, connections));
+  }
+
+  /**
+   * Finds a file, and holds the request until it exists. Rows go out as soon as they are saved,
+   * unless so many mirrors want them that they would delay the decision.
+   *
+   * @param hasLeft whether the mirror has closed its connection
+   */
+  public CompletableFuture<Answer> file(SliceRange wanted, int mirrors, BooleanSupplier hasLeft) {
+    return Futures.on(
+        loop,
+        () ->
+            wanted.kind() == SliceRange.Kind.ROWS && mirrors <= FEW_MIRRORS
+                ? files.savedRows(wanted.after(), hasLeft)
+                : files.decided(wanted.after(), wanted.kind(), hasLeft));
   }
 
   /**
@@ -83,12 +98,11 @@ public final class Feed {
    */
   public CompletableFuture<Long> lastSaved() {
     return Futures.on(
-        world.loop(),
+        loop,
         () -> {
           if (nextRead.isEmpty()) {
             nextRead =
-                Optional.of(
-                    lastRead.exceptionally(_ -> 0L).thenComposeAsync(_ -> read(), world.loop()));
+                Optional.of(lastRead.exceptionally(_ -> 0L).thenComposeAsync(_ -> read(), loop));
           }
           return nextRead.get();
         });
@@ -100,36 +114,9 @@ public final class Feed {
     return lastRead;
   }
 
-  /** Passes a pointing on to every reader. For the control thread alone. */
+  /** Passes a pointing on to every mirror. For the control thread alone. */
   public void announce(Pointing pointing) {
-    List.copyOf(sessions).forEach(session -> session.announce(pointing));
-  }
-
-  private void beat() {
-    FeedMessage.Beat beat = new FeedMessage.Beat(ledger.lastWord());
-    List.copyOf(sessions).forEach(session -> session.beat(beat));
-  }
-
-  void closed(FeedSession session) {
-    sessions.remove(session);
-  }
-
-  CompletableFuture<Optional<ExposureRecord>> awaitSaved(long after) {
-    polls.values().removeIf(CompletableFuture::isDone);
-    return polls.computeIfAbsent(
-        after, _ -> files.awaitSaved(after).exceptionally(_ -> Optional.empty()));
-  }
-
-  CompletableFuture<ExposureFiles.Stored> rows(ExposureRecord exposure) {
-    return cached(
-        new RowsKey(exposure.id(), exposure.hash()),
-        rowsBytes(exposure),
-        () -> files.rows(exposure));
-  }
-
-  CompletableFuture<ExposureFiles.Stored> decision(DecidedExposure exposure) {
-    return cached(
-        exposure.digest(), decisionBytes(exposure.exposure()), () -> files.decision(exposure));
+    news.announce(pointing);
   }
 
   /** About the size of the file of its rows. */
@@ -140,19 +127,5 @@ public final class Feed {
   /** About the size of the file of its decision. */
   public static long decisionBytes(ExposureRecord exposure) {
     return FILE_OVERHEAD_BYTES + (long) exposure.detections() * DECISION_BYTES;
-  }
-
-  private CompletableFuture<ExposureFiles.Stored> cached(
-      Record key, long bytes, Supplier<CompletableFuture<ExposureFiles.Stored>> read) {
-    return Futures.on(
-        world.loop(),
-        () -> {
-          CompletableFuture<ExposureFiles.Stored> file = cache.get(key);
-          if (file == null || file.isCompletedExceptionally()) {
-            file = read.get();
-            cache.put(key, file, bytes);
-          }
-          return file;
-        });
   }
 }

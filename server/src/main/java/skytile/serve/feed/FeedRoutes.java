@@ -3,33 +3,26 @@ package skytile.serve.feed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
-import skytile.limit.MemoryShare;
 import skytile.publish.feed.Feed;
-import skytile.publish.feed.FeedMessage;
-import skytile.publish.feed.FeedRequest;
-import skytile.publish.feed.FeedSink;
+import skytile.publish.feed.FeedNews;
+import skytile.publish.feed.SliceRange;
 import skytile.save.access.LedgerClient;
 import skytile.serve.api.Subscribers;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.http.Call;
-import skytile.serve.http.Caller;
-import skytile.serve.http.ChunkedBody;
+import skytile.serve.http.HttpError;
 import skytile.serve.http.Query;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 import skytile.wire.Envelope;
-import skytile.world.Futures;
-import skytile.world.Unavailable;
 
 /** What a mirror reads of a node, or of another mirror. None of it needs a token. */
 public final class FeedRoutes {
@@ -41,9 +34,8 @@ public final class FeedRoutes {
 
   static final String PATH = "/v1/feed";
 
-  private static final String MEDIA_TYPE = "application/octet-stream";
-  private static final long UNSENT_BYTES = MemoryShare.UNSENT_FEEDS.bytes();
-  private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(30);
+  static final String MEDIA_TYPE = "application/octet-stream";
+
   private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(20);
 
   private static final Duration LONGEST_REST = Duration.ofSeconds(1);
@@ -52,7 +44,7 @@ public final class FeedRoutes {
   private final LedgerClient ledger;
   private final ReplicaCalls replicas;
   private final Subscribers subscribers;
-  private final Limiter unsent = new Limiter("bytes of feeds that are being sent", UNSENT_BYTES);
+  private final Followers followers;
   private final Limiter copies = new Limiter("pages of public copies at once", 1);
 
   public FeedRoutes(
@@ -61,13 +53,15 @@ public final class FeedRoutes {
     this.feed = feed;
     this.ledger = ledger;
     this.replicas = replicas;
+    followers = new Followers(subscribers, ledger);
   }
 
   public List<Route> routes() {
     List<Route> routes = new ArrayList<>();
+    routes.add(Route.get(PATH, FeedRoutes::refuseOlderMirror).withQueryUnchecked());
     routes.add(
-        Route.get(PATH, this::stream)
-            .taking("after", "waitsAfter", "stripe", "stripes", "padding"));
+        Route.get(PATH + "/news", this::news).taking("held", "after", "waitsAfter", "atOnce"));
+    routes.add(Route.get(PATH + SliceRoute.PATH, this::slices).taking(SliceRoute.PARAMETERS));
     routes.add(
         Route.get(PATH + "/saved", _ -> answer(new LastSaved(Call.await(feed.lastSaved())))));
     routes.add(Route.get(PATH + "/digest/{exposureId}", this::digest));
@@ -86,32 +80,32 @@ public final class FeedRoutes {
     return "/" + backupTarget.substring(BackupRoutes.PATH.length());
   }
 
-  private Response stream(Call call) {
-    Query query = call.query();
-    long after = query.whole("after", 0, Ids.MAX_EXPOSURE).orElse(0L);
-    FeedRequest request =
-        new FeedRequest(
-            after,
-            query.whole("waitsAfter", 0, after).orElse(after),
-            query.whole("stripe", 0, FeedRequest.MAX_STRIPES).orElse(0L).intValue(),
-            query.whole("stripes", 1, FeedRequest.MAX_STRIPES).orElse(1L).intValue(),
-            query.whole("padding", 0, FeedRequest.MAX_PADDING).orElse(0L).intValue());
-    if (ledger.map().isEmpty()) {
-      throw new Unavailable("the survey is not known here yet");
-    }
-    subscribers.requireAllowed(call.caller());
-    return new Response.Streamed(MEDIA_TYPE, Map.of(), body -> open(request, call.caller(), body));
+  /** A mirror of release 2 puts the first 300 bytes of a refusal in its log and its readiness. */
+  private static Response refuseOlderMirror(Call call) {
+    throw new HttpError(
+        410,
+        "this mirror is too old for its upstream. Upgrade it to skytile 3.0 or later, and start it"
+            + " again with the same --dir: it keeps all that it holds");
   }
 
-  private void open(FeedRequest request, Caller caller, ChunkedBody body) {
-    HttpSink sink = new HttpSink(body, caller, request.after());
-    try {
-      subscribers.add(caller, "stripe=" + request.stripe() + "/" + request.stripes(), sink);
-    } catch (Unavailable _) {
-      body.abort(); // another request took the last place meanwhile
-      return;
-    }
-    feed.open(request, sink);
+  private Response news(Call call) {
+    Query query = call.query();
+    long after = query.whole("after", 0, Ids.MAX_EXPOSURE).orElse(0L);
+    FeedNews.Poll poll =
+        new FeedNews.Poll(
+            query.whole("held", 0, Ids.MAX_EXPOSURE).orElse(after),
+            after,
+            query.whole("waitsAfter", 0, Ids.MAX_EXPOSURE).orElse(after),
+            query.flag("atOnce").orElse(false));
+    followers.polled(call.caller(), poll.held());
+    return answer(Call.await(feed.news(poll, followers.count())));
+  }
+
+  private Response slices(Call call) {
+    subscribers.requireNotBarred(call.caller());
+    SliceRange wanted = SliceRoute.wanted(call);
+    return SliceRoute.response(
+        wanted, Call.await(feed.file(wanted, followers.count(), call.caller().gone()::isDone)));
   }
 
   private Response digest(Call call) {
@@ -136,74 +130,5 @@ public final class FeedRoutes {
 
   private static Response answer(Record value) {
     return Response.of(MEDIA_TYPE, Envelope.encode(value));
-  }
-
-  private final class HttpSink implements FeedSink, Subscribers.Reading {
-    private final ChunkedBody body;
-    private final Holder reader;
-    private final long openedNanos = System.nanoTime();
-    private volatile long completeThrough;
-
-    HttpSink(ChunkedBody body, Holder reader, long after) {
-      completeThrough = after;
-      this.body = body;
-      this.reader = reader;
-    }
-
-    @Override
-    public CompletableFuture<Void> send(FeedMessage message) {
-      return body.write(List.of(FeedFrames.encode(message)))
-          .thenAccept(
-              isSent -> {
-                if (!isSent) {
-                  throw new Unavailable("the reader has gone");
-                }
-              });
-    }
-
-    @Override
-    public <T> CompletableFuture<T> withRoom(
-        long bytes, long rank, Supplier<CompletableFuture<T>> job) {
-      return CompletableFuture.supplyAsync(
-              () -> unsent.await(reader, bytes, rank, WAIT_FOR_ROOM),
-              Thread.ofVirtual().name("feed-room")::start)
-          .thenCompose(permit -> Futures.attempt(job).whenComplete((_, _) -> permit.close()));
-    }
-
-    @Override
-    public void abort() {
-      body.abort();
-    }
-
-    @Override
-    public void sentThrough(long exposureId) {
-      completeThrough = exposureId;
-    }
-
-    @Override
-    public String state() {
-      return reader.state() == Holder.State.STALLED ? "stalled" : "feed";
-    }
-
-    @Override
-    public long completeThrough() {
-      return completeThrough;
-    }
-
-    @Override
-    public Duration lag() {
-      long ageNanos = ledger.arrivals().ageOfFirstAfter(completeThrough).toNanos();
-      return Duration.ofNanos(Math.min(ageNanos, System.nanoTime() - openedNanos));
-    }
-
-    @Override
-    public void close() {
-      abort();
-    }
-
-    @Override
-    public CompletableFuture<?> closed() {
-      return body.closed();
-    }
   }
 }

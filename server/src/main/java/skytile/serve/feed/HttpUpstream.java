@@ -1,8 +1,5 @@
 package skytile.serve.feed;
 
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -17,22 +14,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
 import skytile.exposure.HistoryDigest;
 import skytile.mirror.Upstream;
-import skytile.publish.feed.FeedMessage;
-import skytile.publish.feed.FeedRequest;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.serve.backup.BackupRoutes;
@@ -45,8 +37,7 @@ import skytile.world.Urls;
 
 /**
  * A mirror's upstreams, over HTTP. Beside the given ones it tries the nodes that their cluster last
- * named, which it keeps on disk, so it outlives every node that it was started with. Each
- * connection has a thread, so that all of them are decrypted at once.
+ * named, which it keeps on disk, so it outlives every node that it was started with.
  */
 public final class HttpUpstream implements Upstream {
   /** The nodes that were last named, and the given URLs that led to them. */
@@ -55,12 +46,6 @@ public final class HttpUpstream implements Upstream {
   private static final Logger LOG = LoggerFactory.getLogger(HttpUpstream.class);
   private static final String FILE = "nodes";
 
-  /**
-   * Fifteen heartbeats. A link that is only slow still brings some bytes, though on a congested one
-   * a single connection may stall for longer.
-   */
-  private static final Duration SILENCE = Timeouts.LATE.multipliedBy(3).dividedBy(2);
-
   private static final Duration QUESTION_LIMIT = Duration.ofSeconds(8);
   private static final Duration PAGE_LIMIT = Duration.ofSeconds(60);
   private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -68,25 +53,22 @@ public final class HttpUpstream implements Upstream {
   /** A page that is refused this often may be damaged upstream, and is asked for in parts. */
   private static final int PAGE_REFUSALS = 10;
 
-  private static final int BUFFER_BYTES = 64 << 10;
-
   private final List<URI> given;
-  private final SSLSocketFactory tls;
+  private final SSLContext tls;
+  private final SSLSocketFactory sockets;
   private final Disk disk;
   private final ExecutorService threads = Executors.newCachedThreadPool(threads());
   private final ExecutorService writer = Executors.newSingleThreadExecutor(threads());
   private List<URI> learnt;
-  private int turn;
-  private volatile long heardNanos;
-  private volatile Optional<URI> greeted = Optional.empty();
+  private volatile Optional<URI> preferred = Optional.empty();
+  private CompletableFuture<Void> preferredChanged = new CompletableFuture<>();
 
   /** With no URL, it never answers. */
   public HttpUpstream(List<URI> given, SSLContext tls, Disk disk) {
     this.given = given;
-    this.tls = tls.getSocketFactory();
+    this.tls = tls;
+    sockets = tls.getSocketFactory();
     this.disk = disk;
-    // Mirrors that were all given the same list must not all follow its first node.
-    turn = ThreadLocalRandom.current().nextInt(Math.max(1, given.size()));
     learnt =
         disk.read(FILE)
             .flatMap(bytes -> Envelope.decode(KnownNodes.class, bytes, "the file " + FILE))
@@ -95,27 +77,32 @@ public final class HttpUpstream implements Upstream {
             .orElse(List.of());
   }
 
-  private Optional<URI> present() {
-    List<URI> all = Stream.concat(given.stream(), learnt.stream()).distinct().toList();
-    return all.isEmpty() ? Optional.empty() : Optional.of(all.get(Math.floorMod(turn, all.size())));
+  @Override
+  public List<String> urls() {
+    return text(Stream.concat(given.stream(), learnt.stream()).distinct().toList());
+  }
+
+  @Override
+  public Connection connect(String url) {
+    return new FeedConnection(URI.create(url), tls);
   }
 
   /** Addresses are believed only if the one in use is among them: others may be private. */
   @Override
-  public void greeted(List<String> addresses) {
-    URI present = present().orElseThrow();
-    greeted = Optional.of(present);
-    if (addresses.contains(present.getAuthority())) {
+  public void learn(String url, List<String> addresses) {
+    URI from = URI.create(url);
+    if (addresses.contains(from.getAuthority())) {
       List<URI> named =
-          addresses.stream().map(at -> URI.create(present.getScheme() + "://" + at)).toList();
+          addresses.stream()
+              .map(
+                  at ->
+                      given.stream()
+                          .filter(it -> it.getAuthority().equals(at))
+                          .findFirst()
+                          .orElse(URI.create(from.getScheme() + "://" + at)))
+              .toList();
       if (!named.equals(learnt)) {
         learnt = named;
-        turn =
-            Stream.concat(given.stream(), named.stream())
-                .distinct()
-                .map(URI::getAuthority)
-                .toList()
-                .indexOf(present.getAuthority());
         writer.execute(() -> remember(new KnownNodes(text(given), text(named))));
       }
     }
@@ -130,41 +117,38 @@ public final class HttpUpstream implements Upstream {
   }
 
   @Override
-  public void failOver() {
-    greeted = Optional.empty();
-    turn++;
+  public void prefer(Optional<String> url) {
+    if (!url.map(URI::create).equals(preferred)) {
+      preferred = url.map(URI::create);
+      CompletableFuture<Void> changed = preferredChanged;
+      preferredChanged = new CompletableFuture<>();
+      changed.complete(null);
+    }
   }
 
-  @Override
-  public FeedConnection open(FeedRequest request) {
-    return new HttpStripe(
-        present(),
-        "?after=%s&waitsAfter=%s&stripe=%s&stripes=%s&padding=%s"
-            .formatted(
-                request.after(),
-                request.waitsAfter(),
-                request.stripe(),
-                request.stripes(),
-                request.padding()));
-  }
-
+  /** It is asked again as soon as another upstream is preferred, since the first may be frozen. */
   @Override
   public CompletableFuture<Long> lastSaved() {
-    return CompletableFuture.supplyAsync(
-        () -> ask(greeted, "/saved", FeedRoutes.LastSaved.class).exposureId(), threads);
+    CompletableFuture<Long> asked =
+        CompletableFuture.supplyAsync(
+            () -> ask(preferred, "/saved", FeedRoutes.LastSaved.class).exposureId(), threads);
+    return CompletableFuture.anyOf(asked, preferredChanged)
+        .thenCompose(_ -> asked.isDone() ? asked : lastSaved());
   }
 
   /** From the first upstream that answers. It blocks, and is for a mirror that has not started. */
   public Optional<HistoryDigest> digestAsOf(long exposureId) {
-    for (int left = given.size() + learnt.size() - 1; ; left--, failOver()) {
+    Unavailable failure = new Unavailable("there is no upstream to ask");
+    for (String url : urls()) {
       try {
-        return ask(present(), "/digest/" + exposureId, FeedRoutes.DigestAsOf.class).digest();
+        return ask(
+                Optional.of(URI.create(url)), "/digest/" + exposureId, FeedRoutes.DigestAsOf.class)
+            .digest();
       } catch (Unavailable e) {
-        if (left <= 0) {
-          throw e;
-        }
+        failure = e;
       }
     }
+    throw failure;
   }
 
   @Override
@@ -188,13 +172,14 @@ public final class HttpUpstream implements Upstream {
    */
   private byte[] page(String target, boolean isPatient) {
     for (int refusals = 0; ; LockSupport.parkNanos(PAUSE.toNanos())) {
-      Optional<URI> from = greeted;
+      Optional<URI> from = preferred;
       try (InputStream in = get(from, FeedRoutes.pageTarget(target), PAGE_LIMIT).getInputStream()) {
         return in.readAllBytes();
       } catch (IOException e) {
         if (!isPatient
-            || (from.isPresent() && from.equals(greeted) && ++refusals == PAGE_REFUSALS)) {
-          throw new Unavailable(this + " gives no page: " + e.getMessage());
+            || (from.isPresent() && from.equals(preferred) && ++refusals == PAGE_REFUSALS)) {
+          throw new Unavailable(
+              from.map(URI::toString).orElse("the upstream") + " gives no page: " + e.getMessage());
         }
       }
     }
@@ -216,7 +201,7 @@ public final class HttpUpstream implements Upstream {
             from.orElseThrow(() -> new IOException("none is connected")), FeedRoutes.PATH + target);
     HttpURLConnection http = (HttpURLConnection) url.toURL().openConnection();
     if (http instanceof HttpsURLConnection secure) {
-      secure.setSSLSocketFactory(tls);
+      secure.setSSLSocketFactory(sockets);
     }
     http.setInstanceFollowRedirects(false);
     http.setConnectTimeout((int) Timeouts.ANSWER.toMillis());
@@ -239,79 +224,5 @@ public final class HttpUpstream implements Upstream {
 
   private static ThreadFactory threads() {
     return Thread.ofPlatform().name("upstream-", 0).daemon().factory();
-  }
-
-  @Override
-  public String toString() {
-    return present().map(URI::toString).orElse("no --url");
-  }
-
-  private final class HttpStripe implements FeedConnection {
-    private final ExecutorService thread = Executors.newSingleThreadExecutor(threads());
-    private final Optional<URI> from;
-    private final String query;
-    private @Nullable HttpURLConnection http;
-    private volatile @Nullable DataInputStream in;
-
-    HttpStripe(Optional<URI> from, String query) {
-      this.from = from;
-      this.query = query;
-    }
-
-    @Override
-    public CompletableFuture<FeedMessage> next() {
-      if (thread.isShutdown()) {
-        return Futures.unavailable("the connection is closed");
-      }
-      CompletableFuture<FeedMessage> message = CompletableFuture.supplyAsync(this::read, thread);
-      watch(message, System.nanoTime());
-      return message;
-    }
-
-    /** Fails the message once none of the connections has brought a byte for too long. */
-    private void watch(CompletableFuture<FeedMessage> message, long askedNanos) {
-      if (message.isDone()) {
-        return;
-      }
-      long now = System.nanoTime();
-      Duration limit = in == null ? Timeouts.ANSWER : SILENCE;
-      if (Math.min(now - askedNanos, now - heardNanos) > limit.toNanos()) {
-        message.completeExceptionally(new Unavailable("it is silent"));
-      } else {
-        CompletableFuture.delayedExecutor(Timeouts.BEAT.toNanos(), TimeUnit.NANOSECONDS, threads)
-            .execute(() -> watch(message, askedNanos));
-      }
-    }
-
-    private FeedMessage read() {
-      try {
-        if (in == null) {
-          http = get(from, query, Timeouts.SLOW);
-          heardNanos = System.nanoTime();
-          in = new DataInputStream(new BufferedInputStream(heard(http), BUFFER_BYTES));
-        }
-        return FeedFrames.read(in);
-      } catch (IOException e) {
-        throw new Unavailable(Objects.requireNonNullElse(e.getMessage(), "the feed was cut"));
-      }
-    }
-
-    private InputStream heard(HttpURLConnection connection) throws IOException {
-      return new FilterInputStream(connection.getInputStream()) {
-        @Override
-        public int read(byte[] into, int offset, int length) throws IOException {
-          int count = super.read(into, offset, length);
-          heardNanos = System.nanoTime();
-          return count;
-        }
-      };
-    }
-
-    /** A read that is under way ends first, within a heartbeat or at its time limit. */
-    @Override
-    public void close() {
-      thread.execute(() -> Optional.ofNullable(http).ifPresent(HttpURLConnection::disconnect));
-      thread.shutdown();
-    }
   }
 }

@@ -1,0 +1,55 @@
+package skytile.publish.feed;
+
+import java.util.List;
+import java.util.Optional;
+import skytile.cluster.Charter;
+import skytile.exposure.DecidedExposure;
+import skytile.save.access.QuorumContact;
+import skytile.sky.Pointing;
+import skytile.wire.Tag;
+
+/**
+ * The answer to a mirror's long poll. It alone says what was decided, and is never cached.
+ *
+ * @param addresses the HOST:PORT of each node of a cluster; none for a mirror
+ * @param word its age is as of this answer
+ * @param heldMillis how long the poll was held. The mirror adds the rest of the round trip to the
+ *     word's age, so a word that waited in a buffer is never taken for a new one
+ * @param last the last exposure that the sender knows to be decided
+ * @param decided the next exposures past the one that the poll named
+ * @param pointings of the last few seconds, so a mirror may hear one several times
+ * @param connections how many data connections a mirror may keep to this sender
+ */
+public record FeedNews(
+    Charter charter,
+    List<String> addresses,
+    Optional<QuorumContact> word,
+    long heldMillis,
+    long last,
+    List<DecidedExposure> decided,
+    Waits waits,
+    List<Pointing> pointings,
+    int connections) {
+  /** The most that {@link #connections} can be. */
+  public static final int MAX_CONNECTIONS = 32;
+
+  /**
+   * Asks for news.
+   *
+   * @param held the last exposure that the mirror holds, for the operator to see
+   * @param after the last exposure that it has heard of
+   * @param waitsAfter it wants the waits of the exposures past this one
+   * @param atOnce whether to answer now, and not after a second or at the next decision
+   */
+  public record Poll(long held, long after, long waitsAfter, boolean atOnce) {}
+
+  /** The waits that are known of the exposures up to an id. The others will never have one. */
+  @Tag("FeedWaits")
+  public record Waits(List<Wait> known, long through) {
+    static final Waits NONE = new Waits(List.of(), 0);
+  }
+
+  /** One exposure's time from acknowledgment to publication. */
+  @Tag("FeedWait")
+  public record Wait(long exposureId, double seconds) {}
+}

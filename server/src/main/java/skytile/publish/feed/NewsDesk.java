@@ -1,0 +1,116 @@
+package skytile.publish.feed;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.NetUtil;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import skytile.cluster.ClusterMap;
+import skytile.exposure.DecidedExposure;
+import skytile.exposure.ExposureRecord;
+import skytile.save.access.DecidedExposures;
+import skytile.save.access.LedgerClient;
+import skytile.sky.Pointing;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/** Answers mirrors' polls for {@link FeedNews}. The control thread owns this. */
+final class NewsDesk {
+  private record Announced(Pointing pointing, long atNanos) {}
+
+  /** Several polls long. A pointing is a hint, so a mirror that misses one does without it. */
+  private static final Duration POINTING_LASTS = Duration.ofSeconds(3);
+
+  private static final int MAX_POINTINGS = 3;
+
+  /** All mirrors that ask within this time share one read of the waits. */
+  private static final Duration WAITS_LAST = Duration.ofSeconds(1);
+
+  /** An exposure that has no wait by the time that this many follow it will never have one. */
+  private static final int WAITS_AWAITED = 64;
+
+  private final Scheduler loop;
+  private final LedgerClient ledger;
+  private final Deque<Announced> pointings = new ArrayDeque<>();
+  private final Map<Long, CompletableFuture<FeedNews.Waits>> waits = new HashMap<>();
+
+  NewsDesk(Scheduler loop, LedgerClient ledger) {
+    this.loop = loop;
+    this.ledger = ledger;
+  }
+
+  /** It ends no poll, so that one is waiting here when the exposure's decision comes. */
+  void announce(Pointing pointing) {
+    pointings.add(new Announced(pointing, loop.nanoTime()));
+    if (pointings.size() > MAX_POINTINGS) {
+      pointings.removeFirst();
+    }
+  }
+
+  CompletableFuture<FeedNews> answer(FeedNews.Poll poll, int connections) {
+    if (ledger.map().isEmpty()) {
+      return Futures.unavailable("the survey is not known here yet");
+    }
+    long askedNanos = loop.nanoTime();
+    CompletableFuture<FeedNews.Waits> later = waitsAfter(poll.waitsAfter());
+    CompletableFuture<List<DecidedExposure>> next =
+        poll.atOnce() ? completedFuture(List.of()) : ledger.awaitDecided(poll.after() + 1);
+    return next.thenApplyAsync(
+        decided -> {
+          ClusterMap map = ledger.map().orElseThrow();
+          pointings.removeIf(it -> loop.hasPassed(POINTING_LASTS, it.atNanos()));
+          long heldMillis = NANOSECONDS.toMillis(loop.nanoTime() - askedNanos);
+          return new FeedNews(
+              map.charter(),
+              map.members().stream()
+                  .filter(member -> !member.host().isEmpty())
+                  .map(member -> NetUtil.toSocketAddressString(member.host(), member.port()))
+                  .toList(),
+              ledger.lastWord(),
+              heldMillis,
+              ledger.decided().last(),
+              decided,
+              later.getNow(FeedNews.Waits.NONE), // a decision never waits for them
+              pointings.stream().map(Announced::pointing).toList(),
+              connections);
+        },
+        loop);
+  }
+
+  private CompletableFuture<FeedNews.Waits> waitsAfter(long after) {
+    if (after >= ledger.decided().last()) {
+      return completedFuture(FeedNews.Waits.NONE);
+    }
+    return waits.computeIfAbsent(
+        after,
+        _ -> {
+          CompletableFuture<FeedNews.Waits> read =
+              ledger
+                  .exposures(after + 1, 0, DecidedExposures.PAGE)
+                  .thenApply(NewsDesk::waitsOf)
+                  .exceptionally(_ -> FeedNews.Waits.NONE);
+          Futures.whenDone(read, () -> loop.schedule(WAITS_LAST, () -> waits.remove(after)));
+          return read;
+        });
+  }
+
+  private static FeedNews.Waits waitsOf(List<ExposureRecord> rows) {
+    List<FeedNews.Wait> known = new ArrayList<>();
+    long through = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      ExposureRecord row = rows.get(i);
+      row.waitSeconds().ifPresent(seconds -> known.add(new FeedNews.Wait(row.id(), seconds)));
+      if (row.waitSeconds().isPresent() || i < rows.size() - WAITS_AWAITED) {
+        through = row.id();
+      }
+    }
+    return new FeedNews.Waits(known, through);
+  }
+}
