@@ -79,6 +79,15 @@ public final class DetectionCodec {
     return offset + Long.BYTES - (unused >> 3);
   }
 
+  /** The length of the record that has this id and these flags. */
+  public static int length(long id, int flags) {
+    return varintBytes(id) + 33 + varintBytes(flags);
+  }
+
+  private static int varintBytes(long value) {
+    return (70 - Long.numberOfLeadingZeros((value << 1 ^ value >> 63) | 1)) / 7;
+  }
+
   public static int count(byte[] records, int from, int to) {
     int count = 0;
     for (Reader reader = new Reader(records, from, to); reader.next(); ) {

@@ -1,9 +1,50 @@
 package skytile.exposure;
 
 /**
- * One shard's share of one decided exposure, by rising object id and then key.
+ * One shard's share of one decided exposure, as columns that nobody changes. Its rows are those of
+ * its visit: by rising object id and then key.
  *
- * @param records the detections' Avro records, end to end
- * @param ends for each detection, the offset in {@code records} at which it ends
+ * @param confidences as in {@link Decision#confidences}, with zeros for recipe 1
+ * @param chipShifts for each of its chips that has a {@linkplain Decision#shift shift}: the chip,
+ *     and then x, y and z
  */
-public record Slice(Visit visit, byte[] records, int[] ends, Matches matches) {}
+public record Slice(
+    Visit visit,
+    double mjd,
+    Band band,
+    double[] ra,
+    double[] dec,
+    float[] flux,
+    float[] fluxErr,
+    int[] flags,
+    byte[] confidences,
+    int[] chipShifts) {
+
+  public int size() {
+    return visit.size();
+  }
+
+  public long detectionId(int row) {
+    return Ids.alertId(visit.exposureId(), visit.keys()[row]);
+  }
+
+  /** The length of a row's Avro record. */
+  public int recordBytes(int row) {
+    return DetectionCodec.length(detectionId(row), flags[row]);
+  }
+
+  /** Writes a row's Avro record at the offset, and returns the offset after it. */
+  public int writeRecord(int row, byte[] out, int offset) {
+    return DetectionCodec.write(
+        detectionId(row),
+        mjd,
+        band.code(),
+        ra[row],
+        dec[row],
+        Float.floatToIntBits(flux[row]),
+        Float.floatToIntBits(fluxErr[row]),
+        flags[row],
+        out,
+        offset);
+  }
+}

@@ -1,21 +1,17 @@
 package skytile.save.access;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import skytile.association.AnchorPlane;
 import skytile.cluster.Charter;
 import skytile.exposure.Decision;
-import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
-import skytile.exposure.Matches;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
-import skytile.sky.Healpix;
 import skytile.sky.RadixSort;
-import skytile.sky.Vector;
 
 /** Cuts a decided exposure into its shards' slices. */
 public final class Slicer {
@@ -61,53 +57,49 @@ public final class Slicer {
     return rows;
   }
 
-  /** Each column is first gathered by rising row, so that all the shuffling stays in the cache. */
   private static Slice slice(Exposure exposure, Decision decision, int[] rows) {
     int size = rows.length;
-    Exposure own = Exposure.blank(exposure.id(), exposure.mjd(), exposure.band(), size);
     long[] ownIds = new long[size];
-    for (int i = 0; i < size; i++) {
-      int row = rows[i];
-      ownIds[i] = decision.objectIds()[row];
-      own.keys()[i] = exposure.keys()[row];
-      own.ra()[i] = exposure.ra()[row];
-      own.dec()[i] = exposure.dec()[row];
-      own.flux()[i] = exposure.flux()[row];
-      own.fluxErr()[i] = exposure.fluxErr()[row];
-      own.flags()[i] = exposure.flags()[row];
-    }
+    Arrays.setAll(ownIds, i -> decision.objectIds()[rows[i]]);
     int[] order = RadixSort.order(ownIds);
-    Visit visit = new Visit(exposure.id(), new long[size], new int[size]);
-    int[] ends = new int[size];
-    byte[] records = new byte[size * DetectionCodec.MAX_BYTES];
-    byte[] confidences = new byte[size];
-    int end = 0;
+    Slice slice =
+        new Slice(
+            new Visit(exposure.id(), new long[size], new int[size]),
+            exposure.mjd(),
+            exposure.band(),
+            new double[size],
+            new double[size],
+            new float[size],
+            new float[size],
+            new int[size],
+            new byte[size],
+            chipShifts(exposure, decision, rows));
     for (int i = 0; i < size; i++) {
-      visit.objectIds()[i] = ownIds[order[i]];
-      visit.keys()[i] = own.keys()[order[i]];
-      end = DetectionCodec.write(own, order[i], records, end);
-      ends[i] = end;
+      int row = rows[order[i]];
+      slice.visit().objectIds()[i] = ownIds[order[i]];
+      slice.visit().keys()[i] = exposure.keys()[row];
+      slice.ra()[i] = exposure.ra()[row];
+      slice.dec()[i] = exposure.dec()[row];
+      slice.flux()[i] = exposure.flux()[row];
+      slice.fluxErr()[i] = exposure.fluxErr()[row];
+      slice.flags()[i] = exposure.flags()[row];
+      slice.confidences()[i] = decision.confidences().length == 0 ? 0 : decision.confidences()[row];
     }
-    for (int i = 0; i < size && decision.confidences().length > 0; i++) {
-      confidences[i] = decision.confidences()[rows[order[i]]];
-    }
-    return new Slice(
-        visit,
-        Arrays.copyOf(records, end),
-        ends,
-        new Matches(confidences, shifts(decision, visit)));
+    return slice;
   }
 
-  private static int[] shifts(Decision decision, Visit visit) {
-    int[] shifts = new int[decision.shifts().length == 0 ? 0 : 2 * visit.size()];
-    for (int i = 0; i < shifts.length / 2; i++) {
-      Vector shift = decision.shift(Ids.chipOf(visit.keys()[i]));
-      if (shift.dot(shift) > 0) {
-        AnchorPlane plane = AnchorPlane.at(Healpix.centreVector(visit.objectIds()[i]));
-        shifts[2 * i] = Math.toIntExact(AnchorPlane.along(plane.east(), shift));
-        shifts[2 * i + 1] = Math.toIntExact(AnchorPlane.along(plane.north(), shift));
+  /** The rows rise, and so do their chips. */
+  private static int[] chipShifts(Exposure exposure, Decision decision, int[] rows) {
+    IntArrayList listed = new IntArrayList();
+    int last = -1;
+    for (int row : rows) {
+      int chip = Ids.chipOf(exposure.keys()[row]);
+      if (chip != last && 3 * chip < decision.shifts().length) {
+        listed.add(chip);
+        listed.addElements(listed.size(), decision.shifts(), 3 * chip, 3);
       }
+      last = chip;
     }
-    return shifts;
+    return listed.toIntArray();
   }
 }

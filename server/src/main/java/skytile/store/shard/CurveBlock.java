@@ -8,6 +8,7 @@ import java.util.List;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
 import skytile.exposure.Matches;
+import skytile.exposure.Slice;
 import skytile.store.shard.PackedInput.InputBlock;
 import skytile.wire.BitPacking;
 
@@ -90,19 +91,48 @@ final class CurveBlock {
   }
 
   void add(DetectionCodec.Reader record, int time, Matches matches, int row) {
+    add(
+        time,
+        Ids.keyOf(record.id()),
+        record.ra(),
+        record.dec(),
+        Float.floatToRawIntBits(record.flux()),
+        Float.floatToRawIntBits(record.fluxErr()),
+        record.flags());
+    match(matches.confidences()[row], matches.eastShift(row), matches.northShift(row));
+  }
+
+  void add(HeldSlice held, int time, int row) {
+    Slice slice = held.slice;
+    add(
+        time,
+        slice.visit().keys()[row],
+        slice.ra()[row],
+        slice.dec()[row],
+        Float.floatToIntBits(slice.flux()[row]),
+        Float.floatToIntBits(slice.fluxErr()[row]),
+        slice.flags()[row]);
+    int[] shifts = held.places().shifts();
+    match(slice.confidences()[row], shifts[2 * row], shifts[2 * row + 1]);
+  }
+
+  private void add(int time, int key, double ra, double dec, int flux, int fluxErr, int flags) {
     makeRoom(size + 1);
-    int key = Ids.keyOf(record.id());
     columns[TIME][size] = time;
     columns[CHIP][size] = Ids.chipOf(key);
     columns[SOURCE][size] = Ids.sourceOf(key);
-    columns[RA][size] = Double.doubleToRawLongBits(record.ra());
-    columns[DEC][size] = Double.doubleToRawLongBits(record.dec());
-    columns[FLUX][size] = Integer.toUnsignedLong(Float.floatToRawIntBits(record.flux()));
-    columns[FLUX_ERR][size] = Integer.toUnsignedLong(Float.floatToRawIntBits(record.fluxErr()));
-    columns[FLAGS][size] = Integer.toUnsignedLong(record.flags());
-    columns[CONFIDENCE][size] = matches.confidence(row);
-    columns[EAST][size] = Integer.toUnsignedLong(matches.eastShift(row));
-    columns[NORTH][size++] = Integer.toUnsignedLong(matches.northShift(row));
+    columns[RA][size] = Double.doubleToRawLongBits(ra);
+    columns[DEC][size] = Double.doubleToRawLongBits(dec);
+    columns[FLUX][size] = Integer.toUnsignedLong(flux);
+    columns[FLUX_ERR][size] = Integer.toUnsignedLong(fluxErr);
+    columns[FLAGS][size] = Integer.toUnsignedLong(flags);
+  }
+
+  /** Ends the row. */
+  private void match(byte confidence, int eastShift, int northShift) {
+    columns[CONFIDENCE][size] = Byte.toUnsignedLong(confidence);
+    columns[EAST][size] = Integer.toUnsignedLong(eastShift);
+    columns[NORTH][size++] = Integer.toUnsignedLong(northShift);
   }
 
   private void makeRoom(int detections) {

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import skytile.exposure.DetectionCodec;
-import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Matches;
 
@@ -57,27 +56,13 @@ final class CurveBuffer {
     end += stop - start;
   }
 
-  /** Adds a curve from a region. Its records are parsed only if the window cuts that region. */
-  void addCurve(LightCurves curves, int object, Region region) {
-    int row = rows;
-    int source = curves.firstRow(object);
-    int from = curves.start(object);
-    int to = curves.ends()[object];
-    if (Ids.exposureOf(afterId) <= region.after() && Ids.lastOf(region.through()) <= throughId) {
-      System.arraycopy(curves.bytes(), from, bytes, end, to - from);
-      end += to - from;
-      rows += curves.rowEnds()[object] - source;
-    } else {
-      addRecords(curves.bytes(), from, to);
-      DetectionCodec.Reader early = curves.reader(object);
-      while (early.next() && early.id() <= afterId) {
-        source++;
-      }
-    }
-    Matches matches = curves.matches();
-    for (; row < rows; row++, source++) {
-      confidences[row] = matches.confidences()[source];
-      setShift(row, matches.eastShift(source), matches.northShift(source));
+  void addRow(HeldSlice held, int row) {
+    long id = held.slice.detectionId(row);
+    if (id > afterId && id <= throughId) {
+      end = held.slice.writeRecord(row, bytes, end);
+      confidences[rows] = held.slice.confidences()[row];
+      int[] own = held.places().shifts();
+      setShift(rows++, own[2 * row], own[2 * row + 1]);
     }
   }
 

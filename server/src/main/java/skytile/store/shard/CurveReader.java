@@ -40,7 +40,7 @@ final class CurveReader {
   CurveReader(List<? extends Layer> layers, Region region, SeekHints wanted, long maxBytes) {
     // A stream makes a reader for every tile, and pipelines here were a twentieth of its cost.
     List<Layer> some = new ArrayList<>(layers);
-    some.removeIf(it -> !it.region().overlaps(region));
+    some.removeIf(it -> !it.meets(region));
     regions = new Region[some.size()];
     cursors = new Layer.Cursor[some.size()];
     for (int layer = 0; layer < cursors.length; layer++) {

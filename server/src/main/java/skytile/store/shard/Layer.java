@@ -15,6 +15,18 @@ sealed interface Layer permits MemoryLayer, Run {
 
   Region region();
 
+  /** False only if it has no object from the one id up to, but not including, the other. */
+  default boolean mayHold(long fromKey, long toKey) {
+    return true;
+  }
+
+  /** Whether a read of this region's light curves must look here. */
+  default boolean meets(Region wanted) {
+    return region().overlaps(wanted) && mayHold(wanted.fromKey(), wanted.toKey());
+  }
+
+  MergeInput mergeInput();
+
   /** A cursor over the objects that have a piece here. */
   Cursor objects(SeekHints wanted);
 

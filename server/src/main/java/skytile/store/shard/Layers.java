@@ -45,7 +45,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
       return List.of();
     }
     Region asked = new Region(ranges[0], ranges[ranges.length - 1], 0, through);
-    return layers.stream().filter(layer -> layer.region().overlaps(asked)).toList();
+    return layers.stream().filter(layer -> layer.meets(asked)).toList();
   }
 
   /** Stops the cursor at each of a layer's objects in the ranges, for as long as it is asked to. */

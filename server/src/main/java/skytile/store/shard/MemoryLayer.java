@@ -1,99 +1,109 @@
 package skytile.store.shard;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
+import skytile.exposure.Curve;
 import skytile.exposure.Ids;
-import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
 import skytile.world.Bisection;
 import skytile.world.Invariants;
 
-/** Appended slices that are still in memory. */
+/**
+ * Appended slices that are still in memory, and an index of their rows by object. A slice's columns
+ * are never copied, and a single slice is its own index.
+ */
 final class MemoryLayer implements Layer {
-  /** Larger batches are left alone, so that an append never copies much. */
-  private static final long MAX_JOINED_BYTES = 1 << 20;
+  /** Larger layers are not joined, so that an append never does much. */
+  private static final int MAX_JOINED_ROWS = 2048;
 
-  private static final int BYTES_PER_DETECTION = 53;
-  private static final int BYTES_PER_VISIT = 96;
+  /** Its columns and its {@link HeldSlice.Places}. */
+  private static final int BYTES_A_DETECTION = 65;
 
-  private final LightCurves curves;
-  private final List<Visit> visits;
-  private final long memoryBytes;
+  private static final int BYTES_AN_INDEX_ENTRY = 16;
+  private static final int BYTES_A_SLICE = 400;
+
+  private final List<HeldSlice> slices;
   private final Region region;
 
-  /** Worked out at their first use, so that a large slice's own alerts do not wait for them. */
-  private volatile KnownObjects sums = KnownObjects.NONE;
+  /** Each entry's object, never falling. An object's entries are by rising detection id. */
+  private final long[] ids;
 
-  private MemoryLayer(LightCurves curves, List<Visit> visits, long memoryBytes) {
-    this.curves = curves;
-    this.visits = visits;
-    this.memoryBytes = memoryBytes;
-    region = Region.ofExposures(visits.getFirst().exposureId() - 1, visits.getLast().exposureId());
+  /** Each entry's place in {@link #slices} and its row there, in the high and the low half. */
+  private final long[] rows;
+
+  private MemoryLayer(List<HeldSlice> slices, long[] ids, long[] rows) {
+    this.slices = slices;
+    this.ids = ids;
+    this.rows = rows;
+    region = Region.ofExposures(visit(0).exposureId() - 1, visit(slices.size() - 1).exposureId());
   }
 
-  /** Shares the slice's records, which are already in the order of light curves. */
   static MemoryLayer of(Slice slice) {
-    Visit visit = slice.visit();
-    long[] ids = new long[visit.size()];
-    int[] ends = new int[visit.size()];
-    int[] rowEnds = new int[visit.size()];
-    int objects = 0;
-    for (int row = 0; row < visit.size(); row++) {
-      long id = visit.objectIds()[row];
-      if (objects == 0 || id != ids[objects - 1]) {
-        Invariants.check(id > (objects == 0 ? -1 : ids[objects - 1]), "a slice's objects rise");
-        ids[objects++] = id;
-      }
-      ends[objects - 1] = slice.ends()[row];
-      rowEnds[objects - 1] = row + 1;
+    long[] ids = slice.visit().objectIds();
+    for (int row = 0; row < ids.length; row++) {
+      Invariants.check(ids[row] >= (row == 0 ? 0 : ids[row - 1]), "a slice's objects rise");
     }
-    return new MemoryLayer(
-        new LightCurves(
-            Arrays.copyOf(ids, objects),
-            slice.records(),
-            Arrays.copyOf(ends, objects),
-            Arrays.copyOf(rowEnds, objects),
-            slice.matches()),
-        List.of(visit),
-        slice.records().length
-            + (long) Integer.BYTES * slice.matches().shifts().length
-            + (long) BYTES_PER_DETECTION * visit.size()
-            + BYTES_PER_VISIT);
+    return new MemoryLayer(List.of(new HeldSlice(slice)), ids, new long[0]);
   }
 
   private MemoryLayer join(MemoryLayer later) {
-    KnownObjects both = sums().plus(later.sums());
-    MemoryLayer joined =
-        new MemoryLayer(
-            new Layers(List.of(this, later)).lightCurves(both.ids(), Long.MAX_VALUE),
-            Stream.concat(visits.stream(), later.visits.stream()).toList(),
-            memoryBytes + later.memoryBytes);
-    joined.sums = both;
-    return joined;
+    long[] allIds = new long[ids.length + later.ids.length];
+    long[] allRows = new long[allIds.length];
+    long past = (long) slices.size() << Integer.SIZE;
+    for (int at = 0, own = 0, other = 0; at < allIds.length; at++) {
+      if (other == later.ids.length || (own < ids.length && ids[own] <= later.ids[other])) {
+        allIds[at] = ids[own];
+        allRows[at] = place(own++);
+      } else {
+        allIds[at] = later.ids[other];
+        allRows[at] = past + later.place(other++);
+      }
+    }
+    return new MemoryLayer(
+        Stream.concat(slices.stream(), later.slices.stream()).toList(), allIds, allRows);
   }
 
   /**
-   * Adds a batch to a list, joining neighbours of like size as a binary counter carries, so that
-   * thousands of tiny slices make a few layers. The first {@code fixed} batches are left alone.
+   * Adds a layer to a list, joining neighbours of like size as a binary counter carries, so that
+   * thousands of tiny slices make a few layers. Those up to the exposure {@code fixedThrough} are
+   * left alone.
    */
-  static void push(List<MemoryLayer> batches, int fixed, MemoryLayer batch) {
-    MemoryLayer top = batch;
-    while (batches.size() > fixed
-        && batches.getLast().memoryBytes <= 2 * top.memoryBytes
-        && batches.getLast().memoryBytes + top.memoryBytes <= MAX_JOINED_BYTES) {
-      top = batches.removeLast().join(top);
+  static void push(List<MemoryLayer> layers, long fixedThrough, MemoryLayer layer) {
+    MemoryLayer top = layer;
+    while (!layers.isEmpty()
+        && layers.getLast().region.through() > fixedThrough
+        && layers.getLast().ids.length <= 2 * top.ids.length
+        && layers.getLast().ids.length + top.ids.length <= MAX_JOINED_ROWS) {
+      top = layers.removeLast().join(top);
     }
-    batches.add(top);
+    layers.add(top);
+  }
+
+  private long place(int entry) {
+    return rows.length == 0 ? entry : rows[entry];
+  }
+
+  private HeldSlice held(int entry) {
+    return slices.get((int) (place(entry) >>> Integer.SIZE));
+  }
+
+  private int row(int entry) {
+    return (int) place(entry);
+  }
+
+  private Visit visit(int slice) {
+    return slices.get(slice).slice.visit();
   }
 
   /** About what it holds of the heap. */
   long memoryBytes() {
-    return memoryBytes;
+    return (long) BYTES_A_DETECTION * ids.length
+        + (long) BYTES_AN_INDEX_ENTRY * rows.length
+        + (long) BYTES_A_SLICE * slices.size();
   }
 
   @Override
@@ -101,21 +111,46 @@ final class MemoryLayer implements Layer {
     return region;
   }
 
-  LightCurves curves() {
-    return curves;
+  @Override
+  public boolean mayHold(long fromKey, long toKey) {
+    int first = ceiling(fromKey, 0);
+    return first < ids.length && ids[first] < toKey;
   }
 
   KnownObjects sumsIn(SearchArea area) {
-    int[] places = area.find(curves.objectIds());
-    return places.length == 0 ? KnownObjects.NONE : sums().at(places);
+    RunningSums sums = new RunningSums();
+    for (int entry : area.find(ids)) {
+      long[] offsets = held(entry).places().offsets();
+      sums.add(ids[entry], 1, offsets[2 * row(entry)], offsets[2 * row(entry) + 1]);
+    }
+    return sums.finish();
   }
 
-  /** Two threads may both work them out, and get the same. */
-  KnownObjects sums() {
-    if (sums.size() == 0) {
-      sums = OffsetSums.of(curves);
+  /** The first entry from the given one on whose object is at or past this one. It gallops. */
+  private int ceiling(long key, int from) {
+    int low = from;
+    int high = from;
+    for (int step = 1; high < ids.length && ids[high] < key; step *= 2) {
+      low = high + 1;
+      high = Math.min(ids.length, high + step);
     }
-    return sums;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (ids[middle] < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private int endOfObject(int first) {
+    int end = first + 1;
+    while (end < ids.length && ids[end] == ids[first]) {
+      end++;
+    }
+    return end;
   }
 
   @Override
@@ -125,27 +160,22 @@ final class MemoryLayer implements Layer {
 
       @Override
       public boolean seek(long key) {
-        long[] ids = curves.objectIds();
-        int step = 1;
-        while (at + step < ids.length && ids[at + step] < key) {
-          at += step;
-          step *= 2;
-        }
-        if (at < ids.length && ids[at] < key) {
-          int found = Arrays.binarySearch(ids, at + 1, Math.min(ids.length, at + step), key);
-          at = found < 0 ? ~found : found;
-        }
+        at = ceiling(key, at);
         return at < ids.length;
       }
 
       @Override
       public long key() {
-        return curves.objectIds()[at];
+        return ids[at];
       }
 
       @Override
       public int recordBytes() {
-        return curves.ends()[at] - curves.start(at);
+        int bytes = 0;
+        for (int entry = at, end = endOfObject(at); entry < end; entry++) {
+          bytes += held(entry).slice.recordBytes(row(entry));
+        }
+        return bytes;
       }
 
       @Override
@@ -155,19 +185,73 @@ final class MemoryLayer implements Layer {
 
       @Override
       public Piece piece() {
-        return new MemoryPiece(curves, at, region);
+        return new Entries(at);
       }
     };
   }
 
+  /** One object's entries. */
+  private final class Entries implements Piece {
+    private final int first;
+
+    Entries(int first) {
+      this.first = first;
+    }
+
+    @Override
+    public void appendTo(CurveBuffer buffer) {
+      for (int entry = first, end = endOfObject(first); entry < end; entry++) {
+        buffer.addRow(held(entry), row(entry));
+      }
+    }
+
+    @Override
+    public void appendTo(Curve curve, BlockDecoder decoder) {
+      boolean goesOn = true;
+      for (int entry = first, end = endOfObject(first); goesOn && entry < end; entry++) {
+        Slice slice = held(entry).slice;
+        curve.reserve(1, slice.recordBytes(row(entry)));
+        slice.writeRecord(row(entry), curve.records, curve.recordsEnd);
+        goesOn = curve.addWritten(slice.confidences()[row(entry)]);
+      }
+    }
+  }
+
   @Override
   public boolean visits(long first, long last, Predicate<Visit> taker) {
-    int at = Bisection.first(visits.size(), visit -> visits.get(visit).exposureId() >= first);
-    for (; at < visits.size() && visits.get(at).exposureId() <= last; at++) {
-      if (!taker.test(visits.get(at))) {
+    int at = Bisection.first(slices.size(), slice -> visit(slice).exposureId() >= first);
+    for (; at < slices.size() && visit(at).exposureId() <= last; at++) {
+      if (!taker.test(visit(at))) {
         return false;
       }
     }
     return true;
+  }
+
+  @Override
+  public MergeInput mergeInput() {
+    return new MergeInput() {
+      // The entries come first, and then the visits.
+      private int next;
+
+      @Override
+      public long key() {
+        int slice = next - ids.length;
+        return slice < 0
+            ? ids[next]
+            : slice < slices.size() ? Region.VISITS + visit(slice).exposureId() : Region.END;
+      }
+
+      @Override
+      public void copyTo(RunWriter writer) {
+        if (next < ids.length) {
+          writer.addRow(held(next), row(next));
+        } else {
+          Visit visit = visit(next - ids.length);
+          writer.addVisit(visit.exposureId(), VisitCodec.encode(visit));
+        }
+        next++;
+      }
+    };
   }
 }

@@ -16,7 +16,7 @@ interface MergeInput {
   void copyTo(RunWriter writer);
 
   /** Lets go of what it has read ahead, since many merges can wait for their turns at once. */
-  void pause();
+  default void pause() {}
 
   /** An input for each level, oldest first. A level's runs are opened one after another. */
   static List<MergeInput> of(List<? extends Layer> layers) {
@@ -38,18 +38,14 @@ interface MergeInput {
 
     private Level(Deque<Layer> layers) {
       later = layers;
-      current = open(later.remove());
-    }
-
-    private static MergeInput open(Layer layer) {
-      return layer instanceof PackedRun run ? new PackedInput(run) : new RecordsInput(layer);
+      current = later.remove().mergeInput();
     }
 
     @Override
     public long key() {
       long key = current.key();
       while (key == Region.END && !later.isEmpty()) {
-        current = open(later.remove());
+        current = later.remove().mergeInput();
         key = current.key();
       }
       return key;

@@ -35,6 +35,11 @@ final class PackedRun extends Run {
     return new Blocks(index(wanted));
   }
 
+  @Override
+  public MergeInput mergeInput() {
+    return new PackedInput(this);
+  }
+
   int maskBytes() {
     return maskBytes;
   }

@@ -99,6 +99,11 @@ final class PlainRun extends Run {
   }
 
   @Override
+  public MergeInput mergeInput() {
+    return new PlainInput(this);
+  }
+
+  @Override
   public boolean visits(long first, long last, Predicate<Visit> taker) {
     TableCursor<Block> table = new TableCursor<>(file, visits, SeekHints.UNKNOWN, Block::new);
     for (long next = first; table.seek(next) && table.key() <= last; next = table.key() + 1) {

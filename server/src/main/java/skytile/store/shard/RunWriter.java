@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
+import skytile.exposure.Slice;
 import skytile.store.shard.Leaf.Field;
 import skytile.store.shard.PackedInput.InputBlock;
 import skytile.wire.Checksum;
@@ -56,16 +58,31 @@ final class RunWriter implements AutoCloseable {
     addSums(page.objectIds()[object], east, north);
     DetectionCodec.Reader record = page.reader(object);
     for (int row = page.firstRow(object); record.next(); row++) {
-      Invariants.check(record.id() > lastId, "a light curve's ids rise");
-      if (detections >= tuning.blockDetections()) {
-        endBlock(true);
-      }
-      unpackStored();
-      detections++;
-      lastId = record.id();
-      recordBytes += record.end() - record.start();
-      block.add(record, times.indexOf(record), page.matches(), row);
+      startRow(record.id(), record.end() - record.start());
+      int time = times.indexOf(Ids.exposureOf(record.id()), record.mjd(), record.bandCode());
+      block.add(record, time, page.matches(), row);
     }
+  }
+
+  /** The same for one row of a slice. */
+  void addRow(HeldSlice held, int row) {
+    Slice slice = held.slice;
+    long[] offsets = held.places().offsets();
+    addSums(slice.visit().objectIds()[row], offsets[2 * row], offsets[2 * row + 1]);
+    startRow(slice.detectionId(row), slice.recordBytes(row));
+    block.add(
+        held, times.indexOf(slice.visit().exposureId(), slice.mjd(), slice.band().code()), row);
+  }
+
+  private void startRow(long id, int itsRecordBytes) {
+    Invariants.check(id > lastId, "a light curve's ids rise");
+    if (detections >= tuning.blockDetections()) {
+      endBlock(true);
+    }
+    unpackStored();
+    detections++;
+    lastId = id;
+    recordBytes += itsRecordBytes;
   }
 
   /** The same for a stored block, which is joined to the one before if both fit in one. */

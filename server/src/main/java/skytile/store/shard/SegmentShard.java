@@ -35,7 +35,7 @@ final class SegmentShard implements ShardStore {
   // Guarded by this. The runs and the synced position also change only under manifestLock.
   private List<MemoryLayer> batches = new ArrayList<>();
   private List<Run> runs;
-  private int flushingBatches;
+  private long flushingThrough;
   private Lineage applied;
   private Lineage synced;
   private boolean hasWrittenManifest;
@@ -100,7 +100,7 @@ final class SegmentShard implements ShardStore {
         through.exposureId() >= last, "a shard's position covers its slices, and never goes back");
     // On a copy, so that running out of memory half-way changes nothing.
     List<MemoryLayer> next = new ArrayList<>(batches);
-    slices.forEach(slice -> MemoryLayer.push(next, flushingBatches, MemoryLayer.of(slice)));
+    slices.forEach(slice -> MemoryLayer.push(next, flushingThrough, MemoryLayer.of(slice)));
     batches = next;
     applied = through;
   }
@@ -115,7 +115,7 @@ final class SegmentShard implements ShardStore {
           return;
         }
         flushing = List.copyOf(batches);
-        flushingBatches = flushing.size();
+        flushingThrough = applied.exposureId();
         position = applied;
       }
       first.run();
@@ -230,7 +230,6 @@ final class SegmentShard implements ShardStore {
       applied = position.exposureId() > applied.exposureId() ? position : applied;
       hasWrittenManifest = true;
       batches.subList(0, flushed).clear();
-      flushingBatches = 0;
     }
     files.sweep(manifest);
   }

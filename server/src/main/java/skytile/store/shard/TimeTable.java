@@ -6,8 +6,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import skytile.exposure.DetectionCodec;
-import skytile.exposure.Ids;
 import skytile.world.Invariants;
 
 /**
@@ -44,12 +42,8 @@ final class TimeTable {
     return indices.size();
   }
 
-  /** The index of a record's exposure, which is added if it is new. */
-  int indexOf(DetectionCodec.Reader record) {
-    return indexOf(Ids.exposureOf(record.id()), record.mjd(), record.bandCode());
-  }
-
-  private int indexOf(long exposureId, double time, int bandCode) {
+  /** The index of an exposure, which is added if it is new. */
+  int indexOf(long exposureId, double time, int bandCode) {
     long mjd = Double.doubleToRawLongBits(time);
     int index = indices.get(exposureId);
     if (index < 0) {

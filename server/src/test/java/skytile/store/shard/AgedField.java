@@ -6,12 +6,9 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import skytile.cluster.Charter;
 import skytile.exposure.Band;
-import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
-import skytile.exposure.Matches;
 import skytile.exposure.Slice;
-import skytile.exposure.Visit;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 
@@ -76,9 +73,7 @@ final class AgedField {
     Exposure rows =
         Exposure.blank(exposure, 61_000 + exposure + random.nextDouble(), band, ids.length);
     byte[] confidences = new byte[ids.length];
-    byte[] records = new byte[DetectionCodec.MAX_BYTES * ids.length];
-    int[] ends = new int[ids.length];
-    for (int row = 0, end = 0; row < ids.length; row++) {
+    for (int row = 0; row < ids.length; row++) {
       Position anchor = Healpix.centreVector(ids[row]).position();
       rows.keys()[row] = Ids.key(random.nextInt(189), random.nextInt(2200));
       rows.ra()[row] = anchor.raDeg() + random.nextGaussian(0, 0.1 / 3600);
@@ -87,13 +82,7 @@ final class AgedField {
       rows.fluxErr()[row] = random.nextFloat(100, 300);
       rows.flags()[row] = random.nextInt(20) == 0 ? 1 << random.nextInt(4) : 0;
       confidences[row] = (byte) (random.nextInt(10) == 0 ? random.nextInt(128, 255) : 255);
-      end = DetectionCodec.write(rows, row, records, end);
-      ends[row] = end;
     }
-    return new Slice(
-        new Visit(exposure, ids, rows.keys()),
-        Arrays.copyOf(records, ids.length == 0 ? 0 : ends[ids.length - 1]),
-        ends,
-        new Matches(confidences, new int[0]));
+    return ModelShard.slice(rows, ids, confidences);
   }
 }

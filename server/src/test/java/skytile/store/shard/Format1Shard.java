@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.avro.io.BinaryData;
+import org.apache.commons.lang3.ArrayUtils;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
 import skytile.wire.Checksum;
@@ -35,12 +36,8 @@ final class Format1Shard {
   private static byte[] run(Slice slice) {
     SortedMap<Long, byte[]> curves = new TreeMap<>();
     Visit visit = slice.visit();
-    for (int row = 0, start = 0; row < visit.size(); row++) {
-      if (row + 1 == visit.size() || visit.objectIds()[row + 1] != visit.objectIds()[row]) {
-        curves.put(
-            visit.objectIds()[row], Arrays.copyOfRange(slice.records(), start, slice.ends()[row]));
-        start = slice.ends()[row];
-      }
+    for (int row = 0; row < visit.size(); row++) {
+      curves.merge(visit.objectIds()[row], ModelShard.record(slice, row), ArrayUtils::addAll);
     }
     SortedMap<Long, byte[]> visits = new TreeMap<>();
     visits.put(visit.exposureId(), visit(visit));

@@ -22,11 +22,10 @@ import skytile.coverage.UpperLimit;
 import skytile.exposure.Band;
 import skytile.exposure.CurveSource;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
-import skytile.exposure.Matches;
 import skytile.exposure.Slice;
-import skytile.exposure.Visit;
 import skytile.sky.Healpix;
 import skytile.world.SimulatedDisk;
 
@@ -189,34 +188,20 @@ class LongCurveTest {
    */
   private static Slice slice(long exposure, int day, int twins, SplittableRandom random) {
     int size = twins + 1;
-    int[] keys = new int[size];
-    int[] ends = new int[size];
-    byte[] records = new byte[size * DetectionCodec.MAX_BYTES];
     byte[] confidences = new byte[size];
     random.nextBytes(confidences);
-    int band = random.nextInt(Band.values().length);
-    for (int row = 0, end = 0; row < size; row++) {
-      keys[row] = row == twins ? size : row;
+    Band band = List.of(Band.values()).get(random.nextInt(Band.values().length));
+    Exposure rows = Exposure.blank(exposure, 61_000 + day, band, size);
+    for (int row = 0; row < size; row++) {
+      rows.keys()[row] = row == twins ? size : row;
       float flux = (float) (random.nextDouble(-900, 1000) + 400 * Math.max(0, day - 340));
-      end =
-          DetectionCodec.write(
-              Ids.alertId(exposure, keys[row]),
-              61_000 + day,
-              band,
-              10 + random.nextDouble(1e-5),
-              20,
-              Float.floatToIntBits(random.nextInt(50) == 0 ? Float.NaN : flux),
-              Float.floatToIntBits(random.nextInt(70) == 0 ? Float.NaN : 100),
-              random.nextInt(9) == 0 ? random.nextInt() : 0,
-              records,
-              end);
-      ends[row] = end;
+      rows.ra()[row] = 10 + random.nextDouble(1e-5);
+      rows.dec()[row] = 20;
+      rows.flux()[row] = random.nextInt(50) == 0 ? Float.NaN : flux;
+      rows.fluxErr()[row] = random.nextInt(70) == 0 ? Float.NaN : 100;
+      rows.flags()[row] = random.nextInt(9) == 0 ? random.nextInt() : 0;
     }
     long[] objects = LongStream.generate(() -> OBJECT[0]).limit(size).toArray();
-    return new Slice(
-        new Visit(exposure, objects, keys),
-        Arrays.copyOf(records, ends[size - 1]),
-        ends,
-        new Matches(confidences, new int[0]));
+    return ModelShard.slice(rows, objects, confidences);
   }
 }

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
+import skytile.association.AnchorPlane;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.cluster.Charter;
@@ -35,6 +36,7 @@ import skytile.save.access.Slicer;
 import skytile.save.ledger.Lineage;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
+import skytile.sky.Vector;
 import skytile.wire.Checksum;
 
 /** What a shard should hold, kept the plain way, with slices made up for it. */
@@ -46,6 +48,7 @@ final class ModelShard {
   private static final Charter ONE_SHARD = new Charter(10, 2, 1, 1);
 
   private final TreeMap<Long, KnownObjects> sums = new TreeMap<>();
+  private final TreeMap<Long, Decision> decisions = new TreeMap<>();
   private final SplittableRandom random;
   private final int objects;
   private final List<Slice> slices = new ArrayList<>();
@@ -99,8 +102,29 @@ final class ModelShard {
       decision = new Decision(ids, confidences, shifts);
     }
     slices.add(Slicer.cut(ONE_SHARD, rows, decision).getFirst().orElseThrow());
+    decisions.put(position, decision);
     sums.put(position, KnownObjects.addedBy(rows, decision));
     return slices.getLast();
+  }
+
+  /** Of rows that are already in a slice's order. */
+  static Slice slice(Exposure rows, long[] objectIds, byte[] confidences) {
+    return new Slice(
+        new Visit(rows.id(), objectIds, rows.keys()),
+        rows.mjd(),
+        rows.band(),
+        rows.ra(),
+        rows.dec(),
+        rows.flux(),
+        rows.fluxErr(),
+        rows.flags(),
+        confidences,
+        new int[0]);
+  }
+
+  static byte[] record(Slice slice, int row) {
+    byte[] room = new byte[DetectionCodec.MAX_BYTES];
+    return Arrays.copyOf(room, slice.writeRecord(row, room, 0));
   }
 
   /** Appends up to three slices, and sometimes passes exposures that miss the shard. */
@@ -141,9 +165,7 @@ final class ModelShard {
     TreeMap<Long, List<Row>> curves = new TreeMap<>();
     for (Slice slice : slices) {
       long exposureId = slice.visit().exposureId();
-      for (int row = 0;
-          row < slice.ends().length && exposureId > after && exposureId <= through;
-          row++) {
+      for (int row = 0; row < slice.size() && exposureId > after && exposureId <= through; row++) {
         curves
             .computeIfAbsent(slice.visit().objectIds()[row], _ -> new ArrayList<>())
             .add(new Row(slice, row));
@@ -156,11 +178,13 @@ final class ModelShard {
     int[] rowEnds = new int[ids.length];
     for (int object = 0; object < ids.length; object++) {
       for (Row at : curves.getOrDefault(ids[object], List.of())) {
-        int start = at.row == 0 ? 0 : at.slice.ends()[at.row - 1];
-        all.write(at.slice.records(), start, at.slice.ends()[at.row] - start);
-        confidences.write(at.slice.matches().confidence(at.row));
-        shifts.add(at.slice.matches().eastShift(at.row));
-        shifts.add(at.slice.matches().northShift(at.row));
+        Visit visit = at.slice.visit();
+        AnchorPlane plane = AnchorPlane.at(Healpix.centreVector(ids[object]));
+        Vector shift = decisions.get(visit.exposureId()).shift(Ids.chipOf(visit.keys()[at.row]));
+        all.writeBytes(record(at.slice, at.row));
+        confidences.write(at.slice.confidences()[at.row]);
+        shifts.add((int) AnchorPlane.along(plane.east(), shift));
+        shifts.add((int) AnchorPlane.along(plane.north(), shift));
       }
       ends[object] = all.size();
       rowEnds[object] = confidences.size();

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,7 +74,7 @@ class StoreOnFilesTest {
     int bytes = 0;
     for (Slice slice : slices) {
       if (slice.visit().exposureId() <= before || bytes < seen.bytes().length) {
-        bytes += slice.records().length;
+        bytes += IntStream.range(0, slice.size()).map(slice::recordBytes).sum();
       }
     }
     assertThat(seen.bytes().length).isEqualTo(bytes);

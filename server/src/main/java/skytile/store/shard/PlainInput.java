@@ -7,8 +7,8 @@ import skytile.association.KnownObjects;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 
-/** A layer that holds Avro records, in memory or in a run of format 1, as a merge reads it. */
-final class RecordsInput implements MergeInput {
+/** A run of format 1, as a merge reads it. */
+final class PlainInput implements MergeInput {
   /** A shard of format 1 has several runs, and a merge holds a page of each. */
   private static final int PAGE_BYTES = 256 << 10;
 
@@ -23,15 +23,10 @@ final class RecordsInput implements MergeInput {
   private CurvePosition nextPage = CurvePosition.at(0);
   private long nextVisit;
 
-  RecordsInput(Layer layer) {
+  PlainInput(PlainRun layer) {
     alone = new Layers(List.of(layer));
     region = layer.region();
     nextVisit = region.firstVisit();
-    if (layer instanceof MemoryLayer memory) {
-      page = memory.curves();
-      sums = memory.sums();
-      nextPage = CurvePosition.END;
-    }
   }
 
   @Override
@@ -67,7 +62,4 @@ final class RecordsInput implements MergeInput {
       nextVisit = visit.exposureId() + 1;
     }
   }
-
-  @Override
-  public void pause() {}
 }
