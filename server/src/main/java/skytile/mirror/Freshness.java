@@ -2,8 +2,10 @@ package skytile.mirror;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
@@ -14,25 +16,38 @@ import skytile.world.Scheduler;
 /**
  * Whether a mirror is in touch with a quorum, and keeps up with it. The control thread tells it
  * what happens, and any thread may ask.
+ *
+ * <p>A heartbeat of the feed may have waited for any time in a socket, so it cannot show how old
+ * the mirror's copy is. That rests on quorum reads, each dated from when the mirror <em>asked</em>:
+ * the cluster had no more than the answer at that time, however slow the link or the disk.
  */
 final class Freshness {
   private record Heard(Lineage decided, long atNanos) {}
 
   /**
-   * Added to a word's age as it is passed on, for its time on the link. Without it, two mirrors
-   * that follow each other would keep one word young for ever.
+   * Added to a heartbeat's age as it is passed on, for its time on the link. Without it, two
+   * mirrors that follow each other would keep one heartbeat young for ever.
    */
   private static final Duration HOP = Duration.ofSeconds(1);
 
-  /** A mirror that is behind still serves, unless it has published nothing for this long. */
+  /** A mirror that is behind still streams, unless it has published nothing for this long. */
   private static final Duration STUCK = Duration.ofSeconds(30);
 
   private final Scheduler loop;
   private final DiskWrites writes;
+
+  /** For each last saved exposure that the mirror has yet to reach, when it was last asked for. */
+  private final NavigableMap<Long, Long> askedNanosBySaved = new TreeMap<>();
+
   private volatile Optional<Heard> heard = Optional.empty();
-  private volatile OptionalLong currentNanos = OptionalLong.empty();
+  private volatile OptionalLong answeredNanos = OptionalLong.empty();
+
+  /** The mirror holds all that the cluster had at this time. */
+  private volatile OptionalLong completeNanos = OptionalLong.empty();
+
   private volatile long movedNanos;
   private volatile long published;
+  private long lastSaved;
   private volatile String trouble = "no upstream has answered yet";
   private volatile String progress = "";
 
@@ -41,12 +56,21 @@ final class Freshness {
     this.loop = loop;
   }
 
-  /** Takes a word that the register does not contradict. */
+  /** Takes a heartbeat that the register does not contradict. */
   void hear(QuorumContact word) {
     long atNanos = loop.nanoTime() - TimeUnit.MILLISECONDS.toNanos(word.ageMillis());
     if (heard.filter(before -> before.atNanos() - atNanos > 0).isEmpty()) {
       heard = Optional.of(new Heard(word.decided(), atNanos));
     }
+  }
+
+  /** Takes the answer to a quorum read. Reads are made one at a time. */
+  void answered(long saved, long askedNanos) {
+    lastSaved = saved;
+    answeredNanos = OptionalLong.of(askedNanos);
+    askedNanosBySaved.tailMap(saved).clear();
+    askedNanosBySaved.put(saved, askedNanos);
+    askedNanosBySaved.headMap(saved).values().removeIf(at -> !isRecent(at));
   }
 
   /** Hears what is wrong with an upstream. */
@@ -57,22 +81,18 @@ final class Freshness {
   /** Takes the state of the tiles, which are none until the survey is known. */
   void observe(List<NodeReport.Replica> replicas) {
     long applied = replicas.stream().mapToLong(NodeReport.Replica::applied).min().orElse(0);
-    boolean isCurrent = !replicas.isEmpty() && isReachedBy(applied);
-    if (isCurrent || applied > published) {
+    if ((!replicas.isEmpty() && isReachedBy(applied)) || applied > published) {
       movedNanos = loop.nanoTime();
     }
     published = Math.max(published, applied);
     long current = replicas.stream().filter(NodeReport.Replica::current).count();
-    if (isCurrent && current == replicas.size()) {
-      currentNanos = OptionalLong.of(loop.nanoTime());
+    var reached = askedNanosBySaved.floorEntry(applied);
+    if (reached != null && current > 0 && current == replicas.size()) {
+      completeNanos = OptionalLong.of(reached.getValue());
     }
     progress =
         "catching up: %s of %s shards are current, and all have exposure %s of %s"
-            .formatted(
-                current,
-                replicas.size(),
-                applied,
-                heard.map(it -> it.decided().exposureId()).orElse(0L));
+            .formatted(current, replicas.size(), applied, lastSaved);
   }
 
   /** The last exposure that every shard has had. */
@@ -92,16 +112,27 @@ final class Freshness {
                 word.decided(), HOP.plusNanos(loop.nanoTime() - word.atNanos()).toMillis()));
   }
 
+  /** The heartbeats show that the cluster which answers has this mirror's history. */
   boolean isInTouch() {
-    return heard.filter(word -> !loop.hasPassed(LedgerClient.IN_TOUCH, word.atNanos())).isPresent();
+    return heard.filter(word -> isRecent(word.atNanos())).isPresent()
+        && answeredNanos.stream().anyMatch(this::isRecent);
+  }
+
+  /** Whether it holds all that the cluster had 15 s ago. */
+  boolean isReady() {
+    return isInTouch() && completeNanos.stream().anyMatch(this::isRecent);
+  }
+
+  private boolean isRecent(long nanos) {
+    return !loop.hasPassed(LedgerClient.IN_TOUCH, nanos);
   }
 
   /** What keeps the mirror from being ready, in words; or empty. */
   String waitingFor() {
-    if (isInTouch()
-        && currentNanos.stream().anyMatch(at -> !loop.hasPassed(LedgerClient.IN_TOUCH, at))) {
-      return "";
-    }
+    return isReady() ? "" : whyBehind();
+  }
+
+  String whyBehind() {
     // A mirror that cannot write stops reading the feed, and so loses touch too.
     return writes
         .refusal()
@@ -112,7 +143,8 @@ final class Freshness {
                 : "this mirror has lost touch with the cluster: " + trouble);
   }
 
+  /** Whether a live stream may stay. */
   boolean isFit() {
-    return isInTouch() && currentNanos.isPresent() && !loop.hasPassed(STUCK, movedNanos);
+    return isInTouch() && completeNanos.isPresent() && !loop.hasPassed(STUCK, movedNanos);
   }
 }

@@ -13,6 +13,7 @@ import skytile.cluster.NoNetwork;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.mirror.feed.FeedReader;
+import skytile.cluster.Timeouts;
 import skytile.publish.feed.Feed;
 import skytile.publish.lookup.TileLookups;
 import skytile.publish.stream.AlertSource;
@@ -67,6 +68,7 @@ public final class Mirror {
 
   private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
   private static final Duration TICK = Duration.ofMillis(200);
+  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
   private static final Duration PRUNE_PERIOD = Duration.ofSeconds(10);
   private static final Duration REPORT_PERIOD = Duration.ofSeconds(5);
   private static final Duration WAIT_FOR_EXPOSURE = Duration.ofSeconds(3);
@@ -76,8 +78,7 @@ public final class Mirror {
   private final MirrorRegister register;
   private final MirrorFiles files;
   private final Freshness freshness;
-  private final MirrorLedger stored;
-  private final LedgerClient ledger;
+  private final MirrorLedger ledger;
   private final StoredHistory history;
   private final Peers peers;
   private final ReplicaCalls replicas;
@@ -99,19 +100,18 @@ public final class Mirror {
     files = new MirrorFiles(world, storage.exposures(), writes, register);
     history = storage.shards().history();
     freshness = new Freshness(loop, writes);
-    stored = new MirrorLedger(loop, register, freshness, config);
-    ledger = stored.whileFit();
+    ledger = new MirrorLedger(loop, register, freshness, config);
     peers =
         new Peers(MirrorRegister.SELF.id(), List.of(MirrorRegister.SELF), loop, new NoNetwork());
     replicas = new ReplicaCalls(loop, peers, register::map);
-    MirrorSlices slices = new MirrorSlices(world, register, files, freshness, stored.decided());
+    MirrorSlices slices = new MirrorSlices(world, register, files, freshness, ledger);
     peers.handleOnLoop(SliceService.Follow.class, slices::follow);
     StoredRegisters own = new StoredRegisters(world, peers, register.store());
     peers.handle(RegisterSource.GetRegisterRows.class, ask -> own.rows(ask.after(), ask.within()));
     ShardCopy.Source pages =
         upstream.pages(
             asOf ->
-                stored
+                ledger
                     .digestAsOf(asOf)
                     .thenApply(digest -> Lineage.of(asOf, digest.orElseThrow())));
     tiles =
@@ -121,7 +121,7 @@ public final class Mirror {
             replicas,
             pages,
             new OwnSupervision(),
-            stored,
+            ledger,
             _ -> false,
             register.keeper(),
             storage.shards(),
@@ -130,7 +130,7 @@ public final class Mirror {
     TileLookups.serve(peers, tiles.shards(), world.queries());
     new AlertSource(world, peers, tiles.shards());
     streams = new Streams(world, ledger, replicas, config.streams());
-    feed = new Feed(world, stored, files, upstream::lastSaved);
+    feed = new Feed(world, ledger, files, upstream::lastSaved);
     Pointings pointings = new Pointings(world, peers, register::map, tiles.shards());
     var _ = pointings.listen(feed::announce);
     Intake intake = new Intake(world, register, files, slices, upstream.register());
@@ -150,6 +150,7 @@ public final class Mirror {
           register.onChange(this::advance);
           register.keeper().accept();
           loop.every(TICK, this::advance);
+          checkUpstream();
           loop.every(PRUNE_PERIOD, this::prune);
           loop.every(REPORT_PERIOD, this::report);
           reader.start();
@@ -177,11 +178,29 @@ public final class Mirror {
       throw MirrorRegister.otherHistory(history.furthest());
     }
     mapListeners.forEach(Runnable::run);
-    stored.decided().begin(register.end());
+    ledger.decided().begin(register.end());
   }
 
   private void observe() {
-    stored.observe(stored.decided().isKnown() ? tiles.replicas() : List.of());
+    ledger.observe(ledger.decided().isKnown() ? tiles.replicas() : List.of());
+  }
+
+  /** An upstream that is behind this mirror says nothing of the cluster's present. */
+  private void checkUpstream() {
+    Scheduler loop = world.loop();
+    long askedNanos = loop.nanoTime();
+    long end = register.end().exposureId();
+    Futures.listen(
+        loop,
+        feed.lastSaved(),
+        saved -> {
+          if (saved >= end) {
+            freshness.answered(saved, askedNanos);
+            observe();
+          }
+          loop.schedule(CHECK_PERIOD, this::checkUpstream);
+        },
+        _ -> loop.schedule(TICK, this::checkUpstream));
   }
 
   private void prune() {
@@ -205,12 +224,18 @@ public final class Mirror {
    * waits briefly for the mirror to have all of them, and otherwise fails as {@link Unavailable}.
    */
   public CompletableFuture<Boolean> catchUpPast(long exposureId) {
-    return feed.lastSaved()
+    if (!freshness.isInTouch()) {
+      return Futures.unavailable(freshness.whyBehind());
+    }
+    return Futures.within(
+            world.loop(),
+            Timeouts.ANSWER,
+            feed.lastSaved().copy(),
+            () -> "this mirror's upstream does not say how far the cluster is")
         .thenComposeAsync(
             saved ->
-                register
-                    .watch()
-                    .until(() -> register.end().exposureId() >= saved, WAIT_FOR_EXPOSURE)
+                ledger
+                    .awaitHeld(saved, WAIT_FOR_EXPOSURE)
                     .thenApply(
                         met -> {
                           if (!met) {
@@ -222,14 +247,8 @@ public final class Mirror {
             world.loop());
   }
 
-  /** The ledger for subscribers: it refuses while the mirror has lost touch, or is stuck. */
   public LedgerClient ledger() {
     return ledger;
-  }
-
-  /** The ledger for copies and backups, which work without an upstream too. */
-  public LedgerClient storedLedger() {
-    return stored;
   }
 
   public Peers peers() {

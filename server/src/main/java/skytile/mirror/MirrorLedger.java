@@ -6,10 +6,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
+import skytile.cluster.Timeouts;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
@@ -26,10 +26,17 @@ import skytile.save.ledger.RowQuery;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
+import skytile.world.Watch;
 
-/** A mirror's register, as the ledger that tiles, streams, look-ups and routes read. */
+/**
+ * A mirror's register, as the ledger that tiles, streams, look-ups and routes read. The register
+ * may be far ahead of the tiles, so readers are told of the last exposure that all shards hold.
+ */
 final class MirrorLedger implements LedgerClient {
   private static final Duration LONG_POLL = Duration.ofSeconds(1);
+
+  /** Readers wait for tiles that trail the register, unless they have done so for this long. */
+  private static final Duration WAIT_FOR_TILES = Timeouts.SILENT;
 
   private final Scheduler loop;
   private final MirrorRegister register;
@@ -37,11 +44,15 @@ final class MirrorLedger implements LedgerClient {
   private final Mirror.Config config;
   private final DecisionTimes decisionTimes;
   private final DecidedExposures decided;
-  private final AtomicInteger currentShards;
-  private final AtomicInteger backlog;
-  private final boolean needsTouch;
+  private final Watch watch;
 
-  /** A ledger that answers from what is stored, however old that is. */
+  /** After a start, the tiles can reach this exposure from the mirror's own files. */
+  private long replayThrough;
+
+  private long levelNanos;
+  private volatile int currentShards;
+  private volatile int backlog;
+
   MirrorLedger(Scheduler loop, MirrorRegister register, Freshness freshness, Mirror.Config config) {
     this.loop = loop;
     this.register = register;
@@ -49,33 +60,54 @@ final class MirrorLedger implements LedgerClient {
     this.config = config;
     decisionTimes = new DecisionTimes(loop);
     decided = new DecidedExposures(loop, this::poll, decisionTimes);
-    currentShards = new AtomicInteger();
-    backlog = new AtomicInteger();
-    needsTouch = false;
-  }
-
-  private MirrorLedger(MirrorLedger stored) {
-    loop = stored.loop;
-    register = stored.register;
-    freshness = stored.freshness;
-    config = stored.config;
-    decisionTimes = stored.decisionTimes;
-    decided = stored.decided;
-    currentShards = stored.currentShards;
-    backlog = stored.backlog;
-    needsTouch = true;
-  }
-
-  /** The same ledger, whose quorum reads fail unless the mirror is in touch and keeps up. */
-  LedgerClient whileFit() {
-    return new MirrorLedger(this);
+    watch = new Watch(loop);
+    replayThrough = register.end().exposureId();
+    levelNanos = loop.nanoTime();
   }
 
   /** For the control thread. */
   void observe(List<NodeReport.Replica> replicas) {
     freshness.observe(replicas);
-    currentShards.set((int) replicas.stream().filter(NodeReport.Replica::current).count());
-    backlog.set(register.store().countAfter(freshness.published()));
+    currentShards = (int) replicas.stream().filter(NodeReport.Replica::current).count();
+    backlog = register.store().countAfter(freshness.published());
+    if (freshness.published() >= register.end().exposureId()) {
+      levelNanos = loop.nanoTime();
+    }
+    watch.signal();
+  }
+
+  /** Says that some shard is at this exposure, and that the next one's files are not here. */
+  void lacksFilesAfter(long exposureId) {
+    replayThrough = Math.min(replayThrough, exposureId);
+  }
+
+  /** Whether all shards come to hold this exposure in time. For the control thread. */
+  CompletableFuture<Boolean> awaitHeld(long exposureId, Duration limit) {
+    return watch.until(() -> freshness.published() >= exposureId, limit);
+  }
+
+  /**
+   * The last exposure that all shards hold. A subscriber may have alerts of the next one a moment
+   * sooner, so this waits for tiles that are being appended to.
+   */
+  private CompletableFuture<Long> held() {
+    long end = register.end().exposureId();
+    return watch
+        .until(
+            () -> freshness.published() >= end || loop.hasPassed(WAIT_FOR_TILES, levelNanos),
+            WAIT_FOR_TILES)
+        .thenApply(
+            _ -> {
+              long held = freshness.published();
+              if (held < replayThrough) {
+                throw new Unavailable(
+                    "this mirror is reading its files, up to exposure " + replayThrough);
+              }
+              if (held == 0 && !freshness.isReady()) {
+                throw new Unavailable("no exposure is whole here yet: " + freshness.whyBehind());
+              }
+              return held;
+            });
   }
 
   private CompletableFuture<List<DecidedExposure>> poll(long after) {
@@ -95,10 +127,8 @@ final class MirrorLedger implements LedgerClient {
     return Futures.on(
         loop,
         () -> {
-          if (needsTouch) {
-            requireFitToStream();
-          } else if (register.map().isEmpty()) {
-            throw new Unavailable("this mirror has no copy of the survey yet");
+          if (register.map().isEmpty()) {
+            throw new Unavailable("there is no survey here yet: " + freshness.whyBehind());
           }
           return reader.apply(register.rows());
         });
@@ -106,12 +136,25 @@ final class MirrorLedger implements LedgerClient {
 
   @Override
   public CompletableFuture<ClusterStatus> status() {
-    return read(_ -> completedFuture(lastStatus()));
+    return read(
+        _ ->
+            freshness.isFit()
+                ? completedFuture(lastStatus())
+                : Futures.unavailable(freshness.whyBehind()));
   }
 
-  /** The mirror is its own leader for as long as it may serve, and so publish to Kafka. */
+  @Override
+  public CompletableFuture<ClusterStatus> ownStatus() {
+    return freshDecided().thenApply(held -> status(new Marks(held, held, held, 0)));
+  }
+
   @Override
   public ClusterStatus lastStatus() {
+    return status(lastMarks());
+  }
+
+  /** The mirror is its own leader for as long as it may stream, and so publish to Kafka. */
+  private ClusterStatus status(Marks marks) {
     ClusterStatus.Node self =
         new ClusterStatus.Node(
             new Member(
@@ -122,23 +165,20 @@ final class MirrorLedger implements LedgerClient {
                 true),
             false,
             map().map(known -> known.charter().shards()).orElse(0),
-            freshness.isInTouch(),
+            true,
             freshness.waitingFor(),
             Optional.of(config.version()));
-    int current = currentShards.get();
+    int current = currentShards;
     int leader = freshness.isFit() ? MirrorRegister.SELF.id() : -1;
     return new ClusterStatus(
-        lastMarks(),
-        leader,
-        List.of(self),
-        new ClusterStatus.Tiles(current, 0, self.shards() - current));
+        marks, leader, List.of(self), new ClusterStatus.Tiles(current, 0, self.shards() - current));
   }
 
   @Override
   public Marks lastMarks() {
     long published = freshness.published();
     long last = register.end().exposureId();
-    return new Marks(last, last, published, backlog.get());
+    return new Marks(last, last, published, backlog);
   }
 
   @Override
@@ -147,15 +187,20 @@ final class MirrorLedger implements LedgerClient {
   }
 
   @Override
-  public void requireFitToStream() {
-    if (!freshness.isFit()) {
-      throw new Unavailable(freshness.waitingFor());
+  public void requireFitToStream(long until) {
+    if (until > freshness.published() && !freshness.isFit()) {
+      throw new Unavailable(freshness.whyBehind());
     }
   }
 
   @Override
+  public boolean isBehind() {
+    return !freshness.isReady();
+  }
+
+  @Override
   public CompletableFuture<Long> freshDecided() {
-    return read(rows -> completedFuture(rows.lastDecided()));
+    return read(_ -> held());
   }
 
   @Override

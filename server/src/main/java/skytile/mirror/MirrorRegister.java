@@ -49,11 +49,23 @@ final class MirrorRegister {
   MirrorRegister(World world, Mirror.Storage storage, DiskWrites writes, RegisterSource upstream) {
     this.disk = storage.notes();
     this.writes = writes;
-    storage.register().load();
+    load(storage.register());
     keeper = new RegisterKeeper(world, storage.register(), upstream);
-    disk.read(CHARTER)
-        .flatMap(bytes -> Envelope.decode(Charter.class, bytes, "the file " + CHARTER))
-        .ifPresent(this::found);
+    Notes.read(disk, CHARTER, Charter.class).ifPresent(this::found);
+  }
+
+  /** A tail that cannot be read stays in place until the upstream has given rows past the pages. */
+  private static void load(RegisterStore store) {
+    var _ =
+        Notes.attempt(
+            "tail",
+            () -> {
+              store.load();
+              return Optional.of(store);
+            });
+    if (!store.isListed()) {
+      store.load(); // without its folder's listing, the register would seem to be empty
+    }
   }
 
   /** One member, which holds every shard. It is empty until the survey's charter is known. */

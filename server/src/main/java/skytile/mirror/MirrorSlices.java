@@ -13,7 +13,6 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.Slice;
 import skytile.limit.MemoryShare;
 import skytile.publish.feed.ExposureFiles;
-import skytile.save.access.DecidedExposures;
 import skytile.save.access.SliceService;
 import skytile.save.access.Slicer;
 import skytile.save.ledger.Lineage;
@@ -34,7 +33,7 @@ final class MirrorSlices {
   private final MirrorRegister register;
   private final MirrorFiles files;
   private final Freshness freshness;
-  private final DecidedExposures decided;
+  private final MirrorLedger ledger;
   private final BoundedCache<Long, List<Optional<Slice>>> cuts = new BoundedCache<>(CACHE_BYTES);
 
   MirrorSlices(
@@ -42,12 +41,12 @@ final class MirrorSlices {
       MirrorRegister register,
       MirrorFiles files,
       Freshness freshness,
-      DecidedExposures decided) {
+      MirrorLedger ledger) {
     this.world = world;
     this.register = register;
     this.files = files;
     this.freshness = freshness;
-    this.decided = decided;
+    this.ledger = ledger;
   }
 
   /** Cuts an exposure that has just come, and keeps its slices for the tiles. */
@@ -92,8 +91,9 @@ final class MirrorSlices {
       batch.add(next);
     }
     if (batch.isEmpty()) {
+      ledger.lacksFilesAfter(request.after());
       // A copy that ended before the last exposure without files would have to be made again.
-      return freshness.isReachedBy(decided.last())
+      return freshness.isReachedBy(ledger.decided().last())
           ? CompletableFuture.completedFuture(new SliceService.Followed.Trimmed())
           : Futures.unavailable("the register is still being copied");
     }

@@ -79,7 +79,7 @@ public final class Health {
 
   /** Subscribers ask this whenever their stream is quiet, so it waits for nothing. */
   private Response streams() {
-    ledger.requireFitToStream();
+    ledger.requireFitToStream(Long.MAX_VALUE);
     return answer(!ledger.isCutOff(), "this node hears neither a leader nor most voters");
   }
 

@@ -113,9 +113,8 @@ public final class MirrorServer {
         Stream.of(
                 new Health(0, world.loop(), ledger, warm, publisher).routes(),
                 List.of(metrics(registry, ledger), MirrorRoutes.refusingUploads()),
-                BackupRoutes.routes(mirror.storedLedger(), mirror.replicas()),
-                new FeedRoutes(mirror.feed(), mirror.storedLedger(), mirror.replicas(), subscribers)
-                    .routes(),
+                BackupRoutes.routes(ledger, mirror.replicas()),
+                new FeedRoutes(mirror.feed(), ledger, mirror.replicas(), subscribers).routes(),
                 new RegistryRoutes(
                         options
                             .kafka()

@@ -55,7 +55,7 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
       showDefaultValue = Visibility.NEVER,
       split = ",",
       paramLabel = "URL",
-      description = "A node or another mirror to follow. Without one it only gives backups.")
+      description = "A node or another mirror to follow. Without one it serves what it holds.")
   private List<URI> urls = new ArrayList<>();
 
   @Option(

@@ -93,6 +93,7 @@ class FormatTwoTest {
     try (TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
       mirror.start(List.of());
       assertThat(mirror.client().get("/healthz", "*/*", PATIENCE).status()).isEqualTo(200);
+      assertThat(stream(mirror.client(), LAST)).isEqualTo(SHA_256_OF_ALERTS);
       Path token = mirror.dir().resolve("secrets/admin.token");
       succeeds("backup", backup, "--url", mirror.url(), "--token-file", token);
     }

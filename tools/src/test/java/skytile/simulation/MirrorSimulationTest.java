@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.simulation.Timeline.SECOND;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,11 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Recipe;
 import skytile.bench.ForVerifier;
 import skytile.exposure.DecidedExposure;
@@ -132,6 +137,28 @@ class MirrorSimulationTest {
     site.timeline.rest(Duration.ofSeconds(30));
     assertThat(mirror.mirror().ledger().lastStatus().nodes().getFirst().waitingFor())
         .contains("lost touch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tail", "charter"})
+  void aBadSectorInASmallFileIsMendedFromTheUpstream(String file) {
+    Site site = Site.where(each -> each.machines.size() == 1);
+    SimulatedMirror mirror = mirrorOf(site, 1);
+    Telescope telescope = new Telescope(site, 10);
+    telescope.observeUpTo(9, SECOND);
+    site.timeline.rest(Duration.ofSeconds(40));
+    mirror.spoil(file);
+    assertThat(mirror.isRunning()).isTrue();
+    telescope.observeUpTo(10, SECOND);
+    site.timeline.rest(Duration.ofSeconds(20));
+    assertThat(mirror.isReady()).isTrue();
+
+    site.machines.getFirst().life.kill();
+    mirror.restart();
+    site.timeline.rest(Duration.ofSeconds(5));
+    assertThat(mirror.mirror().ledger().lastMarks().lastPublished())
+        .as("what it holds without an upstream")
+        .isEqualTo(telescope.lastAcknowledged());
   }
 
   @Test
@@ -256,6 +283,23 @@ class MirrorSimulationTest {
     throw new AssertionError("the cluster's waits and a mirror's differ: " + both);
   }
 
+  /** Every second, each mirror that says it is ready must hold what was acknowledged 15 s ago. */
+  private static void checkReadiness(
+      Timeline timeline, Telescope telescope, List<SimulatedMirror> mirrors, Queue<Long> earlier) {
+    earlier.add(telescope.lastAcknowledged());
+    if (earlier.size() > LedgerClient.IN_TOUCH.toSeconds()) {
+      long due = earlier.remove();
+      for (SimulatedMirror mirror : mirrors) {
+        if (mirror.isRunning() && mirror.isReady()) {
+          assertThat(mirror.mirror().ledger().lastMarks().lastPublished())
+              .as("what a ready mirror holds")
+              .isGreaterThanOrEqualTo(due);
+        }
+      }
+    }
+    timeline.after(SECOND, () -> checkReadiness(timeline, telescope, mirrors, earlier));
+  }
+
   /** Says whether a mirror had to copy pages. */
   private static boolean play(Timeline timeline) {
     Site site = new Site(timeline);
@@ -292,6 +336,7 @@ class MirrorSimulationTest {
         () -> listeners.stream().allMatch(each -> each.completeThrough() == lastId);
 
     listen.run();
+    checkReadiness(timeline, telescope, mirrors, new ArrayDeque<>());
     Faults faults = new Faults(site, new FileAudit(site));
     mirrors.forEach(SimulatedMirror::strikeAtRandom);
     telescope.observeUpTo(EXPOSURES, SECOND);

@@ -190,6 +190,21 @@ final class SimulatedMirror {
     revive();
   }
 
+  /** Restarts it with a bad sector in a file of its register's folder. */
+  void spoil(String file) {
+    disks.getFirst().spoil(file);
+    restart();
+  }
+
+  void restart() {
+    machine.life.kill();
+    revive();
+  }
+
+  boolean isRunning() {
+    return machine.life.isRunning();
+  }
+
   boolean hasCopiedPages() {
     return hasCopiedPages;
   }

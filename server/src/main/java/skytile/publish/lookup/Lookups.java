@@ -141,6 +141,11 @@ public final class Lookups {
         .thenApply(decided -> new CurveBatches(charter(), replicas, decided));
   }
 
+  /** Whether an object that is not found may exist all the same. */
+  public boolean isBehind() {
+    return ledger.isBehind();
+  }
+
   public Executor threads() {
     return threads;
   }

@@ -34,7 +34,7 @@ final class Delivery {
 
   /** A heartbeat keeps the subscriber here, so a node that cannot serve it cuts it instead. */
   private void tick() {
-    ledger.requireFitToStream();
+    ledger.requireFitToStream(stream.start().until());
     if (++ticks % TICKS_A_HEARTBEAT == 0) {
       subscriber.heartbeat();
     }

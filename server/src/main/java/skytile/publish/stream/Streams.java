@@ -74,7 +74,7 @@ public final class Streams implements AutoCloseable {
                 exposuresAhead(start)
                     .thenApply(
                         ahead -> {
-                          ledger.requireFitToStream();
+                          ledger.requireFitToStream(start.until());
                           return new OpenStream(this, selection, start, ahead, client);
                         }));
   }

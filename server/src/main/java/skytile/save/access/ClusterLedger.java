@@ -122,7 +122,7 @@ public final class ClusterLedger implements LedgerClient {
   }
 
   @Override
-  public void requireFitToStream() {
+  public void requireFitToStream(long until) {
     if (!heartbeat.answeredWithin(IN_TOUCH)) {
       throw new Unavailable("this node has lost touch with the cluster");
     }

@@ -17,7 +17,7 @@ import skytile.save.ledger.Marks;
  * Futures may complete on the control thread, so what follows them must be brief.
  *
  * <p>A quorum read fails as {@code Unavailable} when no leader has a majority. A mirror answers one
- * from its copy, and fails it once it has lost touch.
+ * from its copy, as of the last exposure that all its shards hold.
  */
 public interface LedgerClient {
   /** A node or mirror that has had no word from a quorum for this long has lost touch. */
@@ -43,8 +43,15 @@ public interface LedgerClient {
   /**
    * Throws {@link Unavailable} if this node has lost the leader or fallen behind, so that
    * subscribers fail over.
+   *
+   * @param until where the stream ends. A mirror serves a range that it holds in any state
    */
-  void requireFitToStream();
+  void requireFitToStream(long until);
+
+  /** Whether the cluster may have long had more than a read gives. Only a mirror's can. */
+  default boolean isBehind() {
+    return false;
+  }
 
   /**
    * Whether this node has just lost the rest of its cluster. It cuts no stream for that yet, but

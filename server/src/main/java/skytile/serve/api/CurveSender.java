@@ -27,7 +27,7 @@ import skytile.world.Unavailable;
  * pages, and has a few pages read and encoded ahead of the one that the client is taking.
  */
 final class CurveSender {
-  private static final int MEASURED_OBJECTS = 4096;
+  static final int MEASURED_OBJECTS = 4096;
   private static final int PAGE_BYTES = 2 << 20;
   private static final int LONG_PAGES_A_BATCH =
       PAGE_BYTES / (LongAlert.PAGE_DETECTIONS * DetectionCodec.MAX_BYTES);

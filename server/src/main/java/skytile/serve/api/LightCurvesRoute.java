@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.apache.commons.lang3.ArrayUtils;
 import skytile.arrow.CsvTableWriter;
 import skytile.arrow.ParquetTableWriter;
 import skytile.arrow.TableWriter;
@@ -29,6 +30,7 @@ import skytile.serve.http.Route;
 import skytile.table.ObjectIdReader;
 import skytile.world.BadInput;
 import skytile.world.Futures;
+import skytile.world.Unavailable;
 
 /** Many light curves as one table: {@code POST /v1/light-curves}. */
 final class LightCurvesRoute {
@@ -123,7 +125,7 @@ final class LightCurvesRoute {
     CurveBatches curves = Call.await(lookups.batches());
     Consumer<CurveSender> sending =
         switch (wanted) {
-          case ById named -> sender -> sender.send(named.objectIds(), _ -> NO_CONE);
+          case ById named -> find(named, curves);
           case ByCone cones -> find(cones, curves);
         };
     Schema schema = CurveRows.schema(wanted instanceof ByCone);
@@ -144,6 +146,24 @@ final class LightCurvesRoute {
                     curves, lookups.longHistories(), table, turns, lookups.threads(), body));
           }
         });
+  }
+
+  /** An unknown id has no rows, which a mirror that is behind cannot vouch for. */
+  private Consumer<CurveSender> find(ById named, CurveBatches curves) {
+    long[] ids = named.objectIds();
+    boolean isBehind = lookups.isBehind();
+    for (int from = 0; isBehind && from < ids.length; from += CurveSender.MEASURED_OBJECTS) {
+      long[] some =
+          Arrays.copyOfRange(ids, from, Math.min(ids.length, from + CurveSender.MEASURED_OBJECTS));
+      int[] lengths = Call.await(turns.run(1, 0, lookups.threads(), () -> curves.measure(some)));
+      int unknown = ArrayUtils.indexOf(lengths, 0);
+      if (unknown >= 0) {
+        throw new Unavailable(
+            "this mirror is behind, and has no object %s as of exposure %s"
+                .formatted(some[unknown], curves.asOf()));
+      }
+    }
+    return sender -> sender.send(ids, _ -> NO_CONE);
   }
 
   /** All objects are found before the answer starts, so that too many are a refusal and no cut. */

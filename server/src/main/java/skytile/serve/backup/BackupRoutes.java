@@ -60,7 +60,7 @@ public final class BackupRoutes {
             _ ->
                 new Head(
                     Call.await(ledger.freshMap()).charter(),
-                    Call.await(ledger.status()).marks().lastSaved())),
+                    Call.await(ledger.ownStatus()).marks().lastSaved())),
         route(
                 "register",
                 call ->

@@ -24,6 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
 import skytile.exposure.HistoryDigest;
+import skytile.mirror.Notes;
 import skytile.mirror.Upstream;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
@@ -70,8 +71,7 @@ public final class HttpUpstream implements Upstream {
     sockets = tls.getSocketFactory();
     this.disk = disk;
     learnt =
-        disk.read(FILE)
-            .flatMap(bytes -> Envelope.decode(KnownNodes.class, bytes, "the file " + FILE))
+        Notes.read(disk, FILE, KnownNodes.class)
             .filter(known -> known.given().equals(text(given)))
             .map(known -> known.learnt().stream().map(URI::create).toList())
             .orElse(List.of());

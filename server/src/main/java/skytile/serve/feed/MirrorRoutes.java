@@ -2,9 +2,12 @@ package skytile.serve.feed;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import skytile.exposure.Ids;
 import skytile.mirror.Mirror;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
+import skytile.serve.http.Query;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 import skytile.world.Unavailable;
@@ -22,26 +25,43 @@ public final class MirrorRoutes {
         .map(
             route ->
                 route.path().startsWith("/v1/")
+                        && route.access() == Route.Access.PUBLIC
+                        && !route.path().equals("/v1/status")
                     ? route.handledBy(call -> handle(mirror, route, call))
                     : route)
         .toList();
   }
 
   private static Response handle(Mirror mirror, Route route, Call call) {
-    long asOf = mirror.ledger().lastMarks().lastDecided();
+    long asOf = Call.await(mirror.ledger().freshDecided());
+    if (route.path().equals("/v1/alerts")) {
+      vouchForEnd(mirror, call.query(), asOf);
+    }
     try {
       return stamped(route.handler().handle(call), asOf);
     } catch (HttpError denial) {
       if ((denial.status() != NOT_FOUND && denial.status() != OTHER_HISTORY)
-          || route.access() != Route.Access.PUBLIC
           || !Call.await(mirror.catchUpPast(asOf))) {
         throw denial;
       }
       if (!route.method().equals("GET")) {
         throw new Unavailable("this mirror was behind; send the request again");
       }
-      long later = mirror.ledger().lastMarks().lastDecided();
+      long later = Call.await(mirror.ledger().freshDecided());
       return stamped(route.handler().handle(call), later);
+    }
+  }
+
+  /** A range that the survey's present ends would be short unless the mirror has all of that. */
+  private static void vouchForEnd(Mirror mirror, Query query, long asOf) {
+    Optional<Long> until = query.whole("until", 0, Ids.MAX_EXPOSURE);
+    if (until.orElse(Long.MAX_VALUE) <= asOf) {
+      return;
+    }
+    if (query.text("untilMjd").isPresent() || !query.flag("follow").orElse(true)) {
+      Call.await(mirror.catchUpPast(asOf));
+    } else if (until.isPresent() && mirror.ledger().isBehind()) {
+      throw new Unavailable("this mirror is behind, and has the exposures up to " + asOf);
     }
   }
 
