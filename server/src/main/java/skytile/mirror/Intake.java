@@ -12,6 +12,7 @@ import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
 import skytile.limit.MemoryShare;
+import skytile.save.access.SliceService;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.wire.Wire;
@@ -32,7 +33,7 @@ final class Intake {
   private final World world;
   private final MirrorRegister register;
   private final MirrorFiles files;
-  private final MirrorSlices slices;
+  private final SliceService slices;
   private final RegisterSource upstream;
   private Optional<CheckedRows> undecided = Optional.empty();
 
@@ -40,7 +41,7 @@ final class Intake {
       World world,
       MirrorRegister register,
       MirrorFiles files,
-      MirrorSlices slices,
+      SliceService slices,
       RegisterSource upstream) {
     this.upstream = upstream;
     this.world = world;
@@ -91,7 +92,11 @@ final class Intake {
             .orElseThrow(
                 () -> new Wire.Malformed("exposure " + exposure.id() + " came without its rows"));
     return CompletableFuture.allOf(
-            slices.cut(exposure.exposure(), checked.rows(), file),
+            slices.cut(
+                files.held(
+                    exposure,
+                    () -> CompletableFuture.completedFuture(checked.rows()),
+                    () -> CompletableFuture.completedFuture(file))),
             checked.written(),
             files.putDecision(exposure, file))
         .thenComposeAsync(

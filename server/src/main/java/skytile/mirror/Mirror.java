@@ -19,6 +19,7 @@ import skytile.publish.lookup.TileLookups;
 import skytile.publish.stream.AlertSource;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
+import skytile.save.access.HeldExposures;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.SliceService;
@@ -104,8 +105,7 @@ public final class Mirror {
     peers =
         new Peers(MirrorRegister.SELF.id(), List.of(MirrorRegister.SELF), loop, new NoNetwork());
     replicas = new ReplicaCalls(loop, peers, register::map);
-    MirrorSlices slices = new MirrorSlices(world, register, files, freshness, ledger);
-    peers.handleOnLoop(SliceService.Follow.class, slices::follow);
+    SliceService slices = new SliceService(peers, this::heldExposures);
     StoredRegisters own = new StoredRegisters(world, peers, register.store());
     peers.handle(RegisterSource.GetRegisterRows.class, ask -> own.rows(ask.after(), ask.within()));
     ShardCopy.Source pages =
@@ -179,6 +179,23 @@ public final class Mirror {
     }
     mapListeners.forEach(Runnable::run);
     ledger.decided().begin(register.end());
+  }
+
+  private CompletableFuture<List<HeldExposures.Held>> heldExposures(
+      long after, Lineage within, int maxExposures, int maxDetections) {
+    return files
+        .next(after, within, maxExposures, maxDetections)
+        .thenApply(
+            batch -> {
+              if (batch.isEmpty()) {
+                ledger.lacksFilesAfter(after);
+                // A copy that ended before the last exposure without files would be made again.
+                if (!freshness.isReachedBy(ledger.decided().last())) {
+                  throw new Unavailable("the register is still being copied");
+                }
+              }
+              return batch;
+            });
   }
 
   private void observe() {

@@ -1,6 +1,7 @@
 package skytile.mirror;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -17,13 +18,19 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.cluster.Charter;
 import skytile.exposure.ContentHash;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.Decision;
+import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.limit.MemoryShare;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
+import skytile.save.access.HeldExposures;
+import skytile.save.access.Slicer;
+import skytile.save.ledger.Lineage;
 import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.Stored;
 import skytile.wire.Wire;
@@ -38,7 +45,7 @@ import skytile.world.World;
  * mirrors that follow it. A name holds the content hash or the digest, so a file of a history that
  * was given up is never taken for another's. The control thread owns this.
  */
-final class MirrorFiles implements ExposureFiles {
+final class MirrorFiles implements ExposureFiles, HeldExposures {
   private static final Logger LOG = LoggerFactory.getLogger(MirrorFiles.class);
   private static final Pattern NAME = Pattern.compile("\\d{11}-.*");
   private static final int ID_DIGITS = 11;
@@ -96,7 +103,70 @@ final class MirrorFiles implements ExposureFiles {
             });
   }
 
-  boolean holds(DecidedExposure exposure) {
+  @Override
+  public CompletableFuture<List<Held>> next(
+      long after, Lineage within, int maxExposures, int maxDetections) {
+    return register
+        .rows()
+        .read(RowQuery.between(after, within.exposureId(), maxExposures))
+        .thenApply(
+            exposures -> {
+              List<Held> batch = new ArrayList<>();
+              long detections = 0;
+              for (DecidedExposure next : exposures) {
+                detections += next.exposure().detections();
+                if (!holds(next) || (!batch.isEmpty() && detections > maxDetections)) {
+                  break;
+                }
+                batch.add(
+                    held(
+                        next,
+                        () ->
+                            rows(next.exposure())
+                                .thenApplyAsync(
+                                    it -> ExposureFile.decodeRows(bytes(it)), world.workers()),
+                        () -> decision(next).thenApply(MirrorFiles::bytes)));
+              }
+              return batch;
+            });
+  }
+
+  /**
+   * Its cut fails as {@link Wire.Malformed} unless the decision is the one that the entry names.
+   */
+  Held held(
+      DecidedExposure entry,
+      Supplier<CompletableFuture<Exposure>> rows,
+      Supplier<CompletableFuture<byte[]>> decision) {
+    Charter charter = register.charter();
+    return new Held(
+        Lineage.of(entry),
+        entry.exposure().detections(),
+        charter.shards(),
+        () ->
+            rows.get()
+                .thenCombineAsync(
+                    decision.get(),
+                    (read, file) ->
+                        Slicer.cut(charter, read, checked(entry.exposure(), read, file)),
+                    world.workers()));
+  }
+
+  private static Decision checked(ExposureRecord exposure, Exposure rows, byte[] file) {
+    Decision decision = ExposureFile.decodeDecision(file);
+    if (decision.objectIds().length != rows.size()
+        || exposure.decision().filter(hash -> !hash.names(rows, decision)).isPresent()) {
+      throw new Wire.Malformed(
+          "exposure " + rows.id() + " came with another decision than its own");
+    }
+    return decision;
+  }
+
+  private static byte[] bytes(Stored file) {
+    return ((Stored.Held) file).bytes();
+  }
+
+  private boolean holds(DecidedExposure exposure) {
     return holds(name(exposure.exposure())) && holds(name(exposure));
   }
 

@@ -23,6 +23,7 @@ import skytile.save.access.ClusterLedger;
 import skytile.save.access.FileKeeper;
 import skytile.save.access.Heartbeat;
 import skytile.save.access.HistoryCheck;
+import skytile.save.access.LoggedExposures;
 import skytile.save.access.RegisterFollower;
 import skytile.save.access.RegisterService;
 import skytile.save.access.SliceService;
@@ -122,7 +123,9 @@ public final class Services {
     files.onArrival(resolver::foresee);
     new SaveRequests(
         world.loop(), stateMachine, peers, clock, payloads, config.maxBacklog(), resolver::foresee);
-    files.onArrival(new SliceService(world, stateMachine, log, peers)::foresee);
+    LoggedExposures logged = new LoggedExposures(world, stateMachine, log);
+    files.onArrival(logged::foresee);
+    new SliceService(peers, logged);
     owner =
         new TileOwner(
             world,

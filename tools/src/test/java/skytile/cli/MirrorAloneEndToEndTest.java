@@ -128,7 +128,14 @@ class MirrorAloneEndToEndTest {
   private static HttpResponse<String> lightCurves(String ids) throws Exception {
     String body =
         String.join(
-            "\r\n", "--b", "Content-Disposition: form-data; name=objects", "", "objectId", ids, "--b--", "");
+            "\r\n",
+            "--b",
+            "Content-Disposition: form-data; name=objects",
+            "",
+            "objectId",
+            ids,
+            "--b--",
+            "");
     return send(
         HttpRequest.newBuilder(at("/v1/light-curves?format=csv"))
             .header("Content-Type", "multipart/form-data; boundary=b")
