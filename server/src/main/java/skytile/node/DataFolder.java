@@ -1,5 +1,9 @@
 package skytile.node;
 
+import skytile.save.register.RegisterStore;
+import java.util.UUID;
+import java.util.Set;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,9 +21,9 @@ import skytile.world.Disk;
 import skytile.world.FolderDisk;
 
 /**
- * A node's data folder, locked while it is open. Its label is an empty file whose name gives the
- * format, the cluster and the node. It has no content, so a torn write or a bad sector cannot
- * change it.
+ * A node's or a mirror's data folder, locked while it is open. Its label is an empty file whose name
+ * gives the format and the owner: a node's cluster and id, or a mirror's own id. It has no content,
+ * so a torn write or a bad sector cannot change it.
  */
 public final class DataFolder implements AutoCloseable {
   static final int FORMAT = StoredFormat.CURRENT;
@@ -28,11 +32,19 @@ public final class DataFolder implements AutoCloseable {
   private static final Pattern LABEL =
       Pattern.compile("skytile-format-(\\d{1,9})-cluster-([0-9a-f-]+)-node-(\\d+)");
 
+  private static final Pattern MIRROR_LABEL =
+      Pattern.compile("skytile-mirror-format-(\\d{1,9})-([0-9a-f-]{36})");
+  private static final String MIRROR_PID = "pid";
+
   private final Path root;
+  private final Path register;
+  private final UUID owner;
   private final FileChannel lock;
 
-  private DataFolder(Path root, FileChannel lock) {
+  private DataFolder(Path root, Path register, UUID owner, FileChannel lock) {
     this.root = root;
+    this.register = register;
+    this.owner = owner;
     this.lock = lock;
   }
 
@@ -42,7 +54,7 @@ public final class DataFolder implements AutoCloseable {
     Files.createDirectories(root);
     DataFolder folder =
         new DataFolder(
-            root, LockedFile.hold(root.resolve("lock"), root + " is in use by a running node"));
+            root, root.resolve("shards").resolve(RegisterStore.FOLDER), settings.get(Setting.CLUSTER_ID), LockedFile.hold(root.resolve("lock"), root + " is in use by a running node"));
     try {
       folder.claim(settings.get(Setting.CLUSTER_ID).toString(), String.valueOf(settings.nodeId()));
       return folder;
@@ -50,6 +62,31 @@ public final class DataFolder implements AutoCloseable {
       folder.close();
       throw e;
     }
+  }
+
+  /**
+   * Labels a folder with this release's format, and refuses one that holds anything but a mirror.
+   * The label is renamed, since an earlier release takes the folder if it finds its own.
+   */
+  public static DataFolder ofMirror(Path root) throws IOException {
+    Disk disk = new FolderDisk(root);
+    BadInput.require(
+        !labels(root, MIRROR_LABEL).isEmpty()
+            || Set.of(MIRROR_PID, "lost+found").containsAll(disk.list()),
+        root + " holds something other than a mirror. Give --dir an empty folder.");
+    FileChannel lock =
+        LockedFile.holdPid(root.resolve(MIRROR_PID), "a mirror is already running in " + root);
+    Optional<Matcher> label = labels(root, MIRROR_LABEL).stream().findAny();
+    label.ifPresent(found -> requireKnownFormat(root, found));
+    UUID id = label.map(found -> UUID.fromString(found.group(2))).orElseGet(UUID::randomUUID);
+    String own = "skytile-mirror-format-%s-%s".formatted(FORMAT, id);
+    if (label.isEmpty()) {
+      FolderDisk.sync(Files.createFile(root.resolve(own)));
+    } else {
+      disk.rename(label.get().group(), own);
+    }
+    disk.syncFolder();
+    return new DataFolder(root, root.resolve(RegisterStore.FOLDER), id, lock);
   }
 
   /**
@@ -72,7 +109,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Whether only release 1 has opened the folder, which must exist. */
   public static boolean isOfReleaseOne(Settings settings) throws IOException {
-    return labels(settings.path(Setting.DATA_DIR)).stream()
+    return labels(settings.path(Setting.DATA_DIR), LABEL).stream()
         .map(label -> label.group(1))
         .toList()
         .equals(List.of("1"));
@@ -80,6 +117,19 @@ public final class DataFolder implements AutoCloseable {
 
   public static Path logOf(Settings settings) {
     return settings.path(Setting.DATA_DIR).resolve(LOG);
+  }
+
+  /** The cluster's id, or the mirror's. Kafka knows the publisher by it. */
+  public UUID owner() {
+    return owner;
+  }
+
+  Path root() {
+    return root;
+  }
+
+  Path register() {
+    return register;
   }
 
   public Path log() {
@@ -117,13 +167,9 @@ public final class DataFolder implements AutoCloseable {
   }
 
   private void claim(String cluster, String node) throws IOException {
-    List<Matcher> labels = labels(root);
+    List<Matcher> labels = labels(root, LABEL);
     for (Matcher label : labels) {
-      if (Integer.parseInt(label.group(1)) > FORMAT) {
-        throw new BadInput(
-            "%s was written in format %s, and this release reads formats 1 to %s. Run a later release."
-                .formatted(root, label.group(1), FORMAT));
-      }
+      requireKnownFormat(root, label);
       refuseUnless("belongs to cluster", label.group(2), cluster);
       refuseUnless("belongs to node", label.group(3), node);
     }
@@ -134,10 +180,17 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private static List<Matcher> labels(Path root) throws IOException {
+  private static void requireKnownFormat(Path root, Matcher label) {
+    BadInput.require(
+        Integer.parseInt(label.group(1)) <= FORMAT,
+        "%s was written in format %s, and this release reads formats 1 to %s. Run a later release."
+            .formatted(root, label.group(1), FORMAT));
+  }
+
+  private static List<Matcher> labels(Path root, Pattern pattern) throws IOException {
     try (Stream<Path> entries = Files.list(root)) {
       return entries
-          .map(entry -> LABEL.matcher(String.valueOf(entry.getFileName())))
+          .map(entry -> pattern.matcher(String.valueOf(entry.getFileName())))
           .filter(Matcher::matches)
           .toList();
     }

@@ -1,5 +1,16 @@
 package skytile.node;
 
+import skytile.world.FolderDisk;
+import skytile.world.Disk;
+import skytile.world.BadInput;
+import skytile.store.shard.SegmentStore;
+import skytile.save.register.RegisterStore;
+import java.util.UUID;
+import java.util.Set;
+import java.nio.file.Path;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -72,22 +83,22 @@ public final class MirrorServer {
   private MirrorServer() {}
 
   /** Returns once it listens. It then runs until the process ends. */
-  public static void start(MirrorFolder folder, Options options) throws IOException {
+  public static void start(DataFolder folder, Options options) throws IOException {
     Ports.requireFree("the mirror", options.address());
-    Tokens tokens = folder.tokens();
+    Tokens tokens = tokens(folder.root().resolve("secrets"));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Metrics.addRegistry(registry);
     World world = new RealWorld("", NodeMain::halt).world();
     HttpUpstream upstream =
-        new HttpUpstream(options.upstreams(), options.trust(), folder.register());
+        new HttpUpstream(options.upstreams(), options.trust(), new FolderDisk(folder.register()));
     if (options.rewinds()) {
-      Rewind.run(world, folder.storage(), upstream::digestAsOf);
+      Rewind.run(world, storage(folder), upstream::digestAsOf);
     }
     StreamLimits limits = StreamLimits.at(MemoryShare.PROCESS_MIB);
     Mirror mirror =
         new Mirror(
             world,
-            folder.storage(),
+            storage(folder),
             upstream,
             new Mirror.Config(
                 options.connections(),
@@ -138,6 +149,26 @@ public final class MirrorServer {
         options.address().getPort());
     if (!options.address().getAddress().isLoopbackAddress()) {
       KernelSettings.warnIfMissing();
+    }
+  }
+
+  private static Mirror.Storage storage(DataFolder folder) {
+    Disk register = new FolderDisk(folder.register());
+    return new Mirror.Storage(
+        register,
+        new RegisterStore(register, RegisterStore.PAGE_ROWS),
+        new FolderDisk(folder.exposures()),
+        new SegmentStore(new FolderDisk(folder.shards())));
+  }
+
+  /** The administration token guards backups and the list of subscribers. */
+  private static Tokens tokens(Path secrets) throws IOException {
+    Tokens tokens = new Tokens(secrets);
+    try {
+      tokens.check();
+      return tokens;
+    } catch (NoSuchFileException | BadInput unusable) {
+      return Tokens.create(Files.createDirectories(secrets));
     }
   }
 

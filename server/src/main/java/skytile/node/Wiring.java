@@ -89,8 +89,7 @@ public final class Wiring {
   }
 
   static List<Topic> topics(Settings settings) {
-    return Stream.concat(Stream.of(Topic.ALL_ALERTS), settings.get(Setting.KAFKA_TOPICS).stream())
-        .toList();
+    return Topic.withAllAlerts(settings.get(Setting.KAFKA_TOPICS));
   }
 
   static Optional<KafkaSettings> kafka(Settings settings) throws IOException {

@@ -1,5 +1,6 @@
 package skytile.cli;
 
+import skytile.node.settings.Setting;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -26,7 +27,7 @@ import skytile.cluster.security.Tls;
 import skytile.deployment.NodeJvm;
 import skytile.exposure.Ids;
 import skytile.mirror.feed.FeedReader;
-import skytile.node.MirrorFolder;
+import skytile.node.DataFolder;
 import skytile.node.MirrorServer;
 import skytile.node.NodeMain;
 import skytile.node.settings.Address;
@@ -46,7 +47,6 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
 
   private static final String EMBEDDED = "embedded";
   private static final int KAFKA_PORT_ABOVE = 9;
-  private static final int KAFKA_PARTITIONS = 8;
 
   @Spec private CommandSpec command = CommandSpec.create();
 
@@ -117,6 +117,16 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
   private @Nullable String kafka;
 
   @Option(
+      names = "--kafka-topics",
+      showDefaultValue = Visibility.NEVER,
+      paramLabel = "TOPICS",
+      description = "Filtered topics beside 'alerts', as 'NAME: CONDITION; NAME: CONDITION'.")
+  private String kafkaTopics = "";
+
+  @Option(names = "--kafka-partitions", paramLabel = "N", description = "Those of a new topic.")
+  private String kafkaPartitions = "8";
+
+  @Option(
       names = "--kafka-from",
       paramLabel = "EXPOSURE",
       description = "Where a new topic starts.")
@@ -151,11 +161,11 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> NodeMain.halt(bug));
     NodeMain.obeyLifetime();
     NodeMain.requireZstandard();
-    try (MirrorFolder folder = MirrorFolder.open(dir)) {
+    try (DataFolder folder = DataFolder.ofMirror(dir)) {
       MirrorServer.start(folder, options(folder, trust));
       if (EMBEDDED.equals(kafka)) {
         new EmbeddedKafka(Address.LOOPBACK, port + KAFKA_PORT_ABOVE)
-            .run(dir.resolve("kafka"), folder.id());
+            .run(dir.resolve("kafka"), folder.owner());
       }
       new CountDownLatch(1).await();
     }
@@ -171,6 +181,9 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
     BadInput.require(
         kafkaFrom >= 1 && kafkaFrom <= Ids.MAX_EXPOSURE,
         "--kafka-from must be an exposure's id, not " + kafkaFrom);
+    BadInput.require(
+        Setting.KAFKA_TOPICS.parse(kafkaTopics).isEmpty() || kafka != null,
+        "--kafka-topics needs --kafka");
     BadInput.require(keepGib >= 0, "--keep-gib must be at least 0, not " + keepGib);
     BadInput.require((certificate == null) == (key == null), "--certificate and --key go together");
     BadInput.require(!rewinds || !urls.isEmpty(), "--rewind needs the --url to compare with");
@@ -183,7 +196,7 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
         : new Endpoints(urls, Optional.empty(), Optional.ofNullable(ca)).tls();
   }
 
-  private MirrorServer.Options options(MirrorFolder folder, SSLContext trust) throws IOException {
+  private MirrorServer.Options options(DataFolder folder, SSLContext trust) throws IOException {
     return new MirrorServer.Options(
         urls,
         trust,
@@ -193,7 +206,7 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
             : Optional.of(Tls.https(certificate, key)),
         connections,
         (long) keepGib << 30,
-        kafka == null ? Optional.empty() : Optional.of(kafka(kafka, folder.id())),
+        kafka == null ? Optional.empty() : Optional.of(kafka(kafka, folder.owner())),
         !skipsWarmUp,
         rewinds);
   }
@@ -203,8 +216,8 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
         id,
         brokers.equals(EMBEDDED) ? Address.LOOPBACK + ":" + (port + KAFKA_PORT_ABOVE) : brokers,
         kafkaClientFile == null ? Map.of() : SettingsFile.read(kafkaClientFile),
-        List.of(Topic.ALL_ALERTS),
-        KAFKA_PARTITIONS,
+        Topic.withAllAlerts(Setting.KAFKA_TOPICS.parse(kafkaTopics)),
+        Setting.KAFKA_PARTITIONS.parse(kafkaPartitions),
         kafkaFrom);
   }
 }

@@ -114,7 +114,7 @@ public record Setting<T>(
     return known.orElseThrow(() -> new BadInput("there is no setting '" + key + "'. " + hint(key)));
   }
 
-  T parse(String text) {
+  public T parse(String text) {
     try {
       return parser.apply(text);
     } catch (IllegalArgumentException e) {

@@ -1,5 +1,7 @@
 package skytile.publish.kafka;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import skytile.filter.Filter;
@@ -12,6 +14,11 @@ public record Topic(String name, Optional<Filter> filter) {
 
   /** Kafka's own rule, less a leading underscore or dot, which marks its internal topics. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
+
+  /** These, after the topic that is always there. */
+  public static List<Topic> withAllAlerts(List<Topic> filtered) {
+    return Stream.concat(Stream.of(ALL_ALERTS), filtered.stream()).toList();
+  }
 
   /** Reads {@code NAME: CONDITION}. */
   public static Topic parse(String text) {
