@@ -1,5 +1,5 @@
 # Example Prometheus rules. They expect every node to be scraped under the job name "skytile",
-# and the telescope's watcher under "skytile-watcher".
+# every mirror under "skytile-mirror", and the telescope's watcher under "skytile-watcher".
 # docs/operations.md says what to do about each.
 groups:
   - name: skytile
@@ -19,7 +19,10 @@ groups:
           summary: Over 1% of the last hour's alerts took more than 60 s.
 
       - alert: SkytileNoLeader
-        expr: (max(skytile_is_leader) or vector(0)) == 0
+        # A site that scrapes mirrors and no node has no leader to miss.
+        expr: >
+          (max(skytile_is_leader) or vector(0)) == 0
+          unless on() (up{job="skytile-mirror"} unless on() up{job="skytile"})
         for: 15s
         labels: {severity: page}
         annotations:
@@ -83,6 +86,13 @@ groups:
         annotations:
           summary: "The watcher {{ $labels.instance }} does not answer, so exposures may be waiting at the telescope."
 
+      - alert: SkytileMirrorNotReady
+        expr: skytile_mirror_ready == 0 or up{job="skytile-mirror"} == 0
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: "The mirror {{ $labels.instance }} is down, behind or out of touch. Its /readyz says why."
+
       - alert: SkytileNodeAway
         expr: max(skytile_nodes_unreachable > 0)
         for: 2m
@@ -91,7 +101,7 @@ groups:
           summary: "{{ $value }} nodes are down or catching up, so the next failure may delay alerts."
 
       - alert: SkytileNodeRestarting
-        expr: changes(process_start_time_seconds{job="skytile"}[15m]) > 2
+        expr: changes(process_start_time_seconds{job=~"skytile|skytile-mirror"}[15m]) > 2
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps restarting."

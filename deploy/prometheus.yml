@@ -27,3 +27,8 @@ scrape_configs:
   - job_name: skytile-watcher
     static_configs:
       - targets: [telescope.example.org:7490]
+
+  # skytile mirror --listen 0.0.0.0 --port 7500. A broker needs only this job.
+  - job_name: skytile-mirror
+    static_configs:
+      - targets: [mirror.example.org:7500]

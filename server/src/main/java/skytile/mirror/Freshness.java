@@ -123,6 +123,10 @@ final class Freshness {
     return isInTouch() && completeNanos.stream().anyMatch(this::isRecent);
   }
 
+  Optional<Duration> age() {
+    return completeNanos.stream().mapToObj(at -> Duration.ofNanos(loop.nanoTime() - at)).findAny();
+  }
+
   private boolean isRecent(long nanos) {
     return !loop.hasPassed(LedgerClient.IN_TOUCH, nanos);
   }

@@ -12,17 +12,15 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.NoNetwork;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
-import skytile.mirror.feed.FeedReader;
 import skytile.cluster.Timeouts;
+import skytile.follow.SurveyFollower;
+import skytile.mirror.feed.FeedReader;
 import skytile.publish.feed.Feed;
-import skytile.publish.lookup.TileLookups;
-import skytile.publish.stream.AlertSource;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
 import skytile.save.access.HeldExposures;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
-import skytile.save.access.SliceService;
 import skytile.save.access.Supervision;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
@@ -31,7 +29,6 @@ import skytile.save.register.RegisterStore;
 import skytile.save.register.StoredRegisters;
 import skytile.store.replica.Pointings;
 import skytile.store.replica.ShardCopy;
-import skytile.store.replica.TileOwner;
 import skytile.store.replica.TileSettings;
 import skytile.store.shard.Store;
 import skytile.world.Disk;
@@ -41,8 +38,9 @@ import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
- * One mirror's logic, wired to a world that is real or simulated. It is a node's own tiles, streams
- * and look-ups, in a cluster of one whose ledger is a copy that an upstream's feed extends.
+ * One mirror's logic, wired to a world that is real or simulated. It is a node whose log is
+ * elsewhere: a node's {@link SurveyFollower} in a cluster of one, whose source is an upstream's
+ * feed.
  */
 public final class Mirror {
   /**
@@ -81,11 +79,7 @@ public final class Mirror {
   private final Freshness freshness;
   private final MirrorLedger ledger;
   private final StoredHistory history;
-  private final Peers peers;
-  private final ReplicaCalls replicas;
-  private final TileOwner tiles;
-  private final Streams streams;
-  private final Feed feed;
+  private final SurveyFollower follower;
   private final FeedReader reader;
   private final List<Runnable> mapListeners = new ArrayList<>();
   private boolean isChecking;
@@ -102,10 +96,8 @@ public final class Mirror {
     history = storage.shards().history();
     freshness = new Freshness(loop, writes);
     ledger = new MirrorLedger(loop, register, freshness, config);
-    peers =
+    Peers peers =
         new Peers(MirrorRegister.SELF.id(), List.of(MirrorRegister.SELF), loop, new NoNetwork());
-    replicas = new ReplicaCalls(loop, peers, register::map);
-    SliceService slices = new SliceService(peers, this::heldExposures);
     StoredRegisters own = new StoredRegisters(world, peers, register.store());
     peers.handle(RegisterSource.GetRegisterRows.class, ask -> own.rows(ask.after(), ask.within()));
     ShardCopy.Source pages =
@@ -114,26 +106,24 @@ public final class Mirror {
                 ledger
                     .digestAsOf(asOf)
                     .thenApply(digest -> Lineage.of(asOf, digest.orElseThrow())));
-    tiles =
-        new TileOwner(
+    follower =
+        new SurveyFollower(
             world,
             peers,
-            replicas,
-            pages,
-            new OwnSupervision(),
-            ledger,
-            _ -> false,
-            register.keeper(),
-            storage.shards(),
-            history,
-            config.tiles());
-    TileLookups.serve(peers, tiles.shards(), world.queries());
-    new AlertSource(world, peers, tiles.shards());
-    streams = new Streams(world, ledger, replicas, config.streams());
-    feed = new Feed(world, ledger, files, upstream::lastSaved);
-    Pointings pointings = new Pointings(world, peers, register::map, tiles.shards());
-    var _ = pointings.listen(feed::announce);
-    Intake intake = new Intake(world, register, files, slices, upstream.register());
+            new ReplicaCalls(loop, peers, register::map),
+            new SurveyFollower.Source(
+                ledger,
+                new OwnSupervision(),
+                this::heldExposures,
+                _ -> true,
+                files,
+                pages,
+                upstream::lastSaved),
+            new SurveyFollower.Disks(register.keeper(), storage.shards(), history),
+            config.tiles(),
+            config.streams());
+    Pointings pointings = follower.pointings();
+    Intake intake = new Intake(world, register, files, follower.slices(), upstream.register());
     reader =
         new FeedReader(
             world,
@@ -146,7 +136,7 @@ public final class Mirror {
     Scheduler loop = world.loop();
     loop.execute(
         () -> {
-          tiles.start();
+          follower.tiles().start();
           register.onChange(this::advance);
           register.keeper().accept();
           loop.every(TICK, this::advance);
@@ -199,7 +189,7 @@ public final class Mirror {
   }
 
   private void observe() {
-    ledger.observe(ledger.decided().isKnown() ? tiles.replicas() : List.of());
+    ledger.observe(ledger.decided().isKnown() ? follower.tiles().replicas() : List.of());
   }
 
   /** An upstream that is behind this mirror says nothing of the cluster's present. */
@@ -209,7 +199,7 @@ public final class Mirror {
     long end = register.end().exposureId();
     Futures.listen(
         loop,
-        feed.lastSaved(),
+        feed().lastSaved(),
         saved -> {
           if (saved >= end) {
             freshness.answered(saved, askedNanos);
@@ -221,7 +211,8 @@ public final class Mirror {
   }
 
   private void prune() {
-    long synced = tiles.replicas().stream().mapToLong(NodeReport.Replica::synced).min().orElse(0);
+    long synced =
+        follower.tiles().replicas().stream().mapToLong(NodeReport.Replica::synced).min().orElse(0);
     Futures.listen(
         files.prune(synced, config.keptBytes()),
         _ -> {},
@@ -247,7 +238,7 @@ public final class Mirror {
     return Futures.within(
             world.loop(),
             Timeouts.ANSWER,
-            feed.lastSaved().copy(),
+            feed().lastSaved().copy(),
             () -> "this mirror's upstream does not say how far the cluster is")
         .thenComposeAsync(
             saved ->
@@ -264,24 +255,29 @@ public final class Mirror {
             world.loop());
   }
 
+  /** How long ago the cluster last had no more than this mirror holds; empty before it ever had. */
+  public Optional<Duration> age() {
+    return freshness.age();
+  }
+
   public LedgerClient ledger() {
     return ledger;
   }
 
-  public Peers peers() {
-    return peers;
+  public SurveyFollower follower() {
+    return follower;
   }
 
   public ReplicaCalls replicas() {
-    return replicas;
+    return follower.replicas();
   }
 
   public Streams streams() {
-    return streams;
+    return follower.streams();
   }
 
   public Feed feed() {
-    return feed;
+    return follower.feed();
   }
 
   private final class OwnSupervision implements Supervision {

@@ -1,29 +1,29 @@
 package skytile.node;
 
-import skytile.save.register.RegisterStore;
-import java.util.UUID;
-import java.util.Set;
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skytile.cluster.security.PrivateFiles;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.save.register.RegisterStore;
 import skytile.wire.StoredFormat;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 
 /**
- * A node's or a mirror's data folder, locked while it is open. Its label is an empty file whose name
- * gives the format and the owner: a node's cluster and id, or a mirror's own id. It has no content,
- * so a torn write or a bad sector cannot change it.
+ * A node's or a mirror's data folder, locked while it is open. Its label is an empty file whose
+ * name gives the format and the owner: a node's cluster and id, or a mirror's own id. It has no
+ * content, so a torn write or a bad sector cannot change it.
  */
 public final class DataFolder implements AutoCloseable {
   static final int FORMAT = StoredFormat.CURRENT;
@@ -54,7 +54,10 @@ public final class DataFolder implements AutoCloseable {
     Files.createDirectories(root);
     DataFolder folder =
         new DataFolder(
-            root, root.resolve("shards").resolve(RegisterStore.FOLDER), settings.get(Setting.CLUSTER_ID), LockedFile.hold(root.resolve("lock"), root + " is in use by a running node"));
+            root,
+            root.resolve("shards").resolve(RegisterStore.FOLDER),
+            settings.get(Setting.CLUSTER_ID),
+            LockedFile.hold(root.resolve("lock"), root + " is in use by a running node"));
     try {
       folder.claim(settings.get(Setting.CLUSTER_ID).toString(), String.valueOf(settings.nodeId()));
       return folder;
@@ -105,14 +108,6 @@ public final class DataFolder implements AutoCloseable {
       disk.list().stream().filter(LABEL.asMatchPredicate()).forEach(disk::delete);
       disk.syncFolder();
     }
-  }
-
-  /** Whether only release 1 has opened the folder, which must exist. */
-  public static boolean isOfReleaseOne(Settings settings) throws IOException {
-    return labels(settings.path(Setting.DATA_DIR), LABEL).stream()
-        .map(label -> label.group(1))
-        .toList()
-        .equals(List.of("1"));
   }
 
   public static Path logOf(Settings settings) {

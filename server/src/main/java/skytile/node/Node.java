@@ -1,21 +1,15 @@
 package skytile.node;
 
-import io.micrometer.core.instrument.Metrics;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.Mapping;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Charter;
@@ -27,9 +21,6 @@ import skytile.cluster.transport.TlsNetwork;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.publish.kafka.KafkaSettings;
-import skytile.publish.kafka.Publisher;
-import skytile.publish.lookup.Lookups;
-import skytile.publish.stream.Streams;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.ClusterStatus;
 import skytile.save.raft.RatisLog;
@@ -37,13 +28,8 @@ import skytile.save.register.RegisterStore;
 import skytile.serve.api.MemberRoutes;
 import skytile.serve.api.PointingRoute;
 import skytile.serve.api.PublicApi;
-import skytile.serve.api.RegistryRoutes;
 import skytile.serve.api.RejoinRoute;
-import skytile.serve.api.StreamRoutes;
-import skytile.serve.api.Subscribers;
-import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.LoadCheck;
-import skytile.serve.feed.FeedRoutes;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
 import skytile.serve.http.Route;
@@ -62,13 +48,11 @@ final class Node {
   private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(1);
   private static final Duration CHARTER_POLL = Duration.ofMillis(100);
 
-  private final PrometheusMeterRegistry registry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Settings settings;
   private final World world;
   private final RatisLog log;
   private final Services services;
-  private final Optional<Publisher> publisher;
+  private final Frontend frontend;
 
   Node(Settings settings, DataFolder data, Consumer<Throwable> onBug) throws IOException {
     this.settings = settings;
@@ -78,7 +62,6 @@ final class Node {
     Ports.requireFree(settings);
     data.requireNoLoadUnderWay();
     Disk shards = new FolderDisk(data.shards());
-    Metrics.addRegistry(registry);
     Member self = settings.self();
     world = new RealWorld("", onBug).world();
     log = new RatisLog(world, network(self.logPort()), Wiring.log(settings, data));
@@ -87,23 +70,16 @@ final class Node {
             world,
             network(self.peerPort()),
             new SegmentStore(shards),
-            new RegisterStore(
-                new FolderDisk(data.shards().resolve(RegisterStore.FOLDER)),
-                RegisterStore.PAGE_ROWS),
+            new RegisterStore(new FolderDisk(data.register()), RegisterStore.PAGE_ROWS),
             new FolderDisk(data.exposures()),
             _ -> log,
             Wiring.services(settings, shards));
-    CompletableFuture<Void> warm =
-        warmUp(settings.get(Setting.WARM_UP), data.rehearsal(), services.streams());
     services.start(LoadCheck.start(world, services.survey(), shards));
-    publisher =
-        kafka.map(
-            chosen ->
-                new Publisher(chosen, services.peers(), services.survey(), services.streams()));
-    publisher.ifPresent(Publisher::start);
+    frontend = new Frontend(world, services.follower(), data, kafka, settings.get(Setting.WARM_UP));
+    new NodeMetrics(frontend.metrics(), settings, world.loop(), services);
     world.loop().execute(this::checkCharter);
     new HttpServer(
-        settings.listenAt(self.port()), https, settings.tokens(), routes(warm), HttpLimits.DEFAULT);
+        settings.listenAt(self.port()), https, settings.tokens(), routes(), HttpLimits.DEFAULT);
     LOG.info("node {} listens on {}, for {}", self.id(), settings.listenHost(), settings.url());
     if (!Settings.isLoopback(settings.listenHost())) {
       KernelSettings.warnIfMissing();
@@ -113,7 +89,7 @@ final class Node {
   /** Hands over the lead before a planned stop, which spares the others an election. */
   void standDown() {
     LOG.info("stopping");
-    publisher.ifPresent(Publisher::stop);
+    frontend.standDown();
     ClusterStatus status = services.survey().lastStatus();
     if (status.leader() == settings.nodeId()) {
       status.nodes().stream()
@@ -128,47 +104,15 @@ final class Node {
     }
   }
 
-  static CompletableFuture<Void> warmUp(boolean isWanted, Path scratch, Streams streams) {
-    return isWanted
-        ? CompletableFuture.runAsync(
-            () -> warmUp(scratch, streams), Thread.ofPlatform().name("warm-up")::start)
-        : CompletableFuture.completedFuture(null);
-  }
-
-  /** A failed warm-up, as on a full disk, only makes the first exposures slower. */
-  private static void warmUp(Path scratch, Streams streams) {
-    if (Boolean.getBoolean(NodeMain.CLAIM_MEMORY)) {
-      streams.claimMemory();
-    }
-    try {
-      WarmUp.play(scratch, _ -> {});
-      LOG.info("warmed up");
-    } catch (ExecutionException | TimeoutException | InterruptedException | RuntimeException e) {
-      LOG.warn("the warm-up was cut short: {}", e.toString());
-    }
-  }
-
-  private List<Route> routes(CompletableFuture<Void> warm) {
+  private List<Route> routes() {
     ClusterLedger survey = services.survey();
-    Lookups lookups = new Lookups(survey, services.replicas(), services.streams(), world.queries());
-    Subscribers subscribers = new Subscribers();
-    return Stream.of(
-            new Health(settings.nodeId(), world.loop(), survey, warm, publisher).routes(),
-            List.of(new NodeMetrics(registry, settings, world.loop(), services, publisher).route()),
-            List.of(PointingRoute.of(services.pointings()::announce)),
-            new MemberRoutes(survey).routes(),
-            BackupRoutes.routes(survey, services.replicas()),
-            List.of(
-                RejoinRoute.of(
-                    new GoOnProcedure(
-                            world, services.peers(), log, services.survey(), services.registers())
-                        ::run)),
-            new FeedRoutes(services.feed(), survey, services.replicas(), subscribers).routes(),
-            new StreamRoutes(services.streams(), subscribers).routes(),
-            new RegistryRoutes(Wiring.topics(settings)).routes(),
-            PublicApi.routes(survey, services.heartbeat()::leastMemoryMib, lookups, publisher))
-        .flatMap(List::stream)
-        .toList();
+    List<Route> own = new ArrayList<>(new MemberRoutes(survey).routes());
+    own.add(PublicApi.ingest(survey, services.heartbeat()::leastMemoryMib));
+    own.add(PointingRoute.of(services.pointings()::announce));
+    own.add(
+        RejoinRoute.of(
+            new GoOnProcedure(world, services.peers(), log, survey, services.registers())::run));
+    return frontend.routes(own, Wiring.topics(settings), UnaryOperator.identity());
   }
 
   /**

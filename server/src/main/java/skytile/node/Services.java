@@ -13,10 +13,9 @@ import skytile.control.Controller;
 import skytile.control.Membership;
 import skytile.decide.LostDecisions;
 import skytile.decide.Resolver;
+import skytile.follow.SurveyFollower;
 import skytile.publish.feed.Feed;
 import skytile.publish.feed.LogFiles;
-import skytile.publish.lookup.TileLookups;
-import skytile.publish.stream.AlertSource;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
 import skytile.save.access.ClusterLedger;
@@ -26,7 +25,6 @@ import skytile.save.access.HistoryCheck;
 import skytile.save.access.LoggedExposures;
 import skytile.save.access.RegisterFollower;
 import skytile.save.access.RegisterService;
-import skytile.save.access.SliceService;
 import skytile.save.files.FileReads;
 import skytile.save.files.FileSettings;
 import skytile.save.files.LocalFiles;
@@ -43,7 +41,6 @@ import skytile.save.register.StoredRegisters;
 import skytile.store.replica.Pointings;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.Shards;
-import skytile.store.replica.TileOwner;
 import skytile.store.replica.TileSettings;
 import skytile.store.shard.Store;
 import skytile.world.Disk;
@@ -78,13 +75,10 @@ public final class Services {
   private final Heartbeat heartbeat;
   private final ClusterLedger survey;
   private final ReplicaCalls replicas;
-  private final TileOwner owner;
+  private final SurveyFollower follower;
   private final LocalFiles files;
   private final FileKeeper keeper;
   private final Controller controller;
-  private final Streams streams;
-  private final Pointings pointings;
-  private final Feed feed;
 
   public Services(
       World world,
@@ -125,20 +119,22 @@ public final class Services {
         world.loop(), stateMachine, peers, clock, payloads, config.maxBacklog(), resolver::foresee);
     LoggedExposures logged = new LoggedExposures(world, stateMachine, log);
     files.onArrival(logged::foresee);
-    new SliceService(peers, logged);
-    owner =
-        new TileOwner(
+    follower =
+        new SurveyFollower(
             world,
             peers,
             replicas,
-            ShardCopy.from(replicas),
-            heartbeat,
-            survey,
-            log::wasLedWithin,
-            registerKeeper,
-            store,
-            history,
-            config.tiles());
+            new SurveyFollower.Source(
+                survey,
+                heartbeat,
+                logged,
+                log::wasLedWithin,
+                new LogFiles(stateMachine, peers, replicas),
+                ShardCopy.from(replicas),
+                () -> survey.status().thenApply(status -> status.marks().lastSaved())),
+            new SurveyFollower.Disks(registerKeeper, store, history),
+            config.tiles(),
+            config.streams());
     keeper =
         new FileKeeper(
             world.loop(),
@@ -149,7 +145,7 @@ public final class Services {
             files,
             reads,
             new LostDecisions(world, stateMachine, replicas)::redo,
-            owner);
+            follower.tiles());
     controller =
         new Controller(
             world,
@@ -164,17 +160,6 @@ public final class Services {
             config.deadAfter(),
             config.files().slackBytes());
     new Membership(stateMachine, peers, controller::logHasTheMapsVoters);
-    pointings = new Pointings(world, peers, heartbeat::map, owner.shards());
-    TileLookups.serve(peers, owner.shards(), world.queries());
-    new AlertSource(world, peers, owner.shards());
-    streams = new Streams(world, survey, replicas, config.streams());
-    feed =
-        new Feed(
-            world,
-            survey,
-            new LogFiles(stateMachine, peers, replicas),
-            () -> survey.status().thenApply(status -> status.marks().lastSaved()));
-    var _ = pointings.listen(feed::announce);
   }
 
   public void start() {
@@ -183,13 +168,16 @@ public final class Services {
 
   /** Starts, but leaves the shards on disk alone until they are cleared for use. */
   public void start(CompletableFuture<Void> shardsCleared) {
-    Futures.listen(world.loop(), shardsCleared, _ -> owner.start(), _ -> {});
+    Futures.listen(world.loop(), shardsCleared, _ -> follower.tiles().start(), _ -> {});
     world
         .loop()
         .execute(
             () -> {
               heartbeat.start(
-                  owner, keeper::standing, files::isSlowAndAsked, streams::longestLiveWait);
+                  follower.tiles(),
+                  keeper::standing,
+                  files::isSlowAndAsked,
+                  follower.streams()::longestLiveWait);
               keeper.start();
               registerFollower.start(shardsCleared);
               controller.start();
@@ -203,6 +191,10 @@ public final class Services {
 
   StoredRegisters registers() {
     return registers;
+  }
+
+  SurveyFollower follower() {
+    return follower;
   }
 
   Controller controller() {
@@ -222,18 +214,18 @@ public final class Services {
   }
 
   public Pointings pointings() {
-    return pointings;
+    return follower.pointings();
   }
 
   public Streams streams() {
-    return streams;
+    return follower.streams();
   }
 
   public Feed feed() {
-    return feed;
+    return follower.feed();
   }
 
   public Shards shards() {
-    return owner.shards();
+    return follower.tiles().shards();
   }
 }

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;

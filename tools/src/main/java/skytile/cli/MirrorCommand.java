@@ -1,6 +1,5 @@
 package skytile.cli;
 
-import skytile.node.settings.Setting;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -31,6 +30,7 @@ import skytile.node.DataFolder;
 import skytile.node.MirrorServer;
 import skytile.node.NodeMain;
 import skytile.node.settings.Address;
+import skytile.node.settings.Setting;
 import skytile.node.settings.SettingsFile;
 import skytile.publish.feed.SliceRange;
 import skytile.publish.kafka.KafkaSettings;

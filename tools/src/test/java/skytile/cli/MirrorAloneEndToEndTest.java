@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Reply;
 import skytile.exposure.Ids;
 import skytile.node.TestMirror;
+import skytile.wire.StoredFormat;
 import skytile.world.Folders;
 
 /**
@@ -50,7 +51,7 @@ class MirrorAloneEndToEndTest {
     Path nodes = mirror.dir().resolve("register/nodes");
     Files.delete(nodes);
     Files.createDirectory(nodes);
-    mirror.start(List.of());
+    mirror.start(List.of(), "--kafka-topics="); // as the systemd unit does without Kafka
     Reply last = served("/v1/alerts?from=%s&until=%s".formatted(HELD, HELD));
     alert = new ObjectMapper().readTree(last.body());
   }
@@ -114,6 +115,14 @@ class MirrorAloneEndToEndTest {
       }
     }
     assertThat(lightCurves(alert.get("objectId").asText() + "\n12345").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void itsFolderKeepsItsIdAndIsClosedToTheEarlierRelease() {
+    assertThat(mirror.dir().toFile().list((_, name) -> name.startsWith("skytile-mirror-format")))
+        .containsExactly(
+            "skytile-mirror-format-%s-a8c974ab-6b8f-4a2a-9bad-4ef4716f2e3b"
+                .formatted(StoredFormat.CURRENT));
   }
 
   @Test

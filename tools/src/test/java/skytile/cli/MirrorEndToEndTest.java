@@ -141,6 +141,24 @@ class MirrorEndToEndTest {
 
   @Test
   @Order(1)
+  void itHasTheMetricsOfTheShippedAlarmsAndNoneOfACluster() throws Exception {
+    mirror.awaitReady();
+    assertThat(new String(get(mirror.client(), "/metrics").body(), UTF_8))
+        .contains(
+            "\nskytile_mirror_ready 1",
+            "\nskytile_kafka_stopped 0",
+            "\nskytile_streams_open ",
+            "\nskytile_streams_late ",
+            "\nskytile_streams_refused_total ",
+            "\nskytile_disk_free_bytes ",
+            "\nskytile_disk_size_bytes ",
+            "\nprocess_start_time_seconds ")
+        .containsPattern("\nskytile_mirror_age_seconds [0-9]")
+        .doesNotContain("skytile_is_leader");
+  }
+
+  @Test
+  @Order(1)
   void itRefusesAFolderThatHoldsSomethingElse() throws Exception {
     try (TestMirror misplaced = new TestMirror(cluster.local().dir())) {
       misplaced.start(cluster.endpoints().nodes());
@@ -165,7 +183,8 @@ class MirrorEndToEndTest {
           List.of(mirror.url()),
           "--certificate=" + tls.certificate(),
           "--key=" + tls.key(),
-          "--kafka=" + kafka);
+          "--kafka=" + kafka,
+          "--kafka-topics=bright: flux >= 3000");
       second.start(List.of(url), "--ca=" + tls.ca());
       second.awaitReady();
       long last = client.status().lastSaved();
@@ -174,7 +193,13 @@ class MirrorEndToEndTest {
           new Client(new Endpoints(List.of(url), Optional.empty(), Optional.of(tls.ca())))) {
         assertThat(Arrays.mismatch(alerts(reader, last), alerts(client, last))).isEqualTo(-1);
         long deadline = System.nanoTime() + PATIENCE.toNanos();
-        while (reader.json("/v1/status").at("/kafka/topics/0/completeThrough").asLong() < last) {
+        while (reader
+                .json("/v1/status")
+                .at("/kafka/topics")
+                .valueStream()
+                .filter(topic -> topic.path("completeThrough").asLong() >= last)
+                .count()
+            < 2) {
           assertThat(deadline - System.nanoTime()).as(secure.log()).isPositive();
           Thread.sleep(100);
         }
@@ -182,6 +207,11 @@ class MirrorEndToEndTest {
       assertThat(TopicReader.read(Map.of("bootstrap.servers", kafka), "alerts"))
           .hasSize(STARS)
           .isEqualTo(TopicReader.streamed(client, Subscription.range(1, last)));
+      assertThat(TopicReader.read(Map.of("bootstrap.servers", kafka), "bright"))
+          .isNotEmpty()
+          .isEqualTo(
+              TopicReader.streamed(
+                  client, Subscription.range(1, last).with("where", "flux >= 3000")));
     } finally {
       second.start(List.of(mirror.url()), "--connections=3");
     }

@@ -47,9 +47,7 @@ class DataFolderTest {
     Path root = Files.createDirectories(node.path(Setting.DATA_DIR));
     String owner = "-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0";
     Files.createFile(root.resolve("skytile-format-1" + owner));
-    assertThat(DataFolder.isOfReleaseOne(node)).isTrue();
     DataFolder.open(node).close();
-    assertThat(DataFolder.isOfReleaseOne(node)).isFalse();
     assertThat(root.resolve("skytile-format-2" + owner)).exists();
   }
 

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -143,7 +142,7 @@ class MirrorSimulationTest {
   @ValueSource(strings = {"tail", "charter"})
   void aBadSectorInASmallFileIsMendedFromTheUpstream(String file) {
     Site site = Site.where(each -> each.machines.size() == 1);
-    SimulatedMirror mirror = mirrorOf(site, 1);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
     Telescope telescope = new Telescope(site, 10);
     telescope.observeUpTo(9, SECOND);
     site.timeline.rest(Duration.ofSeconds(40));

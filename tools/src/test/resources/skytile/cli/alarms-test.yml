@@ -34,3 +34,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Too few voters can write to their disks, so no exposure can be saved."}
+
+  - name: a broker scrapes only its mirror, which falls behind
+    interval: 1m
+    input_series:
+      - {series: 'up{job="skytile-mirror", instance="m"}', values: 1 1 1 1 1}
+      - {series: 'skytile_mirror_ready{job="skytile-mirror", instance="m"}', values: 1 1 0 0 0}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SkytileNoLeader, exp_alerts: []}
+      - {eval_time: 1m, alertname: SkytileMirrorNotReady, exp_alerts: []}
+      - eval_time: 4m
+        alertname: SkytileMirrorNotReady
+        exp_alerts:
+          - exp_labels: {severity: page, job: skytile-mirror, instance: m}
+            exp_annotations: {summary: "The mirror m is down, behind or out of touch. Its /readyz says why."}
+
+  - name: a mirror does not hide that every node is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="skytile-mirror", instance="m"}', values: 1 1 1}
+      - {series: 'up{job="skytile", instance="a"}', values: 0 0 0}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: SkytileNoLeader
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No node leads the log, so no exposure can be saved."}

@@ -1,9 +1,9 @@
 package skytile.publish.kafka;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.world.BadInput;

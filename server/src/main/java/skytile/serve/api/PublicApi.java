@@ -14,17 +14,8 @@ import skytile.serve.http.Route;
 public final class PublicApi {
   private PublicApi() {}
 
-  public static List<Route> routes(
-      ClusterLedger ledger,
-      IntSupplier leastMemoryMib,
-      Lookups lookups,
-      Optional<Publisher> kafka) {
-    return Stream.concat(
-            Stream.of(
-                new IngestRoute(ledger::save, id -> ledger.exposures(id, 0, 1), leastMemoryMib)
-                    .route()),
-            reading(ledger, lookups, kafka).stream())
-        .toList();
+  public static Route ingest(ClusterLedger ledger, IntSupplier leastMemoryMib) {
+    return new IngestRoute(ledger::save, id -> ledger.exposures(id, 0, 1), leastMemoryMib).route();
   }
 
   /** All but ingest, as a mirror serves them. */

@@ -1,0 +1,132 @@
+package skytile.follow;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import skytile.cluster.Peers;
+import skytile.cluster.ReplicaCalls;
+import skytile.publish.feed.ExposureFiles;
+import skytile.publish.feed.Feed;
+import skytile.publish.lookup.TileLookups;
+import skytile.publish.stream.AlertSource;
+import skytile.publish.stream.StreamLimits;
+import skytile.publish.stream.Streams;
+import skytile.save.access.HeldExposures;
+import skytile.save.access.LedgerClient;
+import skytile.save.access.SliceService;
+import skytile.save.access.Supervision;
+import skytile.save.ledger.StoredHistory;
+import skytile.save.register.RegisterKeeper;
+import skytile.store.replica.Pointings;
+import skytile.store.replica.ShardCopy;
+import skytile.store.replica.TileOwner;
+import skytile.store.replica.TileSettings;
+import skytile.store.shard.Store;
+import skytile.world.World;
+
+/**
+ * All that comes after a decision: tiles that follow the decided exposures, and the streams,
+ * look-ups and feed that are served from them. A node and a mirror run the same one, and differ in
+ * its {@link Source}.
+ */
+public final class SurveyFollower {
+  /**
+   * Where decided exposures come from: a cluster's log, or an upstream's feed.
+   *
+   * @param held the exposures that this process can cut into slices
+   * @param heldKeepsUp whether those have kept up within a time; if not, the voters are asked
+   * @param files for the mirrors that follow this process
+   * @param pages of the shards, for exposures whose files are gone
+   * @param lastSaved a quorum read of the cluster's last saved exposure
+   */
+  public record Source(
+      LedgerClient ledger,
+      Supervision supervision,
+      HeldExposures held,
+      Predicate<Duration> heldKeepsUp,
+      ExposureFiles files,
+      ShardCopy.Source pages,
+      Supplier<CompletableFuture<Long>> lastSaved) {}
+
+  /**
+   * What it keeps on disk.
+   *
+   * @param history what the shards held at the start
+   */
+  public record Disks(RegisterKeeper register, Store shards, StoredHistory history) {}
+
+  private final Peers peers;
+  private final ReplicaCalls replicas;
+  private final LedgerClient ledger;
+  private final SliceService slices;
+  private final TileOwner tiles;
+  private final Pointings pointings;
+  private final Streams streams;
+  private final Feed feed;
+
+  public SurveyFollower(
+      World world,
+      Peers peers,
+      ReplicaCalls replicas,
+      Source source,
+      Disks disks,
+      TileSettings settings,
+      StreamLimits limits) {
+    this.peers = peers;
+    this.replicas = replicas;
+    ledger = source.ledger();
+    slices = new SliceService(peers, source.held());
+    tiles =
+        new TileOwner(
+            world,
+            peers,
+            replicas,
+            source.pages(),
+            source.supervision(),
+            ledger,
+            source.heldKeepsUp(),
+            disks.register(),
+            disks.shards(),
+            disks.history(),
+            settings);
+    pointings = new Pointings(world, peers, ledger::map, tiles.shards());
+    TileLookups.serve(peers, tiles.shards(), world.queries());
+    new AlertSource(world, peers, tiles.shards());
+    streams = new Streams(world, ledger, replicas, limits);
+    feed = new Feed(world, ledger, source.files(), source.lastSaved());
+    var _ = pointings.listen(feed::announce);
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  public ReplicaCalls replicas() {
+    return replicas;
+  }
+
+  public LedgerClient ledger() {
+    return ledger;
+  }
+
+  public SliceService slices() {
+    return slices;
+  }
+
+  public TileOwner tiles() {
+    return tiles;
+  }
+
+  public Pointings pointings() {
+    return pointings;
+  }
+
+  public Streams streams() {
+    return streams;
+  }
+
+  public Feed feed() {
+    return feed;
+  }
+}

@@ -1,0 +1,108 @@
+package skytile.node;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.cluster.ReplicaCalls;
+import skytile.follow.SurveyFollower;
+import skytile.publish.kafka.KafkaSettings;
+import skytile.publish.kafka.Publisher;
+import skytile.publish.kafka.Topic;
+import skytile.publish.lookup.Lookups;
+import skytile.publish.stream.Streams;
+import skytile.save.access.LedgerClient;
+import skytile.serve.api.PublicApi;
+import skytile.serve.api.RegistryRoutes;
+import skytile.serve.api.StreamRoutes;
+import skytile.serve.api.Subscribers;
+import skytile.serve.backup.BackupRoutes;
+import skytile.serve.feed.FeedRoutes;
+import skytile.serve.http.Route;
+import skytile.world.World;
+
+/**
+ * What a node and a mirror both show the world: the public routes, backups, the feed, Kafka, probes
+ * and metrics. Making one starts the warm-up and the publishing to Kafka.
+ */
+final class Frontend {
+  private static final Logger LOG = LoggerFactory.getLogger(Frontend.class);
+
+  private final World world;
+  private final SurveyFollower follower;
+  private final CompletableFuture<Void> warm;
+  private final Optional<Publisher> publisher;
+  private final ProcessMetrics metrics;
+
+  Frontend(
+      World world,
+      SurveyFollower follower,
+      DataFolder data,
+      Optional<KafkaSettings> kafka,
+      boolean warmsUp) {
+    this.world = world;
+    this.follower = follower;
+    Streams streams = follower.streams();
+    warm =
+        warmsUp
+            ? CompletableFuture.runAsync(
+                () -> warmUp(data.rehearsal(), streams), Thread.ofPlatform().name("warm-up")::start)
+            : CompletableFuture.completedFuture(null);
+    publisher =
+        kafka.map(chosen -> new Publisher(chosen, follower.peers(), follower.ledger(), streams));
+    metrics = new ProcessMetrics(data.root().toFile(), streams, publisher);
+    publisher.ifPresent(Publisher::start);
+  }
+
+  ProcessMetrics metrics() {
+    return metrics;
+  }
+
+  /** Before a planned stop. */
+  void standDown() {
+    publisher.ifPresent(Publisher::stop);
+  }
+
+  /**
+   * All the routes.
+   *
+   * @param topics those that the schema registry knows
+   * @param reads may change the routes that read the survey
+   */
+  List<Route> routes(List<Route> own, List<Topic> topics, UnaryOperator<List<Route>> reads) {
+    LedgerClient ledger = follower.ledger();
+    ReplicaCalls replicas = follower.replicas();
+    Lookups lookups = new Lookups(ledger, replicas, follower.streams(), world.queries());
+    Subscribers subscribers = new Subscribers();
+    return Stream.of(
+            new Health(follower.peers().self(), world.loop(), ledger, warm, publisher).routes(),
+            List.of(metrics.route()),
+            own,
+            BackupRoutes.routes(ledger, replicas),
+            new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(),
+            new RegistryRoutes(topics).routes(),
+            reads.apply(new StreamRoutes(follower.streams(), subscribers).routes()),
+            reads.apply(PublicApi.reading(ledger, lookups, publisher)))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** A failed warm-up, as on a full disk, only makes the first exposures slower. */
+  private static void warmUp(Path scratch, Streams streams) {
+    if (Boolean.getBoolean(NodeMain.CLAIM_MEMORY)) {
+      streams.claimMemory();
+    }
+    try {
+      WarmUp.play(scratch, _ -> {});
+      LOG.info("warmed up");
+    } catch (ExecutionException | TimeoutException | InterruptedException | RuntimeException e) {
+      LOG.warn("the warm-up was cut short: {}", e.toString());
+    }
+  }
+}
