@@ -38,6 +38,7 @@ final class FolderEvents implements Closeable {
   private final MemorySegment buffer = Arena.ofAuto().allocate(1 << 18, Long.BYTES);
   private final URI folder;
   private int descriptor;
+  private boolean hasLostSome;
 
   FolderEvents(Path folder) throws IOException {
     this.folder = folder.toUri();
@@ -57,9 +58,16 @@ final class FolderEvents implements Closeable {
       if (buffer.get(JAVA_INT, at + LENGTH_AT) > 0) {
         Path entry = LinuxCalls.resolve(folder, buffer.asSlice(at + NAME_AT));
         events.add(new Event(changeOf(buffer.get(JAVA_INT, at + MASK_AT)), entry));
+      } else {
+        hasLostSome = true;
       }
     }
     return events;
+  }
+
+  /** Whether the kernel's queue has overflowed, or the folder is gone. */
+  boolean hasLostSome() {
+    return hasLostSome;
   }
 
   private static Change changeOf(int mask) {

@@ -10,9 +10,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -35,10 +37,14 @@ record Listing(List<Path> named, List<Path> temporary) {
               + "|stfolder|ipynb_checkpoints)");
 
   static Listing of(Path folder) throws IOException {
-    Listing listing = new Listing(new ArrayList<>(), new ArrayList<>());
     List<Path> all = children(folder);
-    Set<String> names = all.stream().map(FileNames::nameOf).collect(toSet());
-    for (Path path : all) {
+    return of(all, all.stream().map(FileNames::nameOf).collect(toSet())::contains);
+  }
+
+  /** Of some of a folder's entries, given which names the whole folder has. */
+  static Listing of(Collection<Path> entries, Predicate<String> hasName) throws IOException {
+    Listing listing = new Listing(new ArrayList<>(), new ArrayList<>());
+    for (Path path : entries) {
       if (!isTemporary(path)) {
         listing.named.add(path);
         continue;
@@ -47,7 +53,7 @@ record Listing(List<Path> named, List<Path> temporary) {
       boolean isStaging = isFolder(path) && nameOf(path).matches("\\.[^0-9]*");
       (isStaging ? children(path) : List.of(path))
           .stream()
-              .filter(each -> !names.contains(finalName(each)) || Writers.hasWriter(each))
+              .filter(each -> !hasName.test(finalName(each)) || Writers.hasWriter(each))
               .forEach(listing.temporary::add);
     }
     return listing;
@@ -106,9 +112,14 @@ record Listing(List<Path> named, List<Path> temporary) {
     return ENDING.matcher(name).replaceFirst("");
   }
 
-  private static List<Path> children(Path folder) throws IOException {
+  static boolean isLitter(Path path) {
+    String name = nameOf(path);
+    return name.startsWith(".") && LITTER.matcher(name).matches();
+  }
+
+  static List<Path> children(Path folder) throws IOException {
     try (Stream<Path> all = Files.list(folder)) {
-      return all.filter(path -> !LITTER.matcher(nameOf(path)).matches()).toList();
+      return all.filter(path -> !isLitter(path)).toList();
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import skytile.client.Client.SavedExposure;
 
 /**
@@ -22,13 +23,20 @@ import skytile.client.Client.SavedExposure;
  */
 final class SentLog {
   /** The last exposure of an arrival. */
-  private record Proof(String name, long id, double mjd) {}
+  private record Proof(String name, long id, double mjd) {
+    boolean isIn(Map<Long, SavedExposure> saved) {
+      return saved.containsKey(id) && saved.get(id).mjd() == mjd;
+    }
+  }
 
   private static final String LINE =
       "([^%\\s]|%[0-9A-F]{2})++ -?[0-9]+ [0-9]{1,11} [0-9]+\\.[0-9]+ saved";
 
   private final Path file;
   private final Map<String, Proof> sent = new HashMap<>();
+
+  /** Known once the log has been compared with the cluster. */
+  private Optional<Proof> last = Optional.empty();
 
   SentLog(Path file) throws IOException {
     this.file = file;
@@ -47,12 +55,17 @@ final class SentLog {
     }
   }
 
-  /** Forgets what the cluster does not hold, as after a restore, and says if there was any. */
-  boolean forgetUnsaved(SavedExposures register) throws InterruptedException {
+  /** Whether the cluster lacks the last arrival, as it does once a restore has lost any. */
+  boolean isAheadOf(SavedExposures register) throws InterruptedException {
+    return last.isPresent() && !last.get().isIn(register.from(last.get().id));
+  }
+
+  /** Forgets what the cluster does not hold. */
+  void forgetUnsaved(SavedExposures register) throws InterruptedException {
     long firstId = sent.values().stream().mapToLong(Proof::id).min().orElse(Long.MAX_VALUE);
     Map<Long, SavedExposure> saved = register.from(firstId);
-    return sent.values()
-        .removeIf(proof -> !saved.containsKey(proof.id) || saved.get(proof.id).mjd() != proof.mjd);
+    sent.values().removeIf(proof -> !proof.isIn(saved));
+    last = sent.values().stream().max(Comparator.comparingLong(Proof::id));
   }
 
   boolean has(Arrival arrival) {
@@ -61,15 +74,13 @@ final class SentLog {
 
   /** The name of the arrival that was saved last, or "". */
   String lastName() {
-    return sent.values().stream()
-        .max(Comparator.comparingLong(Proof::id))
-        .map(Proof::name)
-        .orElse("");
+    return last.map(Proof::name).orElse("");
   }
 
-  void add(Arrival arrival, Numbering.Step last) throws IOException {
-    Proof proof = new Proof(arrival.name(), last.id(), last.group().stamp.mjd());
+  void add(Arrival arrival, Numbering.Step step) throws IOException {
+    Proof proof = new Proof(arrival.name(), step.id(), step.group().stamp.mjd());
     sent.put(key(arrival), proof);
+    last = last.filter(known -> known.id > proof.id).or(() -> Optional.of(proof));
     append(key(arrival) + " " + proof.id + " " + proof.mjd + " saved\n");
   }
 

@@ -8,10 +8,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skytile.client.Client.SavedExposure;
 import skytile.world.BadInput;
@@ -32,6 +34,9 @@ public final class Watcher {
   /** So many arrivals settle side by side, so that a backlog does not wait for each in turn. */
   private static final int LOOK_AHEAD = 1024;
 
+  /** The last arrivals sent are still examined, since no event reports a change in a subfolder. */
+  private static final int STILL_WATCHED = 3;
+
   /** Why the head of the queue cannot go. */
   private static final class Hold extends Exception {
     Hold(String state, Arrival at, String reason) {
@@ -46,6 +51,7 @@ public final class Watcher {
   private final CoverageWait coverageWait;
   private final Connection connection;
   private final IngestOutput output;
+  private final FolderIndex index;
   private final SentLog sent;
   private final SavedExposures register;
   private final Sender sender;
@@ -53,9 +59,6 @@ public final class Watcher {
 
   /** Not in the log, but before one that is saved. They are compared when there is time. */
   private final Set<String> unconfirmed = new HashSet<>();
-
-  /** Coverage that came after its exposure's files were sent and tidied away. */
-  private final Set<Arrival> tooLate = new HashSet<>();
 
   private final Set<String> saidLeftOut = new HashSet<>();
   private Optional<Arrival> lastCompared = Optional.empty();
@@ -86,6 +89,7 @@ public final class Watcher {
     this.readiness = readiness;
     this.connection = connection;
     this.output = output;
+    index = new FolderIndex(folder, true);
     sent = new SentLog(log);
     register = new SavedExposures(connection);
     coverageWait = new CoverageWait(coverage, register::haveCoverage);
@@ -98,8 +102,14 @@ public final class Watcher {
   }
 
   /** Ends only when its thread is interrupted. */
-  public void run() throws InterruptedException {
+  public void run() throws IOException, InterruptedException {
     output.note("watching " + folder);
+    try (index) {
+      pollForEver();
+    }
+  }
+
+  private void pollForEver() throws InterruptedException {
     while (true) {
       try {
         poll();
@@ -149,17 +159,23 @@ public final class Watcher {
   }
 
   private Inbox look() throws IOException {
-    Listing listing = Listing.of(folder);
+    Listing listing = index.listing();
     for (Path path : listing.named()) {
-      boolean isWord = FileNames.isSkipped(path) || FileNames.nameOf(path).endsWith(FileNames.DONE);
-      if (!isWord && !Arrival.isSendable(path) && ignored.add(path)) {
-        output.note("ignoring " + FileNames.nameOf(path) + ", which is not named as a table");
+      if (!FileNames.isSkipped(path) && !Arrival.isSendable(path)) {
+        if (!FileNames.nameOf(path).endsWith(FileNames.DONE) && ignored.add(path)) {
+          output.note("ignoring " + FileNames.nameOf(path) + ", which is not named as a table");
+        }
+        index.retire(List.of(path));
       }
     }
+    Map<Boolean, List<Arrival>> bySent =
+        Arrival.among(listing.named()).stream().collect(Collectors.partitioningBy(sent::has));
+    List<Arrival> done = bySent.getOrDefault(true, List.of());
+    done.stream()
+        .limit(Math.max(0, done.size() - STILL_WATCHED))
+        .forEach(each -> index.retire(each.paths()));
     return new Inbox(
-        Arrival.among(listing.named()).stream()
-            .filter(arrival -> !sent.has(arrival) && !tooLate.contains(arrival))
-            .toList(),
+        bySent.getOrDefault(false, List.of()),
         listing.temporary().stream()
             .filter(path -> !FileNames.nameOf(path).startsWith(FileNames.nameOf(log)))
             .map(path -> new Arrival(folder.relativize(path).toString(), List.of(path), 0))
@@ -176,7 +192,7 @@ public final class Watcher {
   }
 
   private boolean wasRestored() throws InterruptedException {
-    knowsItsPlace &= !sent.forgetUnsaved(register);
+    knowsItsPlace &= !sent.isAheadOf(register);
     return !knowsItsPlace;
   }
 
@@ -187,7 +203,7 @@ public final class Watcher {
   private void findPlace() throws IOException, InterruptedException {
     sent.forgetUnsaved(register);
     unconfirmed.clear();
-    tooLate.clear();
+    index.reopenAll();
     List<Arrival> unsent = new ArrayList<>();
     for (Arrival each : look().unsent()) {
       if (!each.isOnlyCoverage()) {
@@ -207,7 +223,7 @@ public final class Watcher {
         .filter(each -> !sent.has(each))
         .forEach(each -> unconfirmed.add(each.name()));
     String lastName = sent.lastName();
-    for (Arrival each : Arrival.among(Listing.of(folder).named())) {
+    for (Arrival each : Arrival.among(index.listing().named())) {
       if (each.name().equals(lastName)) {
         coverageWait.follow(each.hasCoverageFile());
       }
@@ -250,11 +266,12 @@ public final class Watcher {
     boolean isPassed = !lastSent.isEmpty() && FileNames.isNoLater(arrival.name(), lastSent);
     if (arrival.isOnlyCoverage()) {
       // With no log, the cluster may have any exposure, unless it has none.
-      if (isPassed || (lastSent.isEmpty() && !register.from(Long.MAX_VALUE).isEmpty())) {
-        tooLate.add(arrival);
+      boolean isLate = isPassed || (lastSent.isEmpty() && !register.from(Long.MAX_VALUE).isEmpty());
+      if (isLate) {
+        index.retire(arrival.paths());
         noteLateCoverage(arrival);
       }
-      return tooLate.contains(arrival);
+      return isLate;
     } else if (!isPassed || lastCompared.equals(Optional.of(arrival))) {
       return false;
     }
