@@ -38,7 +38,7 @@ class WireTagsTest {
           store.shard.PackedRun$Footer save.register.PageFile$Index save.register.PageFile$Heads save.register.PageFile$Details serve.backup.BackupContents
           serve.backup.BackupRoutes$Head serve.backup.BackupRoutes$Curves serve.backup.BackupRoutes$Visits
           serve.backup.BackupRoutes$RegisterRows
-          publish.feed.FeedNews publish.feed.FileHead serve.feed.HttpUpstream$KnownNodes\
+          exposure.DecisionOffsets$CodedDecision publish.feed.FeedNews publish.feed.FileHead serve.feed.HttpUpstream$KnownNodes\
           """
               .split("\\s"));
 

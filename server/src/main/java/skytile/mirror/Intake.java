@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Coverage;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.DecisionOffsets;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
@@ -82,7 +83,7 @@ final class Intake {
     return rows;
   }
 
-  CompletableFuture<Void> decided(DecidedExposure exposure, byte[] file) {
+  CompletableFuture<Void> decided(DecidedExposure exposure, byte[] offsets) {
     register.requireNext(List.of(exposure));
     CheckedRows checked =
         undecided
@@ -91,6 +92,14 @@ final class Intake {
                     it.rows().id() == exposure.id() && it.hash().equals(exposure.exposure().hash()))
             .orElseThrow(
                 () -> new Wire.Malformed("exposure " + exposure.id() + " came without its rows"));
+    return CompletableFuture.supplyAsync(
+            () -> ExposureFile.encode(DecisionOffsets.decode(checked.rows(), offsets)),
+            world.workers())
+        .thenComposeAsync(file -> store(exposure, checked, file), world.loop());
+  }
+
+  private CompletableFuture<Void> store(
+      DecidedExposure exposure, CheckedRows checked, byte[] file) {
     return CompletableFuture.allOf(
             slices.cut(
                 files.held(

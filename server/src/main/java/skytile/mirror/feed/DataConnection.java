@@ -149,10 +149,16 @@ final class DataConnection {
     return owed.stream().anyMatch(request -> !request.download.isOpen());
   }
 
-  /** Whether it has sent its own share of all files that exist, and has room for a hedge. */
-  boolean isSpare(int mostHedges) {
+  /**
+   * Whether it has sent its own share of all files that exist, has room for a hedge, and is not
+   * itself late with one.
+   */
+  boolean isSpare(int mostHedges, long lateNanos) {
     List<Request> due = owed.stream().filter(request -> request.download.isDue()).toList();
-    return due.size() < mostHedges && due.stream().allMatch(request -> request.isHedge);
+    return due.isEmpty()
+        || (due.size() < mostHedges
+            && due.stream().allMatch(request -> request.isHedge)
+            && loop.nanoTime() - later(due.getFirst().startNanos(), movedNanos) < lateNanos);
   }
 
   int owedRequests() {

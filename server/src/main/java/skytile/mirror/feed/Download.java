@@ -267,8 +267,7 @@ final class Download {
     double lateness = (loop.nanoTime() - dueNanos) / (LATE_AFTER_HALVES * halfNanos + SLACK_NANOS);
     boolean hasHadItsChance =
         request.dueNanos() == dueNanos
-            || loop.nanoTime() - request.dueNanos()
-                > Math.max(halfNanos, request.connection().link.roundTripNanos());
+            || loop.nanoTime() - request.dueNanos() > halfNanos + SLACK_NANOS;
     return lateness > 1 && hasHadItsChance && hedgedSlices < HEDGED_SHARE * SLICES * lateness;
   }
 
@@ -284,7 +283,7 @@ final class Download {
     boolean hasStopped =
         loop.nanoTime() - from.movedNanos() > from.link.roundTripNanos() * 3 / 2 + halfNanos(late);
     willing.stream()
-        .filter(it -> !it.equals(from) && it.isSpare(HEDGES_A_CONNECTION))
+        .filter(it -> !it.equals(from) && it.isSpare(HEDGES_A_CONNECTION, SLACK_NANOS))
         .filter(it -> heard.isEmpty() || heard.contains(it.link) || it.isIdle())
         .min(comparingDouble(it -> it.nanosFor(bytes)))
         .filter(it -> hasStopped || it.nanosFor(bytes) < from.nanosUntil(late, slice))

@@ -37,7 +37,7 @@ public interface FeedListener {
   /** Takes the next exposure's rows, unchecked and perhaps before it is decided. */
   CompletableFuture<Void> rows(ExposureRecord exposure, byte[] file);
 
-  /** Takes the decision of the exposure whose rows came last. */
+  /** Takes the decision of the exposure whose rows came last, as {@code DecisionOffsets}. */
   CompletableFuture<Void> decided(DecidedExposure exposure, byte[] file);
 
   /** Takes the next exposures, whose files no upstream has. */

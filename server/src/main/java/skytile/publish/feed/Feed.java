@@ -63,7 +63,7 @@ public final class Feed {
       Supplier<CompletableFuture<Long>> readLastSaved) {
     loop = world.loop();
     news = new NewsDesk(loop, ledger);
-    this.files = new FeedFiles(loop, ledger.decided(), files);
+    this.files = new FeedFiles(world, ledger.decided(), files);
     this.readLastSaved = readLastSaved;
   }
 

@@ -5,11 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import skytile.cluster.Timeouts;
 import skytile.exposure.ContentHash;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.DecisionOffsets;
+import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
@@ -19,6 +22,7 @@ import skytile.world.BoundedCache;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Watch;
+import skytile.world.World;
 
 /**
  * Finds the file that a request names, waits for it if it does not exist yet, and reads it once for
@@ -31,8 +35,13 @@ final class FeedFiles {
   private record Coming(long after, ExposureRecord exposure) {}
 
   private static final int ENTRIES = 8 * DecidedExposures.PAGE;
+  private static final int READING_BYTES_A_ROW = 22;
+
+  /** Both files, packed and unpacked. */
+  private static final int CODING_BYTES_A_ROW = 72;
 
   private final Scheduler loop;
+  private final Executor coders;
   private final DecidedExposures decided;
   private final ExposureFiles files;
   private final Watch watch;
@@ -45,8 +54,9 @@ final class FeedFiles {
   private int waitingForRows;
   private boolean isLookingAhead;
 
-  FeedFiles(Scheduler loop, DecidedExposures decided, ExposureFiles files) {
-    this.loop = loop;
+  FeedFiles(World world, DecidedExposures decided, ExposureFiles files) {
+    loop = world.loop();
+    coders = world.delivery();
     this.decided = decided;
     this.files = files;
     watch = new Watch(loop);
@@ -149,7 +159,11 @@ final class FeedFiles {
     RowsKey key = new RowsKey(exposure.id(), exposure.hash());
     return answer(
         exposure,
-        () -> cached(key, exposure, Feed.rowsBytes(exposure), () -> files.rows(exposure)));
+        () ->
+            cached(
+                key,
+                Feed.rowsBytes(exposure),
+                () -> inTurn(exposure, READING_BYTES_A_ROW, () -> files.rows(exposure))));
   }
 
   private CompletableFuture<Feed.Answer> decision(DecidedExposure entry) {
@@ -159,9 +173,27 @@ final class FeedFiles {
         () ->
             cached(
                 entry.digest(),
-                exposure,
                 Feed.decisionBytes(exposure),
-                () -> files.decision(entry)));
+                () -> inTurn(exposure, CODING_BYTES_A_ROW, () -> codedDecision(entry))));
+  }
+
+  /** Rows that are not cached are read outside their own turn, which would wait for this one. */
+  private CompletableFuture<Stored> codedDecision(DecidedExposure entry) {
+    ExposureRecord exposure = entry.exposure();
+    return held(new RowsKey(exposure.id(), exposure.hash()))
+        .filter(CompletableFuture::isDone)
+        .orElseGet(() -> files.rows(exposure))
+        .thenCombineAsync(files.decision(entry), FeedFiles::coded, coders);
+  }
+
+  private static Stored coded(Stored rows, Stored decision) {
+    if (rows instanceof Stored.Held(byte[] rowsFile)
+        && decision instanceof Stored.Held(byte[] file)) {
+      return new Stored.Held(
+          DecisionOffsets.encode(
+              ExposureFile.decodeRows(rowsFile), ExposureFile.decodeDecision(file)));
+    }
+    return rows instanceof Stored.Gone ? rows : decision;
   }
 
   private static CompletableFuture<Feed.Answer> answer(
@@ -186,25 +218,22 @@ final class FeedFiles {
         : Futures.unavailable("the file has gone");
   }
 
-  /**
-   * Any thread may call. The newest exposure is read first, so that mirrors that catch up delay no
-   * live one.
-   */
+  /** The newest exposure goes first, so that mirrors that catch up delay no live one. */
+  private CompletableFuture<Stored> inTurn(
+      ExposureRecord exposure, long bytesARow, Supplier<CompletableFuture<Stored>> read) {
+    return reads.run(exposure.detections() * bytesARow, -exposure.id(), loop, read);
+  }
+
+  /** Any thread may call. */
   private CompletableFuture<Stored> cached(
-      Record key, ExposureRecord exposure, long bytes, Supplier<CompletableFuture<Stored>> read) {
-    return held(key)
-        .orElseGet(
-            () ->
-                Futures.on(
-                    loop,
-                    () ->
-                        held(key)
-                            .orElseGet(
-                                () -> {
-                                  var file = reads.run(bytes, -exposure.id(), loop, read);
-                                  cache.put(key, file, bytes);
-                                  return file;
-                                })));
+      Record key, long bytes, Supplier<CompletableFuture<Stored>> read) {
+    Supplier<CompletableFuture<Stored>> fill =
+        () -> {
+          CompletableFuture<Stored> file = read.get();
+          cache.put(key, file, bytes);
+          return file;
+        };
+    return held(key).orElseGet(() -> Futures.on(loop, () -> held(key).orElseGet(fill)));
   }
 
   private Optional<CompletableFuture<Stored>> held(Record key) {
