@@ -36,9 +36,6 @@ final class ChipMap {
 
   private final int side;
 
-  /** A square lists each chip that is within this chord of it. */
-  private final double margin;
-
   ChipMap(Coverage coverage) {
     List<Coverage.Chip> chips =
         coverage.chips().stream()
@@ -60,7 +57,6 @@ final class ChipMap {
     Axis up = new Axis(corners, first.normalWith(corners[0][0]), side);
     across.copyTo(numbers, 0);
     up.copyTo(numbers, AXIS);
-    margin = 0.1 / Math.max(across.squaresPerRadian, up.squaresPerRadian);
 
     int[] ends = new int[side * side + 1];
     ends[0] = ends.length;
@@ -119,10 +115,10 @@ final class ChipMap {
   }
 
   private void forSquares(int chip, Axis across, Axis up, IntConsumer visitor) {
-    int left = clipped(across.inSquares(across.least[chip] - margin));
-    int right = clipped(across.inSquares(across.most[chip] + margin));
-    int top = clipped(up.inSquares(up.most[chip] + margin));
-    for (int row = clipped(up.inSquares(up.least[chip] - margin)); row <= top; row++) {
+    int left = clipped(across.inSquares(across.least[chip]));
+    int right = clipped(across.inSquares(across.most[chip]));
+    int top = clipped(up.inSquares(up.most[chip]));
+    for (int row = clipped(up.inSquares(up.least[chip])); row <= top; row++) {
       for (int column = left; column <= right; column++) {
         visitor.accept(row * side + column);
       }
@@ -142,21 +138,15 @@ final class ChipMap {
             + numbers[axis + 3]);
   }
 
-  /**
-   * The depth of the deepest chip that holds the direction, which is above 0. If none does, minus a
-   * chord that no chip is nearer than.
-   */
-  double limitOrClearance(Vector direction) {
+  /** The depth of the deepest chip that holds the direction, or 0 if none does. */
+  double limitAt(Vector direction) {
     int square = along(AXIS, direction) * side + along(0, direction);
-    double nearest = margin;
     for (int at = grid[square]; at < grid[square + 1]; at++) {
-      double clearance = Quadrilateral.clearance(numbers, grid[at], direction);
-      if (clearance <= 0) {
+      if (Quadrilateral.contains(numbers, grid[at], direction)) {
         return numbers[grid[at] + Quadrilateral.NUMBERS];
       }
-      nearest = Math.min(nearest, clearance);
     }
-    return -nearest;
+    return 0;
   }
 
   long bytes() {

@@ -2,11 +2,12 @@ package skytile.coverage;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
-import skytile.exposure.Band;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
+import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.sky.Vector;
@@ -21,7 +22,12 @@ final class CoveredExposures {
   /** Cells of 3.7 degrees, about as large as an exposure. */
   private static final int ORDER = 4;
 
-  private static final int LONGS = 3;
+  static final int LONGS = 3;
+
+  /** A field is deep once a cell has this many exposures, which no wide survey gives it. */
+  private static final int DEEP_VISITS = 4096;
+
+  private static final int MAX_DEEP_FIELDS = 8;
   private static final int BAND_BITS = 3;
 
   /** Steps in a radian. Rounding moves a centre by under one, so each radius has one to spare. */
@@ -34,12 +40,19 @@ final class CoveredExposures {
     /** No chip of its exposures is further from its centre than this chord. */
     double reach;
 
+    /** At how many exposures it is next given as a deep field. */
+    int deepAt = DEEP_VISITS;
+
     Cell(int index) {
       centre = Healpix.centreVector(ORDER, index);
     }
 
     long id(int at) {
-      return exposures.getLong(at * LONGS) >>> BAND_BITS;
+      return CoveredExposures.id(exposures.elements(), at * LONGS);
+    }
+
+    int size() {
+      return exposures.size() / LONGS;
     }
   }
 
@@ -94,31 +107,56 @@ final class CoveredExposures {
     return Math.round(length * STEPS) & 0xffff;
   }
 
-  /** Those after an exposure whose chips may come within a chord of a direction, in no order. */
-  List<CoveredExposure> near(Vector direction, double chord, long afterId) {
-    List<CoveredExposure> found = new ArrayList<>();
+  static long id(long[] packed, int at) {
+    return packed[at] >>> BAND_BITS;
+  }
+
+  static int bandCode(long[] packed, int at) {
+    return (int) packed[at] & (1 << BAND_BITS) - 1;
+  }
+
+  static double mjd(long[] packed, int at) {
+    return Double.longBitsToDouble(packed[at + 1]);
+  }
+
+  static long ball(long[] packed, int at) {
+    return packed[at + 2];
+  }
+
+  /** Whether a ball comes within a chord of a direction. */
+  static boolean isNear(long ball, Vector direction, double chord) {
+    return direction.chordSquared(coordinate(ball, 0), coordinate(ball, 1), coordinate(ball, 2))
+        <= square(radius(ball) + chord);
+  }
+
+  /** Those of a range whose chips may come within a chord of a direction, packed, in no order. */
+  long[] near(Vector direction, double chord, long afterId, long lastId) {
+    LongArrayList found = new LongArrayList();
     for (Cell cell : inUse) {
       if (direction.chordSquared(cell.centre) > square(cell.reach + chord)) {
         continue;
       }
       long[] packed = cell.exposures.elements();
-      int count = cell.exposures.size() / LONGS;
-      for (int at = LONGS * Bisection.first(count, each -> cell.id(each) > afterId);
-          at < LONGS * count;
-          at += LONGS) {
-        long ball = packed[at + 2];
-        double x = coordinate(ball, 0);
-        double y = coordinate(ball, 1);
-        double z = coordinate(ball, 2);
-        double radius = radius(ball);
-        if (direction.chordSquared(x, y, z) <= square(radius + chord)) {
-          Band band = Band.ofCode((int) packed[at] & (1 << BAND_BITS) - 1);
-          double mjd = Double.longBitsToDouble(packed[at + 1]);
-          found.add(new CoveredExposure(packed[at] >>> BAND_BITS, mjd, band, x, y, z, radius));
+      for (int each = Bisection.first(cell.size(), it -> cell.id(it) > afterId);
+          each < cell.size() && cell.id(each) <= lastId;
+          each++) {
+        if (isNear(ball(packed, each * LONGS), direction, chord)) {
+          found.addElements(found.size(), packed, each * LONGS, LONGS);
         }
       }
     }
-    return found;
+    return found.toLongArray();
+  }
+
+  /** As {@link CoverageIndex#takeDeepFields}. */
+  List<Cone> takeDeepFields() {
+    List<Cell> due = inUse.stream().filter(cell -> cell.size() >= cell.deepAt).toList();
+    due.forEach(cell -> cell.deepAt = cell.size() + DEEP_VISITS / 4);
+    return due.stream()
+        .sorted(Comparator.comparingInt(Cell::size).reversed())
+        .limit(MAX_DEEP_FIELDS)
+        .map(cell -> new Cone(cell.centre, Math.toDegrees(cell.reach) * 3600))
+        .toList();
   }
 
   private static double square(double value) {

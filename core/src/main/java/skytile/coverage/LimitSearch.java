@@ -1,41 +1,46 @@
 package skytile.coverage;
 
 import java.util.Arrays;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import skytile.coverage.CellVisits.Gap;
 import skytile.sky.Vector;
 import skytile.world.Bisection;
 
 /**
- * Walks back through one region's exposures to an object's last limit. For one thread.
+ * Walks back through one square's visits to an object's last limit. For one thread.
  *
- * <p>Most walks end at the first or second exposure. A long one is passed 64 exposures at a time:
- * by comparing ids where the object was detected in them all, and by a {@link Gap} that a neighbour
- * has left where they do not cover it.
+ * <p>Most walks end within a few visits. A long one passes whole blocks of them: by comparing ids
+ * where the object was detected in them all, and by their {@link Gaps} where none covered it.
  */
 final class LimitSearch {
-  /** Fewer misses are as quickly tested again. */
-  private static final int MISSES_WORTH_A_GAP = 8;
+  private static final int BLOCK = ChipCache.blockVisits(0);
 
-  private final CellVisits region;
-  private final LongFunction<ChipMap> maps;
+  /** What a visit adds to the misses if its chips were tested. One that lay apart adds 1. */
+  private static final int TESTED = 4;
 
-  /** This thread's own, which one at work elsewhere in the region does not replace. */
-  private final @Nullable Gap[] gaps;
+  private final Square square;
+  private final Visits visits;
+  private final ChipCache chips;
+
+  /** By level and block. They spare this thread the cache's lock. */
+  private final @Nullable Gaps[] @Nullable [] gaps = new Gaps[ChipCache.LEVELS][];
 
   private double startMjd = Double.NaN;
   private int start;
+
+  // The object at hand.
   private long[] detectedIn = {};
   private int detections;
 
-  /** The last detection that is not after the exposure at hand, or -1. */
+  /** The last detection that is not after the visit at hand, or -1. */
   private int detection;
 
-  LimitSearch(CellVisits region, LongFunction<ChipMap> maps) {
-    this.region = region;
-    this.maps = maps;
-    gaps = region.gaps().clone();
+  /** Grows with each visit in a row that has neither detected nor covered it. */
+  private int misses;
+
+  LimitSearch(Square square, Visits visits, ChipCache chips) {
+    this.square = square;
+    this.visits = visits;
+    this.chips = chips;
   }
 
   /** As {@link LastLimits#before}. */
@@ -43,52 +48,81 @@ final class LimitSearch {
       Vector anchor, long exposureId, double mjd, long[] detectedIn, int detections) {
     if (mjd != startMjd) {
       startMjd = mjd;
-      start = Bisection.first(region.ids().length, at -> region.exposures()[at].mjd > mjd) - 1;
+      start = Bisection.first(visits.size, at -> visits.isAfter(at, mjd));
     }
     this.detectedIn = detectedIn;
     this.detections = detections;
     detection = detections - 1;
-    UpperLimit limit = null;
-    for (int last = start; last >= 0 && limit == null; last = (last & -Long.SIZE) - 1) {
-      limit = inBlock(last, anchor, exposureId);
+    misses = 0;
+    try (Coverages pages = chips.open()) {
+      UpperLimit limit = null;
+      for (int end = start; end > 0 && limit == null; ) {
+        int missed = missedBefore(end, anchor);
+        if (missed > 0) {
+          misses += TESTED * missed;
+          end -= missed;
+        } else {
+          int first = (end - 1) & -BLOCK;
+          limit = walk(first, end, anchor, exposureId, pages);
+          end = first;
+        }
+      }
+      return limit;
     }
-    return limit;
   }
 
-  /** Looks from an exposure back to the first of its 64. */
-  private @Nullable UpperLimit inBlock(int last, Vector anchor, long exposureId) {
-    int block = last / Long.SIZE;
-    int first = block * Long.SIZE;
-    Gap gap = gaps[block];
-    double room = gap == null ? 0 : gap.room(anchor);
-    long known = gap != null && room > 0 ? gap.missedBy() : 0;
-    double clearance = known == 0 ? Double.POSITIVE_INFINITY : room;
-    long missed = 0;
-    long[] ids = region.ids();
-    for (long open = ~known & -1L >>> ~last; open != 0; ) {
-      int bit = Long.SIZE - 1 - Long.numberOfLeadingZeros(open);
-      int at = first + bit;
-      open ^= 1L << bit;
+  /**
+   * The size of the largest block that ends here and has the anchor in its gaps, or 0. Finding gaps
+   * reads all of a block, so a walk asks only once it has missed a good part of as many visits.
+   */
+  private int missedBefore(int end, Vector anchor) {
+    for (int level = ChipCache.LEVELS - 1; level >= 0; level--) {
+      int size = ChipCache.blockVisits(level);
+      if (misses >= size && (end & size - 1) == 0 && gaps(level, end / size - 1).holds(anchor)) {
+        return size;
+      }
+    }
+    return 0;
+  }
+
+  private Gaps gaps(int level, int block) {
+    @Nullable Gaps[] known = gaps[level];
+    if (known == null) {
+      known = gaps[level] = new Gaps[visits.size / ChipCache.blockVisits(level)];
+    }
+    Gaps found = known[block];
+    if (found == null) {
+      found = known[block] = chips.gaps(square, visits, level, block);
+    }
+    return found;
+  }
+
+  /** Tests each visit of a range, from the last. */
+  private @Nullable UpperLimit walk(
+      int first, int end, Vector anchor, long exposureId, Coverages pages) {
+    long[] ids = visits.ids;
+    for (int at = end - 1; at >= first; at--) {
       if (ids[at] >= exposureId) {
         continue;
       }
-      if (!isDetectedIn(ids[at])) {
-        double found = region.exposures()[at].limitOrClearance(anchor, maps);
-        if (found > 0) {
-          return region.exposures()[at].limit(found);
+      if (!visits.mayCover(at, anchor)) {
+        misses++;
+      } else if (isDetectedIn(ids[at])) {
+        misses = 0;
+        int from = detection - (at - first);
+        if (from >= 0
+            && detectedIn[from] == ids[first]
+            && Arrays.equals(ids, first, at, detectedIn, from, detection)) {
+          detection = from;
+          return null;
         }
-        missed |= 1L << bit;
-        clearance = -found < clearance ? -found : clearance;
-      } else if (detection >= bit
-          && detectedIn[detection - bit] == ids[first]
-          && Arrays.equals(ids, first, at, detectedIn, detection - bit, detection)) {
-        detection -= bit;
-        break;
+      } else {
+        double flux = chips.limitAt(visits, at, anchor, pages);
+        if (flux > 0) {
+          return visits.limit(at, flux);
+        }
+        misses += TESTED;
       }
-    }
-    if (Long.bitCount(missed) >= MISSES_WORTH_A_GAP) {
-      // The last bits of a clearance are rounding.
-      gaps[block] = region.gaps()[block] = new Gap(anchor, clearance - 1e-12, known | missed);
     }
     return null;
   }

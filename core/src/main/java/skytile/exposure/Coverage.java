@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,7 +27,7 @@ public record Coverage(byte[] bytes) {
   public static final Coverage NONE = new Coverage(new byte[0]);
 
   public static final int CORNERS = 4;
-  private static final double MARGIN_DEG = 0.01;
+  private static final double MARGIN_DEG = 1e-5;
   private static final int CHIP_BYTES = 1 + Float.BYTES + CORNERS * 2 * Double.BYTES;
   private static final VarHandle FLOATS =
       MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.LITTLE_ENDIAN);
@@ -92,32 +93,52 @@ public record Coverage(byte[] bytes) {
 
   /** The depth of the deepest chip that holds a direction. This is the quick way for one alone. */
   public OptionalDouble limitAt(Vector direction) {
-    Position place = direction.position();
-    return IntStream.range(0, size())
-        .filter(index -> !isPlainlyApart(index, place))
-        .mapToObj(this::chip)
-        .filter(chip -> chip.outline().contains(direction))
-        .mapToDouble(Chip::limitFlux)
-        .min();
+    return limitAt(direction, direction.position());
   }
 
-  /**
-   * With no trigonometry: whether all of a chip's corners lie to one side of the place's meridian,
-   * or it is too small to reach the place's dec.
-   */
-  private boolean isPlainlyApart(int index, Position place) {
-    int sides = 0;
-    double sizeDeg = 0;
-    for (int corner = 0; corner < CORNERS; corner++) {
-      double east = turn(ra(index, corner) - place.raDeg());
-      if (Math.abs(Math.abs(east) - 90) < 90 - MARGIN_DEG && Math.abs(dec(index, corner)) < 89.9) {
-        sides += east > 0 ? 1 : -1;
+  /** The same, for those who have the direction's position at hand. */
+  public OptionalDouble limitAt(Vector direction, Position place) {
+    double deepest = Double.POSITIVE_INFINITY;
+    for (Chip chip : near(place, 0)) {
+      if (chip.limitFlux() < deepest && chip.outline().contains(direction)) {
+        deepest = chip.limitFlux();
       }
-      double across = turn(ra(index, corner) - ra(index, 0));
-      sizeDeg = Math.max(sizeDeg, Math.abs(across) + Math.abs(dec(index, corner) - dec(index, 0)));
     }
-    return Math.abs(sides) == CORNERS
-        || Math.abs(place.decDeg() - dec(index, 0)) > sizeDeg + MARGIN_DEG;
+    return Double.isFinite(deepest) ? OptionalDouble.of(deepest) : OptionalDouble.empty();
+  }
+
+  /** At least the chips that come within a distance of a place. It compares boxes in ra and dec. */
+  public List<Chip> near(Position place, double radiusDeg) {
+    double height = radiusDeg + MARGIN_DEG;
+    double poleward = Math.abs(place.decDeg()) + height;
+    double width = poleward < 90 ? height / Math.cos(Math.toRadians(poleward)) : 360;
+    List<Chip> near = new ArrayList<>();
+    for (int index = 0; index < size(); index++) {
+      if (mayOverlap(index, place, width, height)) {
+        near.add(chip(index));
+      }
+    }
+    return near;
+  }
+
+  private boolean mayOverlap(int index, Position place, double halfWidth, double halfHeight) {
+    double ra = ra(index, 0);
+    double across = 0;
+    double south = dec(index, 0);
+    double north = south;
+    for (int corner = 1; corner < CORNERS; corner++) {
+      double east = Math.abs(turn(ra(index, corner) - ra));
+      double dec = dec(index, corner);
+      across = east > across ? east : across;
+      south = dec < south ? dec : south;
+      north = dec > north ? dec : north;
+    }
+    // An edge bulges towards the pole, by less than this. A wider chip may hold the pole itself.
+    double bulge = Math.toRadians(across) * across / 2;
+    return across > 20
+        || (place.decDeg() + halfHeight >= south - bulge
+            && place.decDeg() - halfHeight <= north + bulge
+            && Math.abs(turn(place.raDeg() - ra)) <= across + halfWidth);
   }
 
   private static double turn(double degrees) {

@@ -63,7 +63,7 @@ public final class Quadrilateral {
   }
 
   public boolean contains(Vector direction) {
-    return clearance(normals, 0, direction) <= 0;
+    return contains(normals, 0, direction);
   }
 
   /** For those who keep many in one array. */
@@ -71,8 +71,8 @@ public final class Quadrilateral {
     System.arraycopy(normals, 0, shapes, offset, NUMBERS);
   }
 
-  /** At most 0 for a direction within it, and otherwise a chord that it is no nearer than. */
-  public static double clearance(double[] shapes, int offset, Vector direction) {
+  /** For one that was copied to this offset. */
+  public static boolean contains(double[] shapes, int offset, Vector direction) {
     double x = direction.x();
     double y = direction.y();
     double z = direction.z();
@@ -81,6 +81,6 @@ public final class Quadrilateral {
       int at = offset + 3 * edge;
       least = Math.min(least, shapes[at] * x + shapes[at + 1] * y + shapes[at + 2] * z);
     }
-    return -EDGE_WIDTH - least;
+    return least >= -EDGE_WIDTH;
   }
 }

@@ -13,8 +13,11 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Coverage;
 import skytile.exposure.ExposureRecord;
+import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.sky.Quadrilateral;
@@ -38,10 +41,11 @@ class CoverageIndexTest {
     coverages.clear();
     records.clear();
     return new CoverageIndex(
-        id -> {
-          reads++;
-          return coverages.get(id);
-        },
+        () ->
+            id -> {
+              reads++;
+              return coverages.get(id);
+            },
         cacheBytes);
   }
 
@@ -159,6 +163,110 @@ class CoverageIndexTest {
     return limits;
   }
 
+  /** Long runs of like visits, and objects within a hair of their chips' edges. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void aDeepFieldsLastLimitsAreThoseOfTestingEveryChip(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Cameras sky = seed == 11 ? new Cameras(45, 35.26) : PLACES.get(seed % PLACES.size());
+    double pitch = seed == 10 ? 20 : 0.3;
+    double dither = new double[] {0, 1e-9, 3e-4, 0.02}[seed % 4];
+    double turn = seed % 3 == 2 ? 0.02 : 0;
+    CoverageIndex index = index(seed == 5 ? 1 << 18 : 1 << 30);
+    Map<Long, List<Quadrilateral>> outlines = new HashMap<>();
+    int deep = 0;
+    for (long id = 1; id <= 2400; id++) {
+      boolean isStray = id == 1 || random.nextInt(1000) == 0;
+      Coverage coverage =
+          sky.mosaic(
+              2,
+              pitch,
+              0.9,
+              isStray ? pitch * random.nextDouble(-1, 1) : dither * random.nextDouble(),
+              isStray ? pitch * random.nextDouble(-1, 1) : dither * random.nextDouble(),
+              turn * random.nextDouble(),
+              random);
+      add(index, id, 61_000.0 + (seed % 2 == 1 && id % 700 == 0 ? id - 650 : id), coverage);
+      outlines.put(id, coverage.chips().stream().map(Coverage.Chip::outline).toList());
+      if (id % 600 == 0 && seed % 2 == 0) {
+        index.prepare(new Cone(sky.at(0, 0).vector(), 60));
+      }
+      LastLimits limits = index.lastLimits();
+      for (int probe = 0; id % 600 == 0 && probe < 150; probe++) {
+        long object = sky.objectAt(pitch * nearAnEdge(random), pitch * nearAnEdge(random));
+        List<UpperLimit> all = new ArrayList<>(plainly(outlines, object, id, new long[0]));
+        all.sort(
+            Comparator.comparingDouble(UpperLimit::mjd).thenComparingLong(UpperLimit::exposureId));
+        int kept = Math.max(0, all.size() - random.nextInt(3));
+        long[] seen = all.stream().skip(kept).mapToLong(UpperLimit::exposureId).sorted().toArray();
+        assertThat(last(limits, object, id + 1, 70_000, seen))
+            .isEqualTo(kept == 0 ? null : all.get(kept - 1));
+        deep += kept == 0 || all.get(kept - 1).exposureId() < id - 128 ? 1 : 0;
+      }
+    }
+    assertThat(deep).isGreaterThan(100);
+  }
+
+  private static double nearAnEdge(SplittableRandom random) {
+    double edge = new double[] {-1, -0.1, 0, 0.9}[random.nextInt(4)];
+    return edge + random.nextDouble(-1, 1) * Math.pow(10, random.nextDouble(-7, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.001, 0.08})
+  void anExposureInOrBesideADeepFieldReadsFewOfItsVisits(double dither) {
+    SplittableRandom random = new SplittableRandom(1);
+    Cameras sky = new Cameras(150, 2);
+    CoverageIndex index = index(8 << 20);
+    for (long id = 1; id <= 5000; id++) {
+      double east = dither * random.nextDouble(-1, 1);
+      double north = dither * random.nextDouble(-1, 1);
+      add(index, id, 61_000, sky.mosaic(4, 0.22, 0.97, east, north, 0, random));
+    }
+    assertThat(index.takeDeepFields()).hasSize(1).allSatisfy(index::prepare);
+    assertThat(index.takeDeepFields()).isEmpty();
+
+    reads = 0;
+    LastLimits limits = index.lastLimits();
+    long uncovered =
+        LongStream.generate(
+                () -> sky.objectAt(random.nextDouble(0, 0.9), random.nextDouble(-0.45, 0.45)))
+            .limit(4000)
+            .filter(object -> last(limits, object, 5001, 61_000) == null)
+            .count();
+    assertThat(uncovered).isBetween(1000L, 3000L);
+    assertThat(reads).isLessThan(4000);
+  }
+
+  @Test
+  void manyObjectsAtOnceGetTheLimitsOfEachAlone() {
+    SplittableRandom random = new SplittableRandom(1);
+    Cameras sky = PLACES.getFirst();
+    CoverageIndex index = index(1 << 20);
+    for (long id = 1; id <= 30; id++) {
+      add(
+          index,
+          id,
+          61_000 + random.nextInt(9),
+          sky.mosaic(3, 0.5, 0.9, 0, 0, (double) id, random));
+    }
+    long[] objects =
+        LongStream.generate(() -> sky.objectAt(random.nextGaussian(), random.nextGaussian(1, 1)))
+            .limit(700)
+            .toArray();
+    List<long[]> seen =
+        Arrays.stream(objects).mapToObj(_ -> new long[] {1 + random.nextInt(30)}).toList();
+
+    List<List<UpperLimit>> all = index.limits(objects, 28, seen);
+    int[] most = index.mostLimits(objects, 28);
+    assertThat(all.stream().mapToInt(List::size).sum()).isGreaterThan(1000);
+    for (int object = 0; object < objects.length; object++) {
+      assertThat(all.get(object))
+          .isEqualTo(index.limits(objects[object], 28, seen.get(object)))
+          .hasSizeLessThanOrEqualTo(most[object]);
+    }
+  }
+
   @Test
   void anEdgeAndACornerAreInsideAndAMilliarcsecondBeyondIsNot() {
     SplittableRandom random = new SplittableRandom(1);
@@ -206,7 +314,7 @@ class CoverageIndexTest {
     long[] always = LongStream.rangeClosed(1, 500).map(visit -> 2 * visit).toArray();
 
     assertThat(last(limits, here.objectAt(0.5, 0.5), 1001, 63_000, always)).isNull();
-    assertThat(last(limits, here.objectAt(1.5, 0), 1001, 63_000)).isNull();
+    assertThat(last(limits, here.objectAt(1.5, 0), 1001, 61_100)).isNull();
     assertThat(reads).isZero();
     assertThat(last(limits, here.objectAt(0.5, 0.5), 1001, 63_000).exposureId()).isEqualTo(1000);
     assertThat(reads).isOne();

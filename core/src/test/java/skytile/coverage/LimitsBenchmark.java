@@ -86,8 +86,12 @@ public final class LimitsBenchmark {
           "seen in half of the visits", ALERTS, 0, (_, _) -> dithered.random.nextBoolean());
       dithered.time("seen at every visit", ALERTS, 0, (_, _) -> true);
       dithered.time(
-          "seen whenever on a chip", 20_000, 0, (map, anchor) -> map.limitOrClearance(anchor) > 0);
+          "seen whenever on a chip",
+          20_000_000 / Math.max(1000, visits),
+          0,
+          (map, anchor) -> map.limitAt(anchor) > 0);
       fixed.time("new, half never covered", ALERTS, 7 * PITCH, (_, _) -> false);
+      dithered.time("new, in the next field", ALERTS, 13.5 * PITCH, (_, _) -> false);
       dithered.timeLookUps();
     }
   }
@@ -99,10 +103,11 @@ public final class LimitsBenchmark {
   private CoverageIndex index() {
     var index =
         new CoverageIndex(
-            id -> {
-              reads++;
-              return coverages.get((int) (id / step) - 1);
-            },
+            () ->
+                id -> {
+                  reads++;
+                  return coverages.get((int) (id / step) - 1);
+                },
             256 << 20);
     index.add(CoverageIndex.pack(records.stream()), records.getLast().id());
     return index;

@@ -49,7 +49,7 @@ public final class RegisterKeeper {
     this.store = store;
     this.watch = new Watch(world.loop());
     this.repairs = new PageRepairs(world, store, source, this::changed);
-    this.sky = new SkyIndex(store, this::through, world.files());
+    this.sky = new SkyIndex(store, this::through, world.files(), world.background());
   }
 
   public RegisterStore store() {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.exposure.DecidedExposure;
@@ -133,8 +134,13 @@ final class RegisterPages {
 
   /** Any failure is reported, and thrown as {@link Unavailable}. */
   <T> T read(PageRange page, Function<PageFile, T> reader) {
+    return reporting(page, () -> tryRead(page, reader));
+  }
+
+  /** The same, for any step of reading a page. */
+  <T> T reporting(PageRange page, Supplier<T> step) {
     try {
-      return tryRead(page, reader);
+      return step.get();
     } catch (Wire.Malformed | UncheckedIOException e) {
       onFailure.accept(page);
       throw new Unavailable(page + " cannot be read here: " + e.getMessage());
@@ -142,10 +148,18 @@ final class RegisterPages {
   }
 
   private <T> T tryRead(PageRange page, Function<PageFile, T> reader) {
-    try (PageFile file = PageFile.open(disk, page.name())) {
-      PageFile.require(file.before().equals(page.before()), "is another page");
+    try (PageFile file = open(page)) {
       return reader.apply(file);
     }
+  }
+
+  PageFile open(PageRange page) {
+    PageFile file = PageFile.open(disk, page.name());
+    if (!file.before().equals(page.before())) {
+      file.close();
+      throw new Wire.Malformed("the file is another page");
+    }
+    return file;
   }
 
   /** Takes a file out of the register, if it is there, and keeps it. */

@@ -2,6 +2,7 @@ package skytile.save.register;
 
 import java.util.List;
 import java.util.stream.Stream;
+import skytile.exposure.Coverage;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.RegisterRow;
 import skytile.save.ledger.Lineage;
@@ -36,6 +37,12 @@ record RegisterState(List<PageRange> pages, List<RegisterRow> tail) {
   List<RegisterRow> tailAfter(long id) {
     return List.copyOf(
         tail.subList(Bisection.first(tail.size(), at -> tail.get(at).id() > id), tail.size()));
+  }
+
+  /** None, if the tail has no such exposure. */
+  Coverage tailCoverage(long id) {
+    int at = Bisection.first(tail.size(), row -> tail.get(row).id() >= id);
+    return at < tail.size() && tail.get(at).id() == id ? tail.get(at).coverage() : Coverage.NONE;
   }
 
   List<DecidedExposure> tailHeads() {

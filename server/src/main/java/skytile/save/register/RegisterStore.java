@@ -173,14 +173,13 @@ public final class RegisterStore {
 
   /** None, if it has no such exposure. */
   public Coverage coverage(long id) {
-    RegisterState now = state;
-    return id <= now.sealed().exposureId()
-        ? pages.read(now.pagesAfter(id - 1).getFirst(), file -> file.coverage(id))
-        : now.tailAfter(id - 1).stream()
-            .findFirst()
-            .filter(row -> row.id() == id)
-            .map(RegisterRow::coverage)
-            .orElse(Coverage.NONE);
+    try (CoverageCursor cursor = coverages()) {
+      return cursor.find(id);
+    }
+  }
+
+  CoverageCursor coverages() {
+    return new CoverageCursor(() -> state, pages);
   }
 
   /** The first rows in a range: those of one page, or of the tail. */

@@ -3,12 +3,15 @@ package skytile.save.register;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skytile.coverage.CoverageIndex;
-import skytile.exposure.Coverage;
 import skytile.exposure.DecidedExposure;
 import skytile.limit.MemoryShare;
 import skytile.save.ledger.RowQuery;
+import skytile.sky.Cone;
 import skytile.world.Bisection;
 import skytile.world.Unavailable;
 
@@ -18,18 +21,28 @@ import skytile.world.Unavailable;
  * answers. Any thread may call.
  */
 public final class SkyIndex {
+  private static final Logger LOG = LoggerFactory.getLogger(SkyIndex.class);
+  private static final int MAX_UNPREPARED = 12;
+
   private final RegisterStore store;
   private final LongSupplier proved;
   private final Executor files;
-  private final CoverageIndex index =
-      new CoverageIndex(this::coverage, MemoryShare.COVERAGE_CACHE.bytes());
+  private final Executor background;
+  private final CoverageIndex index;
   private final Object extending = new Object();
   private CompletableFuture<Void> loading = CompletableFuture.completedFuture(null);
 
-  SkyIndex(RegisterStore store, LongSupplier proved, Executor files) {
+  /** Fields are prepared one after another, so that they take one thread. */
+  private CompletableFuture<Void> preparing = CompletableFuture.completedFuture(null);
+
+  private final AtomicInteger unprepared = new AtomicInteger();
+
+  SkyIndex(RegisterStore store, LongSupplier proved, Executor files, Executor background) {
     this.store = store;
     this.proved = proved;
     this.files = files;
+    this.background = background;
+    index = new CoverageIndex(store::coverages, MemoryShare.COVERAGE_CACHE.bytes());
   }
 
   /** Completes once it has the register's pages. Then {@link #upTo} has only the tail to add. */
@@ -53,8 +66,27 @@ public final class SkyIndex {
           addNext(proved.getAsLong());
         }
       }
+      index.takeDeepFields().forEach(this::prepare);
     }
     return index;
+  }
+
+  /** Gets ready for the alerts of a field, in the background. It is a hint, and may be dropped. */
+  public synchronized void prepare(Cone field) {
+    if (unprepared.get() < MAX_UNPREPARED) {
+      unprepared.incrementAndGet();
+      preparing =
+          preparing
+              .thenRunAsync(() -> upTo(proved.getAsLong()).prepare(field), background)
+              .handle(
+                  (_, failure) -> {
+                    unprepared.decrementAndGet();
+                    if (failure != null) {
+                      LOG.debug("a field's limits were not prepared: {}", failure.toString());
+                    }
+                    return null;
+                  });
+    }
   }
 
   private void addNext(long through) {
@@ -77,13 +109,5 @@ public final class SkyIndex {
     }
     index.add(
         CoverageIndex.pack(heads.stream().map(DecidedExposure::exposure)), heads.getLast().id());
-  }
-
-  private Coverage coverage(long exposureId) {
-    Coverage coverage = store.coverage(exposureId);
-    if (coverage.isEmpty()) {
-      throw new Unavailable("this node's register lacks the coverage of exposure " + exposureId);
-    }
-    return coverage;
   }
 }

@@ -86,6 +86,7 @@ public final class Pointings {
         || parts.stream().anyMatch(part -> part.field().pointing().equals(pointing))) {
       return;
     }
+    shards.keeper().sky().prepare(pointing.cone());
     Field field = new Field(pointing, pointing.cone().cover(), world.loop().nanoTime());
     fields.add(field);
     if (fields.size() > MAX_FIELDS) {

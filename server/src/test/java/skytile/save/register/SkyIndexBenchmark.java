@@ -71,7 +71,7 @@ public final class SkyIndexBenchmark {
     store.load();
     long heap = heapBytes();
     long started = cpuNanos();
-    var index = new SkyIndex(store, () -> exposures, Runnable::run).upTo(exposures);
+    var index = new SkyIndex(store, () -> exposures, Runnable::run, Runnable::run).upTo(exposures);
     long loaded = cpuNanos();
     long held = heapBytes() - heap;
     long asked = cpuNanos();

@@ -73,7 +73,7 @@ class SkyIndexTest {
   }
 
   private SkyIndex restart() {
-    return new SkyIndex(load(), () -> LAST, Runnable::run);
+    return new SkyIndex(load(), () -> LAST, Runnable::run, Runnable::run);
   }
 
   private static List<UpperLimit> limits(SkyIndex sky, long asOf) {
@@ -89,7 +89,7 @@ class SkyIndexTest {
     List<RegisterRow> rows = rows(0, 0);
     RegisterStore store = load();
     long[] proved = {0};
-    SkyIndex sky = new SkyIndex(store, () -> proved[0], Runnable::run);
+    SkyIndex sky = new SkyIndex(store, () -> proved[0], Runnable::run, Runnable::run);
     for (int from = 0, step = 1; from + step <= LAST; from += step, step = step * 7 % 101) {
       int last = from + step;
       store.append(rows.subList(from, last));

@@ -1,0 +1,112 @@
+package skytile.coverage;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import skytile.exposure.Band;
+import skytile.sky.Vector;
+
+/**
+ * The exposures whose chips may touch a square, by rising time and then id. A longer list shares
+ * its arrays with this one, and writes only past this one's size. Any thread may read it.
+ */
+final class Visits {
+  /** It has all of them up to this id. */
+  final long through;
+
+  final int size;
+  final long[] ids;
+  private final double[] mjds;
+  private final long[] balls;
+  private final byte[] bands;
+
+  // These two only save work, so threads race for them freely.
+
+  /** A short cut to each exposure's map, for as long as the cache keeps it. */
+  final @Nullable WeakReference<ChipMap>[] maps;
+
+  /** How often each exposure's chips were tested without a map. */
+  final byte[] tests;
+
+  /** None. */
+  Visits() {
+    this(0, 0, null);
+  }
+
+  @SuppressWarnings("unchecked") // An array of a generic type.
+  private Visits(long through, int size, @Nullable Visits shared) {
+    this.through = through;
+    this.size = size;
+    int room = size + size / 16;
+    ids = shared == null ? new long[room] : shared.ids;
+    mjds = shared == null ? new double[room] : shared.mjds;
+    balls = shared == null ? new long[room] : shared.balls;
+    bands = shared == null ? new byte[room] : shared.bands;
+    maps = shared == null ? (WeakReference<ChipMap>[]) new WeakReference<?>[room] : shared.maps;
+    tests = shared == null ? new byte[room] : shared.tests;
+  }
+
+  /**
+   * With the exposures that have come since, up to an id. It may be called once on each list.
+   *
+   * @param later as {@link CoveredExposures} packs them, in any order
+   */
+  Visits with(long[] later, long lastId) {
+    int[] order = new int[later.length / CoveredExposures.LONGS];
+    Arrays.setAll(order, each -> each * CoveredExposures.LONGS);
+    IntArrays.mergeSort(
+        order,
+        (a, b) -> {
+          int byTime =
+              Double.compare(CoveredExposures.mjd(later, a), CoveredExposures.mjd(later, b));
+          return byTime != 0 ? byTime : Long.compare(later[a], later[b]);
+        });
+    boolean fits =
+        size + order.length <= ids.length
+            && (order.length == 0 || !isAfter(size - 1, CoveredExposures.mjd(later, order[0])));
+    Visits all = new Visits(lastId, size + order.length, fits ? this : null);
+    int old = fits ? size : 0;
+    for (int at = old, next = 0; at < all.size; at++) {
+      if (old < size
+          && (next == order.length || !isAfter(old, CoveredExposures.mjd(later, order[next])))) {
+        all.maps[at] = maps[old];
+        all.set(at, ids[old], mjds[old], balls[old], bands[old]);
+        old++;
+      } else {
+        int from = order[next++];
+        all.set(
+            at,
+            CoveredExposures.id(later, from),
+            CoveredExposures.mjd(later, from),
+            CoveredExposures.ball(later, from),
+            CoveredExposures.bandCode(later, from));
+      }
+    }
+    return all;
+  }
+
+  private void set(int at, long id, double mjd, long ball, int band) {
+    ids[at] = id;
+    mjds[at] = mjd;
+    balls[at] = ball;
+    bands[at] = (byte) band;
+  }
+
+  boolean isAfter(int at, double mjd) {
+    return at >= 0 && mjds[at] > mjd;
+  }
+
+  /** Whether the ball round an exposure's chips holds a direction. */
+  boolean mayCover(int at, Vector direction) {
+    return CoveredExposures.isNear(balls[at], direction, 0);
+  }
+
+  UpperLimit limit(int at, double flux) {
+    return new UpperLimit(ids[at], mjds[at], Band.ofCode(bands[at]), (float) flux);
+  }
+
+  long bytes() {
+    return 256 + 30L * ids.length;
+  }
+}
