@@ -1,5 +1,6 @@
 package skytile.association;
 
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
@@ -64,6 +65,7 @@ public final class Association {
             confidences[row] = odds.confidence(detection, joined[detection]);
           }
         });
-    return new Decision(objectIds, confidences, calibration.shifts());
+    return new Decision(
+ objectIds, confidences, calibration.shifts(), OptionalInt.of(Founding.count(founders)));
   }
 }

@@ -1,5 +1,6 @@
 package skytile.exposure;
 
+import java.util.OptionalInt;
 import skytile.sky.Vector;
 
 /**
@@ -11,9 +12,15 @@ import skytile.sky.Vector;
  *     255ths
  * @param shifts how far each chip's positions were off: an x, y and z in micro-arcseconds for each
  *     chip from 0 on. Chips past its end have no shift
+ * @param newObjects how many objects it founds. The register keeps that, and a decision's file does
+ *     not
  */
-public record Decision(long[] objectIds, byte[] confidences, int[] shifts) {
+public record Decision(long[] objectIds, byte[] confidences, int[] shifts, OptionalInt newObjects) {
   public static final Vector NO_SHIFT = new Vector(0, 0, 0);
+
+  public Decision(long[] objectIds, byte[] confidences, int[] shifts) {
+    this(objectIds, confidences, shifts, OptionalInt.empty());
+  }
 
   public static Decision ofRecipe1(long[] objectIds) {
     return new Decision(objectIds, new byte[0], new int[0]);

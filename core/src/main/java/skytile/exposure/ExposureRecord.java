@@ -2,6 +2,7 @@ package skytile.exposure;
 
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 
 /**
  * What the register keeps of an exposure, for ever.
@@ -12,6 +13,8 @@ import java.util.OptionalDouble;
  * @param waitSeconds from acknowledgment to publication, if known. It is set at publication, and no
  *     alert or digest depends on it.
  * @param covered holds all of its chips, if it has coverage
+ * @param newObjects how many objects its decision founded, if the release that decided it counted
+ *     them. No alert or digest depends on it.
  */
 public record ExposureRecord(
     long id,
@@ -23,7 +26,8 @@ public record ExposureRecord(
     int recipe,
     Optional<DecisionHash> decision,
     OptionalDouble waitSeconds,
-    Optional<Footprint> covered) {
+    Optional<Footprint> covered,
+    OptionalInt newObjects) {
   public ExposureRecord(
       long id,
       double mjd,
@@ -42,10 +46,11 @@ public record ExposureRecord(
         recipe,
         Optional.empty(),
         OptionalDouble.empty(),
-        Optional.empty());
+        Optional.empty(),
+ OptionalInt.empty());
   }
 
-  public ExposureRecord decided(int fixedRecipe, DecisionHash decided) {
+  public ExposureRecord decided(int fixedRecipe, DecisionHash decided, OptionalInt founded) {
     return new ExposureRecord(
         id,
         mjd,
@@ -56,12 +61,13 @@ public record ExposureRecord(
         fixedRecipe,
         Optional.of(decided),
         waitSeconds,
-        covered);
+        covered,
+ founded);
   }
 
   public ExposureRecord withWait(OptionalDouble seconds) {
     return new ExposureRecord(
-        id, mjd, band, detections, hash, footprint, recipe, decision, seconds, covered);
+        id, mjd, band, detections, hash, footprint, recipe, decision, seconds, covered, newObjects);
   }
 
   public static ExposureRecord of(Exposure exposure, int recipe) {
@@ -75,6 +81,7 @@ public record ExposureRecord(
         recipe,
         Optional.empty(),
         OptionalDouble.empty(),
-        Footprint.of(exposure.coverage()));
+        Footprint.of(exposure.coverage()),
+ OptionalInt.empty());
   }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -66,7 +67,7 @@ public final class LimitsBenchmark {
               2,
               Optional.empty(),
               OptionalDouble.empty(),
-              Optional.of(cone)));
+              Optional.of(cone), OptionalInt.empty()));
     }
   }
 

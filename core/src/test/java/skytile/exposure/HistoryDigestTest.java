@@ -3,6 +3,7 @@ package skytile.exposure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import skytile.world.BadInput;
 
@@ -30,7 +31,7 @@ class HistoryDigestTest {
         new ExposureRecord(7, 61_000, Band.R, 2, new ContentHash(-1, 5), new Footprint(0, 0, 0), 1);
 
     assertThat(hash.names(rows, Decision.ofRecipe1(new long[] {11, 12}))).isFalse();
-    assertThat(HistoryDigest.origin(2).then(exposure.decided(2, hash)))
+    assertThat(HistoryDigest.origin(2).then(exposure.decided(2, hash, OptionalInt.of(2))))
         .hasToString("b6ec6afd4222c5cca66e06e0a7a58157");
   }
 

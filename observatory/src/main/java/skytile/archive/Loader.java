@@ -123,7 +123,7 @@ public final class Loader {
   }
 
   private static ExposureRecord decided(ExposureRecord saved, Exposure rows, Decision decision) {
-    return saved.decided(Recipe.CURRENT, DecisionHash.of(rows, decision));
+    return saved.decided(Recipe.CURRENT, DecisionHash.of(rows, decision), decision.newObjects());
   }
 
   /** The scratch store lacks the grid, so the grid itself answers for the shards that go there. */

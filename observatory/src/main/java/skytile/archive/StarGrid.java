@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import skytile.association.KnownObjects;
 import skytile.cluster.Charter;
@@ -110,7 +111,8 @@ public record StarGrid(long objects, int emptyExposures) {
     return new Decision(
         Arrays.stream(rows.keys()).mapToLong(key -> objectId(cell(rows.id(), key))).toArray(),
         confidences,
-        new int[0]);
+        new int[0],
+ OptionalInt.of(rows.size()));
   }
 
   /** Its objects in these ranges of ids, each seen once at its anchor. */

@@ -43,7 +43,7 @@ import skytile.world.World;
  */
 public final class Resolver {
   /** One exposure's decision, as the log records it. */
-  private record Packed(byte[] file, DecisionHash hash) {
+  private record Packed(byte[] file, DecisionHash hash, int newObjects) {
     static List<Packed> of(Ruling ruling) {
       return IntStream.range(0, ruling.exposures().size())
           .mapToObj(i -> of(ruling.exposures().get(i), ruling.decisions().get(i)))
@@ -51,7 +51,7 @@ public final class Resolver {
     }
 
     static Packed of(Exposure exposure, Decision decision) {
-      return new Packed(ExposureFile.encode(decision), DecisionHash.of(exposure, decision));
+      return new Packed(ExposureFile.encode(decision), DecisionHash.of(exposure, decision), decision.newObjects().orElseThrow());
     }
   }
 
@@ -290,6 +290,7 @@ public final class Resolver {
                     Proposals.RECIPE,
                     Optional.of(stored),
                     sizes,
-                    hashes));
+                    hashes,
+ decisions.stream().mapToInt(Packed::newObjects).toArray()));
   }
 }

@@ -72,8 +72,10 @@ class FormatTwoTest {
       assertThat(firstSentByTheWatcher(home)).startsWith("e%s.csv: saved 1".formatted(LAST + 1));
       JsonNode last = client.get("/v1/exposures/" + LAST, "*/*", PATIENCE).json();
       assertThat(last.path("waitSeconds").asDouble()).isPositive();
+      assertThat(last.path("newObjects").isNull()).isTrue();
       mirror.awaitReady();
       assertThat(stream(mirror.client(), LAST + 1)).isEqualTo(stream(client, LAST + 1));
+      assertThat(mirror.client().json("/v1/exposures/" + (LAST + 1)).path("newObjects").isInt()).isTrue();
       assertThat(mirror.log()).doesNotContain("copied");
     }
     try (Stream<Path> all = Files.walk(dir)) {

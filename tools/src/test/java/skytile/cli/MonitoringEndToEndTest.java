@@ -59,6 +59,7 @@ class MonitoringEndToEndTest {
       exposures = client.json("/v1/exposures");
       double wait = exposures.at("/exposures/1/waitSeconds").asDouble();
       assertThat(exposures.at("/exposures/0/waitSeconds").asDouble()).isPositive();
+      assertThat(exposures.at("/exposures/0/newObjects").asInt()).isEqualTo(ALERTS_EACH);
       assertThat(wait).isBetween((double) HELD_SECONDS, (System.nanoTime() - sentNanos) / 1e9);
       assertThat(client.json("/v1/waits").at("/waits/1/seconds").asDouble()).isEqualTo(wait);
       await(() -> sum(cluster, "skytile_survey_alerts_total") == 3 * 2 * ALERTS_EACH);

@@ -121,6 +121,7 @@ public sealed interface Command {
    *     chunks hold one little-endian object id for each detection
    * @param sizes the bytes of each exposure's decision
    * @param hashes of each exposure's decision, which the digest chains
+   * @param newObjects how many objects each exposure founds. Empty before release 3
    */
   record Decide(
       long after,
@@ -129,7 +130,8 @@ public sealed interface Command {
       int recipe,
       Optional<Stored> decisions,
       int[] sizes,
-      List<DecisionHash> hashes)
+      List<DecisionHash> hashes,
+      int[] newObjects)
       implements Command {}
 
   /**

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -279,8 +280,10 @@ public final class Ledger {
     int offset = 0;
     for (ExposureRecord saved :
         register.between(lastDecided(), decide.through(), Integer.MAX_VALUE)) {
+      OptionalInt newObjects =
+          decide.newObjects().length == 0 ? OptionalInt.empty() : OptionalInt.of(decide.newObjects()[count]);
       ExposureRecord exposure =
-          isPacked ? saved.decided(decide.recipe(), decide.hashes().get(count)) : saved;
+          isPacked ? saved.decided(decide.recipe(), decide.hashes().get(count), newObjects) : saved;
       int length = isPacked ? decide.sizes()[count++] : exposure.detections() * Long.BYTES;
       var decision = Optional.of(new HeldExposure.Part(decisions, offset, length));
       register.put(exposure);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import skytile.exposure.ExposureRecord;
@@ -82,6 +83,7 @@ final class StatusRoutes {
       double mjd,
       String band,
       int alerts,
+      OptionalInt newObjects,
       int recipe,
       Footprint footprint,
       boolean hasCoverage,
@@ -92,6 +94,7 @@ final class StatusRoutes {
           record.mjd(),
           record.band().letter(),
           record.detections(),
+          record.newObjects(),
           record.recipe(),
           record.footprint(),
           record.covered().isPresent(),

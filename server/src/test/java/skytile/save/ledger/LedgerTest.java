@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,7 @@ class LedgerTest {
 
   private static Command.Decide decide(long after, long through) {
     return new Command.Decide(
-        after, through, 0, 2, Optional.empty(), new int[] {Long.BYTES}, List.of(DECIDED));
+        after, through, 0, 2, Optional.empty(), new int[] {Long.BYTES}, List.of(DECIDED), new int[] {1});
   }
 
   private Admission apply(Command.Save save) {
@@ -98,10 +99,10 @@ class LedgerTest {
     apply(save(2, 1, 61_000, false));
 
     ledger.decide(
-        new Command.Decide(0, 1, 0, 0, Optional.empty(), new int[0], List.of()),
+        new Command.Decide(0, 1, 0, 0, Optional.empty(), new int[0], List.of(), new int[0]),
         new Stored(new Payload.InLog(new long[] {1}, Long.BYTES), List.of()));
     ledger.decide(
-        new Command.Decide(1, 2, 0, 7, Optional.empty(), new int[] {Long.BYTES}, List.of(DECIDED)),
+        new Command.Decide(1, 2, 0, 7, Optional.empty(), new int[] {Long.BYTES}, List.of(DECIDED), new int[0]),
         ONE_OBJECT);
 
     List<ExposureRecord> rows = ledger.register().between(0, 2, 9);
@@ -120,7 +121,7 @@ class LedgerTest {
     apply(first);
     apply(save(7, 3, 61_001, false));
     ledger.decide(decide(0, 3), ONE_OBJECT);
-    HistoryDigest digest = HistoryDigest.origin(2).then(first.exposure().decided(2, DECIDED));
+    HistoryDigest digest = HistoryDigest.origin(2).then(first.exposure().decided(2, DECIDED, OptionalInt.of(1)));
     Ledger restarted = new Ledger(ledger.snapshot().orElseThrow());
 
     for (Register register : List.of(ledger.register(), restarted.register())) {
@@ -128,7 +129,7 @@ class LedgerTest {
       assertThat(register.digestAsOf(3)).contains(digest);
       assertThat(register.digestAsOf(4)).isEmpty();
       assertThat(register.decided(RowQuery.between(0, 9, 9)))
-          .containsExactly(new DecidedExposure(first.exposure().decided(2, DECIDED), digest));
+          .containsExactly(new DecidedExposure(first.exposure().decided(2, DECIDED, OptionalInt.of(1)), digest));
     }
   }
 
