@@ -5,11 +5,12 @@ import json
 import subprocess
 
 import fastavro
+import numpy
 import pandas
 import pytest
 import requests
 from astropy import units
-from astropy.coordinates import AltAz, EarthLocation, SkyCoord
+from astropy.coordinates import AltAz, EarthLocation, SkyCoord, get_sun
 from astropy.time import Time
 from astropy.utils import iers
 
@@ -127,6 +128,24 @@ def test_brightening_leaves_out_what_faded(cluster, client):
     bounds = {"from_exposure": cluster.last, "until_exposure": cluster.last}
     assert sorted(a["alertId"] for a in client.alerts(where="mag < 20", **bounds)) == ids[:2]
     assert [a["alertId"] for a in client.alerts(where="brighteningMag < 20", **bounds)] == ids[:1]
+
+
+def test_hours_visible_are_astropys(cluster, client):
+    stars = field(53, 200)
+    ids = cluster.save(stars)
+    times = Time(cluster.mjd + (numpy.arange(288) + 0.5) / 288, format="mjd", scale="tai")
+    frame = AltAz(obstime=times, location=EarthLocation.from_geodetic(149.06, -31.27))
+    places = SkyCoord([star[:2] for star in stars], unit=units.deg)[:, None]
+    with iers.conf.set_temp("auto_download", False), iers.conf.set_temp("auto_max_age", None):
+        is_dark = get_sun(times).transform_to(frame).alt.deg < -12
+        is_up = places.transform_to(frame).alt.deg > 30
+    hours = dict(zip(ids, 24 * (is_up & is_dark).mean(axis=1), strict=True))
+    bounds = {"from_exposure": cluster.last, "until_exposure": cluster.last}
+    for least in (1, 5):
+        where = f"hoursVisible(149.06, -31.27, 30) > {least}"
+        passed = {a["alertId"] for a in client.alerts(where=where, **bounds)}
+        assert set() < {i for i in ids if hours[i] > least + 0.2} <= passed
+        assert passed <= {i for i in ids if hours[i] > least - 0.2} < set(ids)
 
 
 def test_altitude_is_astropys(cluster, client):

@@ -66,6 +66,6 @@ public final class Association {
           }
         });
     return new Decision(
- objectIds, confidences, calibration.shifts(), OptionalInt.of(Founding.count(founders)));
+        objectIds, confidences, calibration.shifts(), OptionalInt.of(Founding.count(founders)));
   }
 }

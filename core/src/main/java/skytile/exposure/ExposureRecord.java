@@ -47,7 +47,7 @@ public record ExposureRecord(
         Optional.empty(),
         OptionalDouble.empty(),
         Optional.empty(),
- OptionalInt.empty());
+        OptionalInt.empty());
   }
 
   public ExposureRecord decided(int fixedRecipe, DecisionHash decided, OptionalInt founded) {
@@ -62,7 +62,7 @@ public record ExposureRecord(
         Optional.of(decided),
         waitSeconds,
         covered,
- founded);
+        founded);
   }
 
   public ExposureRecord withWait(OptionalDouble seconds) {
@@ -82,6 +82,6 @@ public record ExposureRecord(
         Optional.empty(),
         OptionalDouble.empty(),
         Footprint.of(exposure.coverage()),
- OptionalInt.empty());
+        OptionalInt.empty());
   }
 }

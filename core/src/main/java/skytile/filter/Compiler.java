@@ -46,6 +46,9 @@ final class Compiler {
   /** An arcsine for each alert costs about as much as this many sums. */
   private static final int ALTITUDE_STEPS = 16;
 
+  /** An arccosine and an arctangent. */
+  private static final int HOURS_VISIBLE_STEPS = 2 * ALTITUDE_STEPS;
+
   private static final AlertColumns NO_FIELDS = AlertColumns.of(Map.of(), Map.of(), 1);
   private static final Map<String, Arithmetic> ARITHMETIC =
       Map.of(
@@ -255,15 +258,26 @@ final class Compiler {
       steps += ALTITUDE_STEPS;
       return new Real(alerts -> Derived.altitude(alerts, observer));
     }
+    if (call.getName().equalsIgnoreCase("hoursVisible") && arguments.size() == 3) {
+      double[] values = arguments.stream().mapToDouble(this::constant).toArray();
+      Observer observer = new Observer(values[0], values[1]);
+      BadInput.require(
+          Math.abs(values[2]) <= 90,
+          "minAltitude is " + values[2] + ", but must be from -90 to 90 degrees");
+      fieldsRead++;
+      steps += HOURS_VISIBLE_STEPS;
+      return new Real(alerts -> Derived.hoursVisible(alerts, observer, values[2]));
+    }
     throw new BadInput(
-        "the functions are abs(value), altitude(lon, lat) and cone(ra, dec, arcsec)");
+        "the functions are abs(value), altitude(lon, lat), cone(ra, dec, arcsec)"
+            + " and hoursVisible(lon, lat, minAltitude)");
   }
 
   private double constant(Expression node) {
     int before = fieldsRead;
     Term term = term(node);
     if (fieldsRead > before) {
-      throw new BadInput("cone and altitude take the numbers of a fixed place, not fields");
+      throw new BadInput("this function takes the numbers of a fixed place, not fields");
     }
     return Typing.real(term).values().apply(NO_FIELDS)[0];
   }

@@ -1,11 +1,14 @@
 package skytile.filter;
 
 import java.util.Arrays;
+import java.util.function.DoubleFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToDoubleFunction;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.exposure.Magnitudes;
+import skytile.sky.DarkHours;
 import skytile.sky.Healpix;
 import skytile.sky.Observer;
 import skytile.sky.Vector;
@@ -34,26 +37,47 @@ final class Derived {
     return column(alerts, "brighteningMag", row -> flux[row] > 0 ? mag[row] : Double.NaN);
   }
 
+  /** In degrees, at each detection's time. */
+  static double[] altitude(AlertColumns alerts, Observer site) {
+    return ofPlaces(
+        alerts,
+        mjd -> {
+          Vector zenith = site.zenith(mjd);
+          return place -> Math.toDegrees(StrictMath.asin(Math.clamp(zenith.dot(place), -1.0, 1.0)));
+        });
+  }
+
+  static double[] hoursVisible(AlertColumns alerts, Observer site, double minAltitudeDeg) {
+    double leastSine = StrictMath.sin(Math.toRadians(minAltitudeDeg));
+    return ofPlaces(
+        alerts,
+        mjd -> {
+          DarkHours night = new DarkHours(site, mjd);
+          return place -> night.hoursAbove(place, leastSine);
+        });
+  }
+
   /**
-   * In degrees, at each detection's time. It is one filter's own, so the batch does not keep it.
+   * A function of each detection's place, which is set up once for each time. It is one filter's
+   * own, so the batch does not keep it.
    */
-  static double[] altitude(AlertColumns alerts, Observer observer) {
+  private static double[] ofPlaces(
+      AlertColumns alerts, DoubleFunction<ToDoubleFunction<Vector>> atTime) {
     double[] mjd = alerts.doubles(AlertField.MJD);
     double[] ra = alerts.doubles(AlertField.RA);
     double[] dec = alerts.doubles(AlertField.DEC);
     double[] x = column(alerts, "x", row -> Vector.of(ra[row], dec[row]).x());
     double[] y = column(alerts, "y", row -> Vector.of(ra[row], dec[row]).y());
     double[] z = column(alerts, "z", row -> Vector.of(ra[row], dec[row]).z());
-    double[] altitudes = new double[alerts.size()];
-    for (int row = 0; row < altitudes.length; ) {
+    double[] values = new double[alerts.size()];
+    for (int row = 0; row < values.length; ) {
       double time = mjd[row];
-      Vector zenith = observer.zenith(time);
+      ToDoubleFunction<Vector> ofPlace = atTime.apply(time);
       do {
-        double sine = zenith.dot(new Vector(x[row], y[row], z[row]));
-        altitudes[row] = Math.toDegrees(StrictMath.asin(Math.clamp(sine, -1.0, 1.0)));
-      } while (++row < altitudes.length && mjd[row] == time);
+        values[row] = ofPlace.applyAsDouble(new Vector(x[row], y[row], z[row]));
+      } while (++row < values.length && mjd[row] == time);
     }
-    return altitudes;
+    return values;
   }
 
   static double[] galLat(AlertColumns alerts) {

@@ -15,7 +15,7 @@ import skytile.filter.Term.Whole;
 
 /** The names that a {@code where} expression may use, in any letter case. */
 final class Names {
-  static final List<String> FUNCTIONS = List.of("abs", "altitude", "cone");
+  static final List<String> FUNCTIONS = List.of("abs", "altitude", "cone", "hoursVisible");
   static final List<String> KEYWORDS = List.of("AND", "OR", "NOT", "IN", "IS", "BETWEEN");
 
   private static final Map<String, Term> FIELDS = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -51,8 +51,8 @@ final class Names {
         .min(byEdits)
         .map(known -> "Did you mean " + known + "?")
         .orElse(
-            "The fields are %s, and the functions abs, altitude and cone"
-                .formatted(String.join(", ", FIELDS.keySet())));
+            "The fields are %s, and the functions %s"
+                .formatted(String.join(", ", FIELDS.keySet()), String.join(", ", FUNCTIONS)));
   }
 
   private static Term termOf(AlertField field) {

@@ -136,7 +136,7 @@ final class WhereText {
     if (OPERATORS.contains(word) || Names.KEYWORDS.contains(word)) {
       return Kind.OPERATOR;
     }
-    if (Names.FUNCTIONS.contains(token.image.toLowerCase(Locale.ROOT))) {
+    if (Names.FUNCTIONS.stream().anyMatch(token.image::equalsIgnoreCase)) {
       return Kind.FUNCTION;
     }
     if (Names.field(token.image).isPresent()

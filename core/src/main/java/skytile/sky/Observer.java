@@ -9,7 +9,8 @@ import skytile.world.BadInput;
  * aberration and UT1 - UTC are left out, and add up to less than an arcminute.
  */
 public record Observer(double lonDeg, double latDeg) {
-  private static final double J2000_MJD = 51_544.5;
+  static final double J2000_MJD = 51_544.5;
+  static final double TURNS_PER_DAY = 1.0027378119113546;
   private static final double DAYS_PER_CENTURY = 36_525;
   private static final double SECONDS_PER_DAY = 86_400;
 
@@ -24,7 +25,7 @@ public record Observer(double lonDeg, double latDeg) {
   /** The ICRS direction that is overhead at a time in TAI. */
   public Vector zenith(double mjd) {
     double days = mjd - UtcRules.system().getTaiOffset((long) mjd) / SECONDS_PER_DAY - J2000_MJD;
-    double turns = (0.7790572732640 + 1.0027378119113546 * days) % 1;
+    double turns = (0.7790572732640 + TURNS_PER_DAY * days) % 1;
     Vector ofDate = Vector.of(360 * turns + lonDeg, latDeg);
     double t = days / DAYS_PER_CENTURY;
     double poleX = Vector.radians(t * (2004.191898 - t * (0.4297829 + t * 0.19861834)));

@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import skytile.exposure.Decision;
@@ -79,7 +79,11 @@ final class PlainRule {
     byte[] confidences = new byte[objects.length];
     rule.rows().forEach(row -> confidences[row] = rule.confidence(row, objects[row]));
     rule.found(objects);
-    long founded = Arrays.stream(objects).distinct().filter(id -> Arrays.binarySearch(known.ids(), id) < 0).count();
+    long founded =
+        Arrays.stream(objects)
+            .distinct()
+            .filter(id -> Arrays.binarySearch(known.ids(), id) < 0)
+            .count();
     return new Decision(objects, confidences, shifts, OptionalInt.of((int) founded));
   }
 

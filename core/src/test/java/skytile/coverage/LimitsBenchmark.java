@@ -67,7 +67,8 @@ public final class LimitsBenchmark {
               2,
               Optional.empty(),
               OptionalDouble.empty(),
-              Optional.of(cone), OptionalInt.empty()));
+              Optional.of(cone),
+              OptionalInt.empty()));
     }
   }
 

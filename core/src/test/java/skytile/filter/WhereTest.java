@@ -133,6 +133,8 @@ class WhereTest {
           cone(10, 20)               ~ >>>         ~ cone(ra, dec, arcsec)
           cone(10, 95, 3)            ~ >>>         ~ dec is 95.0
           altitude(20, 95) > 0       ~ >>>         ~ lat is 95.0
+          hoursVisible(1, 2, 91) > 0 ~ >>>         ~ minAltitude is 91.0
+          hoursVisible(1, 2) > 0     ~ >>>         ~ hoursVisible(lon, lat, minAltitude)
           cone(ra, dec, 3)           ~ 6 (         ~ not fields
           detection.flux > 0         ~ 1 (         ~ as in flux > 0
           snr > 1e999999999          ~ 7 (         ~ not expected

@@ -112,7 +112,7 @@ public record StarGrid(long objects, int emptyExposures) {
         Arrays.stream(rows.keys()).mapToLong(key -> objectId(cell(rows.id(), key))).toArray(),
         confidences,
         new int[0],
- OptionalInt.of(rows.size()));
+        OptionalInt.of(rows.size()));
   }
 
   /** Its objects in these ranges of ids, each seen once at its anchor. */

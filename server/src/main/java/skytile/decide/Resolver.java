@@ -51,7 +51,10 @@ public final class Resolver {
     }
 
     static Packed of(Exposure exposure, Decision decision) {
-      return new Packed(ExposureFile.encode(decision), DecisionHash.of(exposure, decision), decision.newObjects().orElseThrow());
+      return new Packed(
+          ExposureFile.encode(decision),
+          DecisionHash.of(exposure, decision),
+          decision.newObjects().orElseThrow());
     }
   }
 
@@ -291,6 +294,6 @@ public final class Resolver {
                     Optional.of(stored),
                     sizes,
                     hashes,
- decisions.stream().mapToInt(Packed::newObjects).toArray()));
+                    decisions.stream().mapToInt(Packed::newObjects).toArray()));
   }
 }

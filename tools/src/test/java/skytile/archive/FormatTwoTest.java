@@ -75,7 +75,8 @@ class FormatTwoTest {
       assertThat(last.path("newObjects").isNull()).isTrue();
       mirror.awaitReady();
       assertThat(stream(mirror.client(), LAST + 1)).isEqualTo(stream(client, LAST + 1));
-      assertThat(mirror.client().json("/v1/exposures/" + (LAST + 1)).path("newObjects").isInt()).isTrue();
+      assertThat(mirror.client().json("/v1/exposures/" + (LAST + 1)).path("newObjects").isInt())
+          .isTrue();
       assertThat(mirror.log()).doesNotContain("copied");
     }
     try (Stream<Path> all = Files.walk(dir)) {

@@ -242,7 +242,8 @@ class MirrorSimulationTest {
   private static DecidedExposure withNextRecipe(DecidedExposure decided) {
     ExposureRecord row = decided.exposure();
     return new DecidedExposure(
-        row.decided(Recipe.CURRENT + 1, row.decision().orElseThrow(), row.newObjects()), decided.digest());
+        row.decided(Recipe.CURRENT + 1, row.decision().orElseThrow(), row.newObjects()),
+        decided.digest());
   }
 
   private static List<SimulatedMirror> chain(Site site) {

@@ -281,7 +281,9 @@ public final class Ledger {
     for (ExposureRecord saved :
         register.between(lastDecided(), decide.through(), Integer.MAX_VALUE)) {
       OptionalInt newObjects =
-          decide.newObjects().length == 0 ? OptionalInt.empty() : OptionalInt.of(decide.newObjects()[count]);
+          decide.newObjects().length == 0
+              ? OptionalInt.empty()
+              : OptionalInt.of(decide.newObjects()[count]);
       ExposureRecord exposure =
           isPacked ? saved.decided(decide.recipe(), decide.hashes().get(count), newObjects) : saved;
       int length = isPacked ? decide.sizes()[count++] : exposure.detections() * Long.BYTES;

@@ -165,7 +165,14 @@ class CustodyTest {
     Stored file = Stored.inFile(new FileName(FileName.Kind.DECISIONS, id, 0, 0), 10, receipts);
     ledger.decide(
         new Command.Decide(
-            id - 1, id, 0, 2, Optional.of(file), new int[] {10}, List.of(new DecisionHash(1, 2)), new int[] {1}),
+            id - 1,
+            id,
+            0,
+            2,
+            Optional.of(file),
+            new int[] {10},
+            List.of(new DecisionHash(1, 2)),
+            new int[] {1}),
         file);
     return ledger.lastDecided() == id;
   }

@@ -43,7 +43,14 @@ class LedgerTest {
 
   private static Command.Decide decide(long after, long through) {
     return new Command.Decide(
-        after, through, 0, 2, Optional.empty(), new int[] {Long.BYTES}, List.of(DECIDED), new int[] {1});
+        after,
+        through,
+        0,
+        2,
+        Optional.empty(),
+        new int[] {Long.BYTES},
+        List.of(DECIDED),
+        new int[] {1});
   }
 
   private Admission apply(Command.Save save) {
@@ -102,7 +109,8 @@ class LedgerTest {
         new Command.Decide(0, 1, 0, 0, Optional.empty(), new int[0], List.of(), new int[0]),
         new Stored(new Payload.InLog(new long[] {1}, Long.BYTES), List.of()));
     ledger.decide(
-        new Command.Decide(1, 2, 0, 7, Optional.empty(), new int[] {Long.BYTES}, List.of(DECIDED), new int[0]),
+        new Command.Decide(
+            1, 2, 0, 7, Optional.empty(), new int[] {Long.BYTES}, List.of(DECIDED), new int[0]),
         ONE_OBJECT);
 
     List<ExposureRecord> rows = ledger.register().between(0, 2, 9);
@@ -121,7 +129,8 @@ class LedgerTest {
     apply(first);
     apply(save(7, 3, 61_001, false));
     ledger.decide(decide(0, 3), ONE_OBJECT);
-    HistoryDigest digest = HistoryDigest.origin(2).then(first.exposure().decided(2, DECIDED, OptionalInt.of(1)));
+    HistoryDigest digest =
+        HistoryDigest.origin(2).then(first.exposure().decided(2, DECIDED, OptionalInt.of(1)));
     Ledger restarted = new Ledger(ledger.snapshot().orElseThrow());
 
     for (Register register : List.of(ledger.register(), restarted.register())) {
@@ -129,7 +138,8 @@ class LedgerTest {
       assertThat(register.digestAsOf(3)).contains(digest);
       assertThat(register.digestAsOf(4)).isEmpty();
       assertThat(register.decided(RowQuery.between(0, 9, 9)))
-          .containsExactly(new DecidedExposure(first.exposure().decided(2, DECIDED, OptionalInt.of(1)), digest));
+          .containsExactly(
+              new DecidedExposure(first.exposure().decided(2, DECIDED, OptionalInt.of(1)), digest));
     }
   }
 
