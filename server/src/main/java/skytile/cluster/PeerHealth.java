@@ -109,7 +109,7 @@ public final class PeerHealth {
   }
 
   /** Runs {@code onDoubt} at most once, if the node turns silent or slow before the call ends. */
-  void watch(int node, CompletableFuture<?> call, Duration patience, Runnable onDoubt) {
+  public void watch(int node, CompletableFuture<?> call, Duration patience, Runnable onDoubt) {
     probe(node, call, patience, false, onDoubt);
   }
 

@@ -17,6 +17,7 @@ import skytile.client.Endpoints;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
+import skytile.exposure.Coverage;
 import skytile.node.Health;
 import skytile.node.Ports;
 import skytile.survey.SimulatedSurvey;
@@ -83,8 +84,9 @@ public final class StoppingUpgrade {
     }
   }
 
+  /** Release 1 takes no coverage. */
   private static Upload upload(long id) {
-    return Uploads.avro(SURVEY.observe(id).exposure());
+    return Uploads.avro(SURVEY.observe(id).exposure().with(Coverage.NONE));
   }
 
   private static void save(Client client, long from, long through) throws InterruptedException {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -276,9 +277,14 @@ public final class Heartbeat implements Supervision {
             version,
             MemoryShare.PROCESS_MIB,
             alertWait.get().toMillis() / 1e3);
+    CompletableFuture<NodeReport.Bulletin> call = peers.call(node, report, Timeouts.ANSWER);
+    if (node == leader) {
+      // So that the next leader already knows not to wait for a frozen one's replicas.
+      peers.health().watch(node, call, Timeouts.ANSWER, () -> {});
+    }
     Futures.listen(
         loop,
-        peers.call(node, report, Timeouts.ANSWER),
+        call,
         bulletin -> {
           clock.hear(bulletin.answeredAt(), askedNanos);
           answered(node, bulletin);

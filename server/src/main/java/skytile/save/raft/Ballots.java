@@ -14,10 +14,10 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
 /**
  * Asks for a candidate's votes. Ratis drops a vote that a slow disk syncs after the election's
- * timeout, and then needs another sync for the next term. So once an election has come to nothing,
- * the voters are asked for the coming term's vote as soon as a majority has granted the pre-vote,
- * and Ratis hears of a pre-vote only when that vote is synced. A pre-vote may time out for free,
- * and the election that follows needs no disk at the voter.
+ * timeout, and then needs another sync for the next term. So the voters are asked for the coming
+ * term's vote as soon as a majority has granted the pre-vote, and Ratis hears of a pre-vote only
+ * when that vote is synced. A pre-vote may time out for free, and the election that follows needs
+ * no disk at the voter.
  *
  * <p>This is safe because the early vote is never counted. Ratis asks for it again, and the voter
  * then judges the candidate's log afresh. It waits for the majority because it raises the voter's
@@ -39,26 +39,25 @@ final class Ballots {
     }
   }
 
-  private final Candidacy candidacy;
+  private static final Support NO_SUPPORT = new Support(-1);
+
   private final IntSupplier voterCount;
   private final BiFunction<
           Integer, RequestVoteRequestProto, CompletableFuture<RequestVoteReplyProto>>
       send;
   private final Map<Integer, Early> early = new HashMap<>();
-  private Support support = new Support(-1);
+  private Support support = NO_SUPPORT;
 
   Ballots(
-      Candidacy candidacy,
       IntSupplier voterCount,
       BiFunction<Integer, RequestVoteRequestProto, CompletableFuture<RequestVoteReplyProto>> send) {
-    this.candidacy = candidacy;
     this.voterCount = voterCount;
     this.send = send;
   }
 
   synchronized CompletableFuture<RequestVoteReplyProto> ask(
       int node, RequestVoteRequestProto request) {
-    if (!request.getPreVote() || !candidacy.hasFailedOnce()) {
+    if (!request.getPreVote()) {
       return send.apply(node, request);
     }
     long term = request.getCandidateTerm();
@@ -71,6 +70,12 @@ final class Ballots {
                     ? last
                     : new Early(term, askEarly(node, request, support)))
         .preVote();
+  }
+
+  /** A leader has been heard, so earlier pre-votes must not add up with later ones. */
+  synchronized void forget() {
+    early.clear();
+    support = NO_SUPPORT;
   }
 
   private CompletableFuture<RequestVoteReplyProto> askEarly(

@@ -61,10 +61,6 @@ final class Candidacy {
     return System.nanoTime() - backingUntilNanos < 0;
   }
 
-  synchronized boolean hasFailedOnce() {
-    return elections > 0;
-  }
-
   synchronized boolean isFruitless() {
     return elections > MAX_ELECTIONS;
   }

@@ -53,12 +53,14 @@ final class InboundCalls {
   }
 
   CompletableFuture<byte[]> heartbeat(RaftCalls.Heartbeat call) {
+    session.leaderCalled();
     var request = Protos.parse(AppendEntriesRequestProto.parser(), call.request());
     return callThread.submit(
         () -> append(request).thenApply(reply -> promised(reply, LogPosition.NONE)));
   }
 
   CompletableFuture<byte[]> entries(RaftCalls.Entries call) {
+    session.leaderCalled();
     var request = Protos.parse(AppendEntriesRequestProto.parser(), call.request());
     return callThread.submit(() -> write(request));
   }
@@ -149,14 +151,17 @@ final class InboundCalls {
     var request = Protos.parse(RequestVoteRequestProto.parser(), call.request());
     return callThread.submit(
         () -> {
-          if (Protos.position(TermIndex.valueOf(request.getCandidateLastEntry()))
-              .isBelow(session.floor())) {
+          LogPosition theirs = Protos.position(TermIndex.valueOf(request.getCandidateLastEntry()));
+          if (theirs.isBelow(session.floor())) {
             return Futures.unavailable("the candidate's log lacks " + session.floor());
           }
           int candidate =
               Protos.node(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
           if (request.getPreVote() && session.candidacy().backsAnotherThan(candidate)) {
             return Futures.unavailable("this voter's disk is slow, and it backs another");
+          }
+          if (request.getPreVote() && session.timer().outranks(candidate, theirs, session.last())) {
+            return Futures.unavailable("this voter is standing itself");
           }
           long startNanos = System.nanoTime();
           RequestVoteReplyProto reply = ratis().requestVote(request);

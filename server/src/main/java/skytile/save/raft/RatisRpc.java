@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -16,10 +17,12 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -27,6 +30,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.ProtoUtils;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.save.rejoin.LogPosition;
@@ -56,7 +60,6 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     this.session = session;
     this.ballots =
         new Ballots(
-            session.candidacy(),
             () -> session.division().getRaftConf().getCurrentPeers().size(),
             (node, request) ->
                 call(node, new RaftCalls.Vote(request.toByteArray()))
@@ -86,6 +89,69 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     }
     session.promise(request.getCandidateTerm(), LogPosition.NONE);
     return await(ballots.ask(receiver(request.getServerRequest()), request));
+  }
+
+  void forgetPreVotes() {
+    ballots.forget();
+  }
+
+  /**
+   * Asks for pre-votes as Ratis would, and on a majority has Ratis call an election, as it does in
+   * a hand-over. Ratis asks for and counts the real votes itself. It does not block.
+   */
+  void stand() {
+    RaftServer.Division division = session.division();
+    long term = session.term();
+    TermIndexProto last = Protos.termIndex(session.last()).toProto();
+    Collection<RaftPeer> voters = division.getRaftConf().getCurrentPeers();
+    AtomicInteger lacking = new AtomicInteger(voters.size() / 2);
+    for (RaftPeer voter : voters) {
+      if (!voter.getId().equals(division.getId())) {
+        var preVote =
+            RequestVoteRequestProto.newBuilder()
+                .setServerRequest(header(division.getId(), voter.getId()))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(last)
+                .setPreVote(true)
+                .build();
+        Thread.startVirtualThread(
+            () -> {
+              if (isGranted(preVote) && lacking.decrementAndGet() == 0) {
+                callElection(term, last);
+              }
+            });
+      }
+    }
+  }
+
+  private boolean isGranted(RequestVoteRequestProto preVote) {
+    try {
+      return requestVote(preVote).getServerReply().getSuccess();
+    } catch (IOException | RuntimeException refusedOrClosing) {
+      return false;
+    }
+  }
+
+  /** Ratis takes the order only in its leader's name. */
+  private void callElection(long term, TermIndexProto last) {
+    DivisionInfo info = session.division().getInfo();
+    RaftPeerId leader = info.getLeaderId();
+    if (leader != null && info.isFollower() && session.term() == term) {
+      var order =
+          StartLeaderElectionRequestProto.newBuilder()
+              .setServerRequest(header(leader, session.division().getId()))
+              .setLeaderLastEntry(last);
+      var _ = session.inbound().stand(new RaftCalls.Stand(order.build().toByteArray()));
+    }
+  }
+
+  private RaftRpcRequestProto header(RaftPeerId from, RaftPeerId to) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(from.toByteString())
+        .setReplyId(to.toByteString())
+        .setRaftGroupId(
+            ProtoUtils.toRaftGroupIdProtoBuilder(session.division().getMemberId().getGroupId()))
+        .build();
   }
 
   /**

@@ -40,6 +40,8 @@ final class Session {
   private final Verdict.Enter entry;
   private final CompletableFuture<Ending> ending = new CompletableFuture<>();
   private final Candidacy candidacy = new Candidacy();
+  private final ElectionTimer timer;
+  private final RatisRpc rpc;
   private final boolean patient;
   private final RatisStateMachine machine;
   private final RaftServer server;
@@ -56,6 +58,8 @@ final class Session {
     this.patient = patient;
     this.context = context;
     this.entry = entry;
+    this.timer = new ElectionTimer(context.settings().self().id());
+    this.rpc = new RatisRpc(this);
     this.machine = new RatisStateMachine(this, context, base);
     RaftGroupId group = RaftGroupId.valueOf(context.settings().cluster());
     this.server =
@@ -64,7 +68,7 @@ final class Session {
             .setGroup(RaftGroup.valueOf(group, List.of()))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RatisSettings.forFolder(context.folder().ratisRoot(), patient))
-            .setParameters(new RatisRpc(this).parameters())
+            .setParameters(rpc.parameters())
             .setStateMachine(machine)
             .build();
     this.division = server.getDivision(group);
@@ -107,6 +111,23 @@ final class Session {
 
   Candidacy candidacy() {
     return candidacy;
+  }
+
+  ElectionTimer timer() {
+    return timer;
+  }
+
+  /** A leader's call has arrived. */
+  void leaderCalled() {
+    timer.reset();
+    rpc.forgetPreVotes();
+  }
+
+  /** Called at each tick of the watchdog. It does not block. */
+  void standIfDue() {
+    if (timer.tick() && division.getInfo().isFollower()) {
+      rpc.stand();
+    }
   }
 
   long term() {

@@ -53,6 +53,7 @@ final class Watchdog {
     for (long tick = 0; !session.ending().isDone(); tick++) {
       session.checkHealth();
       session.leadership().tick();
+      session.standIfDue();
       if (!session.isLeaderless()) {
         say.accept(session.isBelowFloor() ? "catching up with " + session.floor() : "");
       } else if (tick % TICKS_A_SECOND == 0) {

@@ -20,11 +20,8 @@ class BallotsTest {
   void noVotersTermIsRaisedUntilAMajorityOfFiveGrantsThePreVote() {
     Set<Integer> willing = new HashSet<>(Set.of(1));
     List<Integer> raised = new ArrayList<>();
-    Candidacy candidacy = new Candidacy();
-    candidacy.stoodIn(7);
     Ballots ballots =
         new Ballots(
-            candidacy,
             () -> 5,
             (node, request) -> {
               if (!request.getPreVote()) {
@@ -38,7 +35,13 @@ class BallotsTest {
     List.of(1, 2, 1, 2).forEach(node -> ballots.ask(node, PRE_VOTE).getNow(null));
     assertThat(raised).isEmpty();
 
+    ballots.forget();
+    willing.remove(1);
     willing.add(2);
+    List.of(1, 2).forEach(node -> ballots.ask(node, PRE_VOTE).getNow(null));
+    assertThat(raised).as("by a pre-vote from before the leader was last heard").isEmpty();
+
+    willing.add(1);
     assertThat(List.of(ballots.ask(1, PRE_VOTE), ballots.ask(2, PRE_VOTE)))
         .allMatch(reply -> reply.resultNow().getServerReply().getSuccess());
     assertThat(raised).containsExactlyInAnyOrder(1, 2);

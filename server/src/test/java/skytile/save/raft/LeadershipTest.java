@@ -121,7 +121,7 @@ class LeadershipTest {
 
   /** As on a real disk, only the first vote in each term is slow. */
   @Test
-  void aSlowVoteCostsOneMoreTermAndNoRestart() throws IOException {
+  void aSlowVoteCostsNoFurtherTermAndNoRestart() throws IOException {
     try (Voters voters = new Voters(root, 3)) {
       voters.assertNothingLost(0, 1, 2);
       int old = voters.leader().id();
@@ -139,7 +139,7 @@ class LeadershipTest {
       voters.lose(_ -> false);
 
       voters.assertNothingLost(voters.others(old));
-      assertThat(terms).hasSizeBetween(2, 3);
+      assertThat(terms).hasSize(1);
       assertThat(voters.starts(sound)).isEqualTo(starts);
     }
   }
