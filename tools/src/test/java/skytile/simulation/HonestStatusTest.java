@@ -99,7 +99,7 @@ class HonestStatusTest {
 
     ClusterStatus status = status();
     assertThat(status.marks().backlog()).isZero();
-    assertThat(status.flow().isStalled()).isTrue();
+    assertThat(status.flow().isStalled()).as("%s", status.flow()).isTrue();
     assertThat(status.problems()).singleElement().asString().contains("have been waiting");
     assertThat(site.machines)
         .allMatch(it -> it.services.survey().lastStatus().flow().oldestWaitSeconds() > 20);

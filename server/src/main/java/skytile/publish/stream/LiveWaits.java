@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import skytile.world.Futures;
 
@@ -18,7 +19,16 @@ final class LiveWaits {
   /** Oldest first. */
   private final Map<Object, Long> startNanos = new LinkedHashMap<>();
 
-  LiveWaits(LongSupplier nanoTime) {
+  private final Executor pool;
+  private CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
+
+  /**
+   * Prepares to time.
+   *
+   * @param pool that of live delivery. A stream may wait in its queue before it makes any call
+   */
+  LiveWaits(LongSupplier nanoTime, Executor pool) {
+    this.pool = pool;
     this.nanoTime = nanoTime;
   }
 
@@ -30,7 +40,11 @@ final class LiveWaits {
     return call;
   }
 
+  /** Also puts an empty task into the pool's queue, unless the last one is still there. */
   synchronized Duration longest() {
+    if (probe.isDone()) {
+      probe = time(CompletableFuture.runAsync(() -> {}, pool));
+    }
     return startNanos.isEmpty()
         ? Duration.ZERO
         : Duration.ofNanos(nanoTime.getAsLong() - startNanos.values().iterator().next());

@@ -31,7 +31,7 @@ public final class Streams implements AutoCloseable {
   public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
     this.world = world;
     this.ledger = ledger;
-    waits = new LiveWaits(world.loop()::nanoTime);
+    waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     owners =
         new TileOwners(
             replicas,
