@@ -1,6 +1,7 @@
 package skytile.association;
 
 import java.util.OptionalInt;
+import skytile.world.Invariants;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
@@ -17,13 +18,11 @@ public final class Association {
   private final Exposure exposure;
   private final Detections detections;
   private final Scale scale;
-  private final SearchArea area;
 
   private Association(Exposure exposure, Scale scale) {
     this.exposure = exposure;
-    this.detections = new Detections(exposure);
+    this.detections = new Detections(exposure, scale);
     this.scale = scale;
-    this.area = SearchAreas.around(detections, Vector.radians(Scale.REACH * scale.unitArcsec()));
   }
 
   /** Does all the work that does not depend on the known objects. */
@@ -36,15 +35,21 @@ public final class Association {
   }
 
   /**
-   * It holds every anchor within 1.5 radii of any detection. Each of its ranges is one cell of
+   * Works out an area that holds every anchor within 1.5 radii of any detection. Each of its ranges is one cell of
    * order 13, and so lies inside one tile.
    */
   public SearchArea area() {
-    return area;
+    return SearchAreas.around(detections, scale.radians(Scale.REACH));
   }
 
   /** Decides, given at least the objects that {@link #area} holds, as of the exposure before. */
   public Decision decide(KnownObjects known) {
+    return decide(new Catalog(known, scale));
+  }
+
+  /** The same, from objects that were made ready. */
+  public Decision decide(Catalog known) {
+    Invariants.check(known.scale().equals(scale), "a catalog is made for one match radius");
     Candidates candidates = new Candidates(detections, known, scale);
     Calibration calibration = new Calibration(detections, candidates, scale);
     Odds odds = new Odds(detections, candidates, calibration, scale);
@@ -55,6 +60,7 @@ public final class Association {
     Chunks.forEach(
         joined.length,
         (_, from, to) -> {
+          candidates.prefetch(from, to);
           Founding founding = new Founding(detections, odds, scale, joined, founders);
           for (int detection = from; detection < to; detection++) {
             int row = detections.row(detection);

@@ -108,19 +108,22 @@ final class Calibration {
 
   /** In sky order, so that the objects are read as they lie, and one large chip uses all cores. */
   private void measure(int from, int to, double[] values, double[][] skyGaps) {
+    candidates.prefetch(from, to);
     Candidates.Gap gap = candidates.new Gap();
     for (int detection = from; detection < to; detection++) {
       if (candidates.any(detection)) {
         int pair = gap.measureNearest(detection, Decision.NO_SHIFT);
         values[detection] = gap.squared() / candidates.widening(pair);
-        skyGaps[0][detection] = gap.skyX();
-        skyGaps[1][detection] = gap.skyY();
-        skyGaps[2][detection] = gap.skyZ();
+        Vector onTheSky = gap.onTheSky();
+        skyGaps[0][detection] = onTheSky.x();
+        skyGaps[1][detection] = onTheSky.y();
+        skyGaps[2][detection] = onTheSky.z();
       }
     }
   }
 
   private void measureShifted(int from, int to, Vector[] shiftOfChip, double[] values) {
+    candidates.prefetch(from, to);
     Candidates.Gap gap = candidates.new Gap();
     for (int detection = from; detection < to; detection++) {
       if (candidates.any(detection)) {

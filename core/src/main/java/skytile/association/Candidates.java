@@ -1,6 +1,6 @@
 package skytile.association;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntConsumer;
 import java.util.Arrays;
 import skytile.sky.Vector;
 
@@ -14,31 +14,19 @@ final class Candidates {
   static final int MOST = 8;
 
   private final Detections detections;
-  private final KnownObjects known;
-  private final Anchors anchors;
+  private final Catalog known;
   private final Scale scale;
   private final int[] starts;
   private final int[] objects;
 
-  Candidates(Detections detections, KnownObjects known, Scale scale) {
+  Candidates(Detections detections, Catalog known, Scale scale) {
     this.detections = detections;
     this.known = known;
-    this.anchors = new Anchors(known.ids());
     this.scale = scale;
     int size = detections.size();
     starts = new int[size + 1];
     int[][] parts = new int[Chunks.count(size)][];
-    double reach = scale.chordSquared(Scale.REACH);
-    Chunks.forEach(
-        size,
-        (chunk, from, to) -> {
-          NearestFew search = new NearestFew(reach);
-          IntArrayList found = new IntArrayList(2 * (to - from));
-          for (int detection = from; detection < to; detection++) {
-            starts[detection + 1] = search.addTo(found, detection);
-          }
-          parts[chunk] = found.toIntArray();
-        });
+    Chunks.forEach(size, (chunk, from, to) -> parts[chunk] = find(from, to));
     for (int detection = 0; detection < size; detection++) {
       starts[detection + 1] += starts[detection];
     }
@@ -47,6 +35,35 @@ final class Candidates {
         size,
         (chunk, from, _) ->
             System.arraycopy(parts[chunk], 0, objects, starts[from], parts[chunk].length));
+  }
+
+  /**
+   * Gives these detections' objects, and notes how many each has. It first lists those in a square
+   * about each, by their ids alone, and then measures them all.
+   */
+  private int[] find(int from, int to) {
+    double reach = scale.chordSquared(Scale.REACH);
+    Shortlist shortlist = new Shortlist(reach, to - from);
+    for (int detection = from; detection < to; detection++) {
+      starts[detection + 1] = shortlist.add(detection);
+    }
+    int[] listed = shortlist.listed;
+    known.prefetch(listed, 0, shortlist.size);
+    int kept = 0;
+    for (int detection = from, at = 0; detection < to; detection++) {
+      int first = kept;
+      for (int end = at + starts[detection + 1]; at < end; at++) {
+        listed[kept] = listed[at];
+        kept += detections.chordSquared(detection, known.visit(listed[at])) <= reach ? 1 : 0;
+      }
+      starts[detection + 1] = kept - first;
+    }
+    return Arrays.copyOf(listed, kept);
+  }
+
+  /** Call it before reading the pairs of these detections. */
+  void prefetch(int from, int to) {
+    known.prefetch(objects, starts[from], starts[to]);
   }
 
   int pairs() {
@@ -71,7 +88,7 @@ final class Candidates {
   }
 
   double count(int pair) {
-    return (double) known.counts()[objects[pair]];
+    return known.count(objects[pair]);
   }
 
   /** How much the centroid's own error widens the variance of a gap. */
@@ -84,7 +101,7 @@ final class Candidates {
     int count = 0;
     for (int pair = start(detection); pair < end(detection); pair++) {
       count +=
-          detections.chordSquared(detection, anchors.known(objects[pair])) <= chordSquared ? 1 : 0;
+          detections.chordSquared(detection, known.anchor(objects[pair])) <= chordSquared ? 1 : 0;
     }
     return count;
   }
@@ -95,19 +112,18 @@ final class Candidates {
    */
   final class Gap {
     private final double unit = scale.unitMicroarcsec();
+    private int object;
     private double east;
     private double north;
-    private double aheadEast;
-    private double aheadNorth;
-    private double eastX;
-    private double eastY;
-    private double northX;
-    private double northY;
-    private double northZ;
 
     /** Measures a pair, and gives the gap's square. */
     double measure(int detection, int pair, Vector shift) {
-      return keepIfBelow(Double.POSITIVE_INFINITY, detection, pair, shift);
+      object = objects[pair];
+      AnchorPlane plane = AnchorPlane.at(known.anchor(object));
+      Vector direction = detections.vector(detection);
+      east = AnchorPlane.offset(plane.east(), direction, shift) / unit - known.centroidEast(object);
+      north = AnchorPlane.offset(plane.north(), direction, shift) / unit - known.centroidNorth(object);
+      return squared();
     }
 
     /**
@@ -116,42 +132,20 @@ final class Candidates {
     int measureNearest(int detection, Vector shift) {
       int best = start(detection);
       double least = Double.POSITIVE_INFINITY;
+      double bestEast = 0;
+      double bestNorth = 0;
       for (int pair = best; pair < end(detection); pair++) {
-        double squared = keepIfBelow(least, detection, pair, shift);
-        if (squared < least) {
-          least = squared;
+        if (measure(detection, pair, shift) < least) {
+          least = squared();
           best = pair;
+          bestEast = east;
+          bestNorth = north;
         }
       }
+      object = objects[best];
+      east = bestEast;
+      north = bestNorth;
       return best;
-    }
-
-    private double keepIfBelow(double limit, int detection, int pair, Vector shift) {
-      int object = objects[pair];
-      double centroidEast = known.eastSums()[object] / count(pair) / unit;
-      double centroidNorth = known.northSums()[object] / count(pair) / unit;
-      double away = centroidEast * centroidEast + centroidNorth * centroidNorth;
-      double kept = away <= Scale.REACH * Scale.REACH ? 1 : Scale.REACH / Math.sqrt(away);
-      AnchorPlane plane = AnchorPlane.at(anchors.known(object));
-      Vector eastAxis = plane.east();
-      Vector northAxis = plane.north();
-      Vector direction = detections.vector(detection);
-      double toEast = AnchorPlane.offset(eastAxis, direction, shift) / unit - centroidEast * kept;
-      double toNorth =
-          AnchorPlane.offset(northAxis, direction, shift) / unit - centroidNorth * kept;
-      double squared = toEast * toEast + toNorth * toNorth;
-      if (squared < limit) {
-        east = toEast;
-        north = toNorth;
-        aheadEast = toEast - centroidEast * kept;
-        aheadNorth = toNorth - centroidNorth * kept;
-        eastX = eastAxis.x();
-        eastY = eastAxis.y();
-        northX = northAxis.x();
-        northY = northAxis.y();
-        northZ = northAxis.z();
-      }
-      return squared;
     }
 
     double squared() {
@@ -160,20 +154,67 @@ final class Candidates {
 
     /** From where a steady mover would be by now: twice as far from its anchor as its centroid. */
     double aheadSquared() {
+      double aheadEast = east - known.centroidEast(object);
+      double aheadNorth = north - known.centroidNorth(object);
       return aheadEast * aheadEast + aheadNorth * aheadNorth;
     }
 
-    /** Along an axis of the sky's own frame. */
-    double skyX() {
-      return east * eastX + north * northX;
+    /** Along the axes of the sky's own frame. */
+    Vector onTheSky() {
+      AnchorPlane plane = AnchorPlane.at(known.anchor(object));
+      Vector toEast = plane.east();
+      Vector toNorth = plane.north();
+      return new Vector(east * toEast.x() + north * toNorth.x(), east * toEast.y() + north * toNorth.y(), north * toNorth.z());
+    }
+  }
+
+  /** Lists for each detection at most {@link #MOST} objects, among which are its candidates. */
+  private final class Shortlist extends NearestSearch {
+    private final double reach;
+    private final NearestFew nearestFew;
+    private final int[] listed;
+    private int size;
+    private int first;
+    private boolean isCrowded;
+
+    Shortlist(double reach, int detections) {
+      super(known.index());
+      this.reach = reach;
+      nearestFew = new NearestFew(reach);
+      listed = new int[MOST * detections];
     }
 
-    double skyY() {
-      return east * eastY + north * northY;
+    /** Lists them by rising id, and gives their number. */
+    int add(int detection) {
+      first = size;
+      isCrowded = false;
+      search(detections.cell(detection), reach);
+      if (isCrowded) {
+        size = first;
+        nearestFew.forEach(detection, object -> visit(object, reach));
+      }
+      return size - first;
     }
 
-    double skyZ() {
-      return north * northZ;
+    @Override
+    double visit(int object, double limit) {
+      int at = size;
+      while (at > first && listed[at - 1] > object) {
+        at--;
+      }
+      // The squares about a face's corner overlap, so an object can come twice.
+      if (at > first && listed[at - 1] == object) {
+        return limit;
+      }
+      if (size - first == MOST) {
+        isCrowded = true;
+        return 0;
+      }
+      for (int later = size++; later > at; later--) {
+        listed[later] = listed[later - 1];
+      }
+      listed[at] = object;
+      return limit;
     }
   }
 
@@ -186,33 +227,26 @@ final class Candidates {
     private int count;
 
     NearestFew(double reach) {
-      super(known.ids(), Anchors.FINE_BITS);
+      super(known.index());
       this.reach = reach;
     }
 
-    int addTo(IntArrayList found, int detection) {
+    void forEach(int detection, IntConsumer action) {
       seeker = detection;
       count = 0;
       search(detections.cell(detection), reach);
-      if (count > 1) {
-        Arrays.sort(nearest, 0, count);
-      }
-      for (int at = 0; at < count; at++) {
-        found.add(nearest[at]);
-      }
-      return count;
+      Arrays.stream(nearest, 0, count).forEach(action);
     }
 
     @Override
     double visit(int anchor, double limit) {
-      double distance = detections.chordSquared(seeker, anchors.vector(anchor));
+      double distance = detections.chordSquared(seeker, known.visit(anchor));
       int at = count;
       while (at > 0
           && (distance < distances[at - 1]
               || (distance == distances[at - 1] && anchor < nearest[at - 1]))) {
         at--;
       }
-      // The squares about a face's corner overlap, so an anchor can come twice.
       if (distance > limit || at == MOST || (at > 0 && nearest[at - 1] == anchor)) {
         return limit;
       }

@@ -16,7 +16,7 @@ import skytile.world.Bisection;
  */
 final class Detections {
   /** Enough for {@link Exposure#MAX_DETECTIONS}; with a grid cell's 42 it fills a positive long. */
-  static final int ROW_BITS = 21;
+  private static final int ROW_BITS = 21;
 
   private static final int CROWD_ORDER = 13;
 
@@ -27,11 +27,12 @@ final class Detections {
   private final int[] ofRow;
   private final int[] crowds;
   private final byte[] chips;
+  private final CellIndex index;
 
   /** Each chip's first row. */
   private final int[] chipStarts = new int[Ids.MAX_CHIP + 2];
 
-  Detections(Exposure exposure) {
+  Detections(Exposure exposure, Scale scale) {
     this.exposure = exposure;
     int size = exposure.size();
     double[] ra = exposure.ra();
@@ -72,6 +73,7 @@ final class Detections {
           }
         });
     Chunks.forEach(size, (_, from, to) -> countCrowds(from, to));
+    index = new CellIndex(cellAndRow, ROW_BITS, scale);
     Arrays.setAll(
         chipStarts, chip -> Bisection.first(size, row -> Ids.chipOf(exposure.keys()[row]) >= chip));
   }
@@ -131,9 +133,8 @@ final class Detections {
     return cellAndRow.length;
   }
 
-  /** Sorted keys: a grid cell, then {@link #ROW_BITS} bits of row. */
-  long[] keys() {
-    return cellAndRow;
+  CellIndex index() {
+    return index;
   }
 
   long cell(int detection) {

@@ -29,7 +29,7 @@ final class Founding extends NearestSearch {
 
   Founding(
       Detections detections, Odds odds, Scale scale, int[] joined, AtomicIntegerArray founders) {
-    super(detections.keys(), Detections.ROW_BITS);
+    super(detections.index());
     this.detections = detections;
     this.odds = odds;
     this.joined = joined;

@@ -2,7 +2,6 @@ package skytile.association;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -17,7 +16,7 @@ final class Joining {
   static final int NONE = -1;
 
   private final Detections detections;
-  private final KnownObjects known;
+  private final Catalog known;
   private final Candidates candidates;
   private final Odds odds;
   private final double twinChordSquared;
@@ -25,7 +24,7 @@ final class Joining {
   private final int[] joined;
 
   private Joining(
-      Detections detections, KnownObjects known, Candidates candidates, Odds odds, Scale scale) {
+      Detections detections, Catalog known, Candidates candidates, Odds odds, Scale scale) {
     this.detections = detections;
     this.known = known;
     this.candidates = candidates;
@@ -37,7 +36,7 @@ final class Joining {
 
   /** Each detection's object, by its place among the known ones, or {@link #NONE}. */
   static int[] of(
-      Detections detections, KnownObjects known, Candidates candidates, Odds odds, Scale scale) {
+      Detections detections, Catalog known, Candidates candidates, Odds odds, Scale scale) {
     Joining joining = new Joining(detections, known, candidates, odds, scale);
     joining.settleClaims();
     Chunks.forEach(
@@ -160,7 +159,7 @@ final class Joining {
       return candidates.object(pair);
     }
     // It cannot found an object whose id is taken.
-    int sameId = Arrays.binarySearch(known.ids(), detections.ownId(detection));
+    int sameId = known.index().find(detections.ownId(detection));
     if (sameId >= 0) {
       return sameId;
     }

@@ -13,20 +13,12 @@ import skytile.sky.Squares;
 abstract class NearestSearch implements Squares.Visitor {
   private static final int SCAN_LENGTH = 32;
 
-  /** Most squares end within this many points of their middle, so one step finds the end. */
-  private static final int FIRST_STEP = 8;
-
   // Interleaved cells compare along one axis once the other's bits are masked off.
   private static final long FACE = -1L << (2 * Squares.ORDER);
   private static final long X_AXIS = FACE | Healpix.cell(Squares.ORDER, 0, -1, 0);
   private static final long Y_AXIS = FACE | Healpix.cell(Squares.ORDER, 0, 0, -1);
 
-  private final long[] keys;
-  private final int fineBits;
-
-  /** Where the last search began. Queries come in sky order, so the next begins nearby. */
-  private int finger;
-
+  private final CellIndex points;
   private double cellsPerRadian;
   private double limitChordSquared;
   private int face;
@@ -36,10 +28,8 @@ abstract class NearestSearch implements Squares.Visitor {
   private long lowCell;
   private long highCell;
 
-  /** Each key is a grid cell followed by {@code fineBits} bits that do not matter here. */
-  NearestSearch(long[] keys, int fineBits) {
-    this.keys = keys;
-    this.fineBits = fineBits;
+  NearestSearch(CellIndex points) {
+    this.points = points;
   }
 
   /**
@@ -52,7 +42,7 @@ abstract class NearestSearch implements Squares.Visitor {
   /** Visits at least every point within the limit, inclusive, of a query in this grid cell. */
   final void search(long cell, double firstLimitChordSquared) {
     limitChordSquared = firstLimitChordSquared;
-    if (keys.length > 0) {
+    if (points.size() > 0) {
       cellsPerRadian = Squares.cellsPerRadian(cell, Math.sqrt(limitChordSquared));
       Squares.around(cell, reach(), this);
     }
@@ -65,39 +55,35 @@ abstract class NearestSearch implements Squares.Visitor {
     this.y = y;
     middleCell = clippedCell(0);
     fitSquare();
-    finger = gallopTo(middleCell);
-    int from = finger;
-    for (int step = FIRST_STEP; from > 0 && cell(from - 1) >= lowCell; step *= 2) {
-      from = Math.max(0, from - step);
+    if (2 * reach() > 1 << points.sideBits()) {
+      descend(0, points.size());
+    } else {
+      searchCorners();
     }
-    int to = finger;
-    for (int step = FIRST_STEP; to < keys.length && cell(to) <= highCell; step *= 2) {
-      to = Math.min(keys.length, to + step);
-    }
-    descend(from, to);
   }
 
-  /** The first point at or after a cell, in time that follows its distance from the finger. */
-  private int gallopTo(long cell) {
-    int low = finger;
-    int high = finger;
-    for (int step = 1; low > 0 && cell(low - 1) >= cell; step *= 2) {
-      high = low - 1;
-      low = Math.max(0, low - step);
+  /** A small square lies in the indexed cells that hold its corners. Its middle one comes first. */
+  private void searchCorners() {
+    long coarse = -1L << (2 * points.sideBits());
+    long middle = middleCell & coarse;
+    long crossed = (lowCell ^ highCell) & coarse;
+    long otherColumn = crossed & X_AXIS;
+    long otherRow = crossed & Y_AXIS;
+    descendInto(middle);
+    if (otherColumn != 0) {
+      descendInto(middle ^ otherColumn);
     }
-    for (int step = 1; high < keys.length && cell(high) < cell; step *= 2) {
-      low = high + 1;
-      high = Math.min(keys.length, high + step);
-    }
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (cell(middle) < cell) {
-        low = middle + 1;
-      } else {
-        high = middle;
+    if (otherRow != 0) {
+      descendInto(middle ^ otherRow);
+      if (otherColumn != 0) {
+        descendInto(middle ^ crossed);
       }
     }
-    return low;
+  }
+
+  private void descendInto(long gridCell) {
+    long range = points.pointsAround(gridCell);
+    descend((int) (range >>> Integer.SIZE), (int) range);
   }
 
   private void descend(int from, int to) {
@@ -167,6 +153,6 @@ abstract class NearestSearch implements Squares.Visitor {
   }
 
   private long cell(int point) {
-    return keys[point] >>> fineBits;
+    return points.gridCell(point);
   }
 }

@@ -32,6 +32,7 @@ final class Odds {
   }
 
   private void weigh(int from, int to) {
+    candidates.prefetch(from, to);
     Candidates.Gap gap = candidates.new Gap();
     for (int detection = from; detection < to; detection++) {
       for (int pair = candidates.start(detection); pair < candidates.end(detection); pair++) {

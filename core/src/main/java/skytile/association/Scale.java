@@ -23,6 +23,10 @@ record Scale(double unitArcsec) {
     return unitArcsec * 1e6;
   }
 
+  double radians(double length) {
+    return Vector.radians(length * unitArcsec);
+  }
+
   double chordSquared(double length) {
     return Vector.chordSquaredOf(length * unitArcsec);
   }

@@ -11,7 +11,7 @@ final class Solitude extends NearestSearch {
   private boolean hasCompany;
 
   private Solitude(Detections detections, int seeker) {
-    super(detections.keys(), Detections.ROW_BITS);
+    super(detections.index());
     this.detections = detections;
     this.seeker = seeker;
   }

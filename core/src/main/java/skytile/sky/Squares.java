@@ -16,6 +16,9 @@ public final class Squares {
   private static final double BELT_STRETCH = 1.03;
   private static final double CAP_STRETCH = 1.46;
 
+  /** No place has a larger {@link #cellsPerRadian}. */
+  public static final double MOST_CELLS_PER_RADIAN = SIDE * CAP_STRETCH;
+
   /** Is called with each square, whose centre may lie off its face. Squares may overlap. */
   public interface Visitor {
     void square(int face, int x, int y);

@@ -1,0 +1,125 @@
+package skytile.association;
+
+import skytile.world.Invariants;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import skytile.sky.Healpix;
+import skytile.sky.Squares;
+import skytile.sky.Vector;
+
+/**
+ * Known objects as the rule reads them: indexed by place, and each with its anchor and centroid.
+ * Those are worked out when a search first comes near, or all beforehand. Thread-safe.
+ */
+public final class Catalog {
+  /** What one that is {@linkplain #ready ready} takes for each object, in a field of any density. */
+  public static final int BYTES_AN_OBJECT = 64;
+
+  /** How many bits an id has below those of its grid cell. */
+  private static final int FINE_BITS = 2 * (Healpix.MAX_ORDER - Squares.ORDER);
+
+  // An object's values lie together. Its count is written last, and publishes the others.
+  private static final int CENTROID_EAST = 3;
+  private static final int CENTROID_NORTH = 4;
+  private static final int COUNT = 5;
+  private static final int VALUES = 6;
+  private static final VarHandle VALUE = MethodHandles.arrayElementVarHandle(double[].class);
+
+  private final KnownObjects known;
+  private final Scale scale;
+  private final long[] ids;
+  private final CellIndex index;
+  private final double[] values;
+
+  Catalog(KnownObjects known, Scale scale) {
+    this(known, scale, known.ids(), new CellIndex(known.ids(), FINE_BITS, scale), new double[VALUES * known.size()]);
+  }
+
+  private Catalog(KnownObjects known, Scale scale, long[] ids, CellIndex index, double[] values) {
+    this.known = known;
+    this.scale = scale;
+    this.ids = ids;
+    this.index = index;
+    this.values = values;
+  }
+
+  /** Does, on the calling thread alone, all the work that needs no detection. */
+  public static Catalog ready(KnownObjects known, double radiusArcsec) {
+    Catalog all = new Catalog(known, Scale.ofRadius(radiusArcsec));
+    for (int object = 0; object < known.size(); object++) {
+      all.workOut(object);
+    }
+    return new Catalog(KnownObjects.NONE, all.scale, all.ids, all.index, all.values);
+  }
+
+  public int size() {
+    return ids.length;
+  }
+
+  Scale scale() {
+    return scale;
+  }
+
+  long[] ids() {
+    return ids;
+  }
+
+  CellIndex index() {
+    return index;
+  }
+
+  /** The object's anchor. The methods below may be called only for an object that came here. */
+  Vector visit(int object) {
+    if ((double) VALUE.getAcquire(values, VALUES * object + COUNT) == 0) {
+      workOut(object);
+    }
+    return anchor(object);
+  }
+
+  Vector anchor(int object) {
+    int at = VALUES * object;
+    return new Vector(values[at], values[at + 1], values[at + 2]);
+  }
+
+  /** In the anchor's plane and in units of length, and no further away than {@link Scale#REACH}. */
+  double centroidEast(int object) {
+    return values[VALUES * object + CENTROID_EAST];
+  }
+
+  double centroidNorth(int object) {
+    return values[VALUES * object + CENTROID_NORTH];
+  }
+
+  double count(int object) {
+    return values[VALUES * object + COUNT];
+  }
+
+  /**
+   * Brings objects into the processor's cache. A loop that does nothing else has many misses under
+   * way at once, where the rule's own loops would wait for each.
+   */
+  void prefetch(int[] objects, int from, int to) {
+    double sum = 0;
+    for (int at = from; at < to; at++) {
+      sum += values[VALUES * objects[at]] + values[VALUES * objects[at] + COUNT];
+    }
+    Invariants.check(!Double.isNaN(sum), "anchors and counts are numbers"); // keeps the reads
+  }
+
+  /** Threads that race write the same. */
+  private void workOut(int object) {
+    Vector anchor = Healpix.centreVector(ids[object]);
+    double count = (double) known.counts()[object];
+    double east = known.eastSums()[object] / count / scale.unitMicroarcsec();
+    double north = known.northSums()[object] / count / scale.unitMicroarcsec();
+    double away = east * east + north * north;
+    double kept = away <= Scale.REACH * Scale.REACH ? 1 : Scale.REACH / Math.sqrt(away);
+    int at = VALUES * object;
+    values[at] = anchor.x();
+    values[at + 1] = anchor.y();
+    values[at + 2] = anchor.z();
+    values[at + CENTROID_EAST] = east * kept;
+    values[at + CENTROID_NORTH] = north * kept;
+    VALUE.setRelease(values, at + COUNT, count);
+  }
+}

@@ -1,0 +1,93 @@
+package skytile.association;
+
+import java.util.Arrays;
+import skytile.sky.Squares;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Points that are sorted by {@link Squares} grid cell, and where each coarser cell's points start.
+ * The cells are grouped by 64, and a group has one mask of those that hold any points. So it takes
+ * memory only for the points, wherever on the sky they are. Immutable.
+ */
+final class CellIndex {
+  private static final int GROUP_BITS = 6;
+
+  private final long[] keys;
+  private final int fineBits;
+  private final int sideBits;
+
+  /** Each group's number. Number 0 is an empty group, which stands for all that are absent. */
+  private final Long2IntOpenHashMap groups = new Long2IntOpenHashMap();
+
+  private final long[] masks;
+
+  /** For each group, how many occupied cells come before it. */
+  private final int[] ranks;
+
+  /** The first point of each occupied cell, and then the number of points. */
+  private final int[] starts;
+
+  /**
+   * Indexes the points, in one pass.
+   *
+   * @param keys each a grid cell, followed by {@code fineBits} bits that do not matter here
+   * @param scale makes the cells so large that a search for candidates touches at most four
+   */
+  CellIndex(long[] keys, int fineBits, Scale scale) {
+    this.keys = keys;
+    this.fineBits = fineBits;
+    int side = 2 * Squares.reach(scale.radians(Scale.REACH) * Squares.MOST_CELLS_PER_RADIAN);
+    sideBits = Integer.SIZE - Integer.numberOfLeadingZeros(side - 1);
+    LongArrayList groupMasks = LongArrayList.of(0);
+    IntArrayList groupRanks = IntArrayList.of(0);
+    starts = new int[keys.length + 1];
+    int shift = fineBits + 2 * sideBits;
+    int occupied = 0;
+    for (int point = 0; point < keys.length; ) {
+      long group = keys[point] >>> shift >>> GROUP_BITS;
+      groups.put(group, groupMasks.size());
+      groupRanks.add(occupied);
+      long mask = 0;
+      for (; point < keys.length && keys[point] >>> shift >>> GROUP_BITS == group; point++) {
+        int cell = (int) (keys[point] >>> shift);
+        starts[occupied] = point;
+        occupied += (int) (~mask >>> cell) & 1;
+        mask |= 1L << cell;
+      }
+      groupMasks.add(mask);
+    }
+    starts[occupied] = keys.length;
+    masks = groupMasks.toLongArray();
+    ranks = groupRanks.toIntArray();
+  }
+
+  int size() {
+    return keys.length;
+  }
+
+  long gridCell(int point) {
+    return keys[point] >>> fineBits;
+  }
+
+  /** The point with just this key, or a negative number. */
+  int find(long key) {
+    long range = pointsAround(key >>> fineBits);
+    return Arrays.binarySearch(keys, (int) (range >>> Integer.SIZE), (int) range, key);
+  }
+
+  /** How many grid cells are along the side of an indexed cell, as a power of two. */
+  int sideBits() {
+    return sideBits;
+  }
+
+  /** The points of the indexed cell that holds a grid cell: the first, and in the low half the end. */
+  long pointsAround(long gridCell) {
+    long cell = gridCell >>> (2 * sideBits);
+    int group = groups.get(cell >>> GROUP_BITS);
+    long mask = masks[group];
+    int rank = ranks[group] + Long.bitCount(mask & ~(-1L << cell));
+    return (long) starts[rank] << Integer.SIZE | starts[rank + (int) (mask >>> cell & 1)];
+  }
+}
