@@ -1,11 +1,12 @@
 package skytile.association;
 
 import java.util.OptionalInt;
-import skytile.world.Invariants;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
-import skytile.sky.Vector;
+import skytile.sky.Cone;
+import skytile.world.Invariants;
 
 /**
  * The association rule for one exposure, as a function of values: find each detection's {@link
@@ -35,11 +36,16 @@ public final class Association {
   }
 
   /**
-   * Works out an area that holds every anchor within 1.5 radii of any detection. Each of its ranges is one cell of
-   * order 13, and so lies inside one tile.
+   * Works out an area that holds every anchor within 1.5 radii of any detection. Each of its ranges
+   * is one cell of order 13, and so lies inside one tile.
    */
   public SearchArea area() {
     return SearchAreas.around(detections, scale.radians(Scale.REACH));
+  }
+
+  public boolean isWithin(Cone cone) {
+    return IntStream.range(0, detections.size())
+        .allMatch(at -> cone.contains(detections.vector(at)));
   }
 
   /** Decides, given at least the objects that {@link #area} holds, as of the exposure before. */

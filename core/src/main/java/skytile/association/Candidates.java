@@ -1,7 +1,7 @@
 package skytile.association;
 
-import java.util.function.IntConsumer;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import skytile.sky.Vector;
 
 /**
@@ -122,7 +122,8 @@ final class Candidates {
       AnchorPlane plane = AnchorPlane.at(known.anchor(object));
       Vector direction = detections.vector(detection);
       east = AnchorPlane.offset(plane.east(), direction, shift) / unit - known.centroidEast(object);
-      north = AnchorPlane.offset(plane.north(), direction, shift) / unit - known.centroidNorth(object);
+      north =
+          AnchorPlane.offset(plane.north(), direction, shift) / unit - known.centroidNorth(object);
       return squared();
     }
 
@@ -164,7 +165,10 @@ final class Candidates {
       AnchorPlane plane = AnchorPlane.at(known.anchor(object));
       Vector toEast = plane.east();
       Vector toNorth = plane.north();
-      return new Vector(east * toEast.x() + north * toNorth.x(), east * toEast.y() + north * toNorth.y(), north * toNorth.z());
+      return new Vector(
+          east * toEast.x() + north * toNorth.x(),
+          east * toEast.y() + north * toNorth.y(),
+          north * toNorth.z());
     }
   }
 

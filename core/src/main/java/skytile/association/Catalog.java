@@ -1,18 +1,20 @@
 package skytile.association;
 
-import skytile.world.Invariants;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import skytile.sky.Healpix;
 import skytile.sky.Squares;
 import skytile.sky.Vector;
+import skytile.world.Invariants;
 
 /**
  * Known objects as the rule reads them: indexed by place, and each with its anchor and centroid.
  * Those are worked out when a search first comes near, or all beforehand. Thread-safe.
  */
 public final class Catalog {
-  /** What one that is {@linkplain #ready ready} takes for each object, in a field of any density. */
+  /**
+   * What one that is {@linkplain #ready ready} takes for each object, in a field of any density.
+   */
   public static final int BYTES_AN_OBJECT = 64;
 
   /** How many bits an id has below those of its grid cell. */
@@ -32,7 +34,12 @@ public final class Catalog {
   private final double[] values;
 
   Catalog(KnownObjects known, Scale scale) {
-    this(known, scale, known.ids(), new CellIndex(known.ids(), FINE_BITS, scale), new double[VALUES * known.size()]);
+    this(
+        known,
+        scale,
+        known.ids(),
+        new CellIndex(known.ids(), FINE_BITS, scale),
+        new double[VALUES * known.size()]);
   }
 
   private Catalog(KnownObjects known, Scale scale, long[] ids, CellIndex index, double[] values) {

@@ -1,10 +1,10 @@
 package skytile.association;
 
-import java.util.Arrays;
-import skytile.sky.Squares;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import skytile.sky.Squares;
 
 /**
  * Points that are sorted by {@link Squares} grid cell, and where each coarser cell's points start.
@@ -82,7 +82,9 @@ final class CellIndex {
     return sideBits;
   }
 
-  /** The points of the indexed cell that holds a grid cell: the first, and in the low half the end. */
+  /**
+   * The points of the indexed cell that holds a grid cell: the first, and in the low half the end.
+   */
   long pointsAround(long gridCell) {
     long cell = gridCell >>> (2 * sideBits);
     int group = groups.get(cell >>> GROUP_BITS);

@@ -1,6 +1,7 @@
 package skytile.decide;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import skytile.alert.Recipe;
@@ -42,7 +43,12 @@ final class Proposals {
 
   /** One decision for each of the exposures that follow {@code after}. Any thread may call. */
   CompletableFuture<List<Decision>> decide(Charter charter, long after, List<Exposure> exposures) {
-    return decide(charter, after, CompletableFuture.completedFuture(Ruling.NONE), exposures)
+    return decide(
+            charter,
+            after,
+            CompletableFuture.completedFuture(Ruling.NONE),
+            Optional.empty(),
+            exposures)
         .thenApply(Ruling::decisions);
   }
 
@@ -52,22 +58,31 @@ final class Proposals {
    * @param asOf the tiles answer as of this exposure
    * @param between covers every exposure past {@code asOf} and before these. Only the rule itself
    *     waits for it.
+   * @param ready as of the exposure just before these. If it serves them, no tile is asked
    */
   CompletableFuture<Ruling> decide(
-      Charter charter, long asOf, CompletableFuture<Ruling> between, List<Exposure> exposures) {
+      Charter charter,
+      long asOf,
+      CompletableFuture<Ruling> between,
+      Optional<ReadyField> ready,
+      List<Exposure> exposures) {
     CompletableFuture<KnownObjects> added = between.thenApplyAsync(Ruling::added, world.workers());
     return BulkWork.decide(
             exposures.stream().mapToLong(Exposure::size).sum(),
             world.workers(),
-            () ->
-                decide(
-                    new ExposureBatch(
-                        charter,
-                        exposures.stream()
-                            .map(one -> Association.prepare(one, charter.matchRadiusArcsec()))
-                            .toList()),
-                    asOf,
-                    added))
+            () -> {
+              List<Association> prepared =
+                  exposures.stream()
+                      .map(one -> Association.prepare(one, charter.matchRadiusArcsec()))
+                      .toList();
+              return ready
+                  .filter(field -> prepared.size() == 1 && field.serves(prepared.getFirst()))
+                  .map(
+                      field ->
+                          CompletableFuture.completedFuture(
+                              List.of(prepared.getFirst().decide(field.objects()))))
+                  .orElseGet(() -> decide(new ExposureBatch(charter, prepared), asOf, added));
+            })
         .thenApply(decisions -> new Ruling(exposures, decisions));
   }
 

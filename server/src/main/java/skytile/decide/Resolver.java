@@ -88,16 +88,23 @@ public final class Resolver {
   private final World world;
   private final LedgerStateMachine stateMachine;
   private final Proposals proposals;
+  private final FieldIndex index;
   private final PayloadWrites writes;
   private Optional<Early> early = Optional.empty();
   private Optional<Batch> current = Optional.empty();
   private Optional<Batch> ahead = Optional.empty();
+  private volatile double lastSeconds = Double.NaN;
 
   public Resolver(
-      World world, LedgerStateMachine stateMachine, ReplicaCalls replicas, PayloadWrites writes) {
+      World world,
+      LedgerStateMachine stateMachine,
+      ReplicaCalls replicas,
+      FieldIndex index,
+      PayloadWrites writes) {
     this.world = world;
     this.stateMachine = stateMachine;
     this.proposals = new Proposals(world, replicas);
+    this.index = index;
     this.writes = writes;
     stateMachine.onChange(this::advance);
   }
@@ -120,6 +127,14 @@ public final class Resolver {
       Batch batch = resolve(after, name.exposureId(), rows, Optional.empty());
       early = Optional.of(new Early(batch, name, store(batch)));
     }
+  }
+
+  /**
+   * How long this leader's last decision took, from when its exposure was saved and next in turn.
+   * It is NaN on any other node. Any thread may ask.
+   */
+  public double lastDecisionSeconds() {
+    return stateMachine.term() == 0 ? Double.NaN : lastSeconds;
   }
 
   private void advance() {
@@ -213,10 +228,14 @@ public final class Resolver {
   }
 
   private void record(Batch batch, CompletableFuture<Command.Decide> decide) {
+    long startNanos = world.loop().nanoTime();
     Futures.listen(
         world.loop(),
         decide.thenComposeAsync(stateMachine::record, world.loop()),
-        _ -> resume(isRecorded(batch)),
+        _ -> {
+          lastSeconds = (world.loop().nanoTime() - startNanos) / 1e9;
+          resume(isRecorded(batch));
+        },
         failure -> {
           if (failure instanceof Unavailable) {
             LOG.warn("exposures past {} wait: {}", batch.after(), failure.getMessage());
@@ -258,6 +277,7 @@ public final class Resolver {
     long asOf = before.map(Batch::after).orElse(after);
     CompletableFuture<Ruling> between =
         before.map(Batch::ruling).orElse(CompletableFuture.completedFuture(Ruling.NONE));
+    Optional<ReadyField> ready = index.after(after);
     CompletableFuture<Void> queued = new CompletableFuture<>();
     CompletableFuture<Ruling> ruling =
         before
@@ -265,7 +285,7 @@ public final class Resolver {
             .orElse(exposures)
             .thenCompose(
                 rows -> {
-                  var started = proposals.decide(charter, asOf, between, rows);
+                  var started = proposals.decide(charter, asOf, between, ready, rows);
                   queued.complete(null);
                   return started;
                 });

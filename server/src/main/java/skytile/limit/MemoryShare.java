@@ -15,6 +15,7 @@ public enum MemoryShare {
   // Exposures on their way. Deciding takes the most, and sets maxDetections.
   UPLOADS(192),
   BULK_WORK(576),
+  FIELD_INDEX(352),
   FILES_BEING_WRITTEN(128),
   UNFLUSHED_TILES(288),
 

@@ -47,6 +47,10 @@ final class NodeMetrics {
         "Exposures that are saved and not published",
         () -> status.marks().backlog());
     gauge("backlog.max.exposures", "The backlog at which exposures are refused", () -> maxBacklog);
+    gauge(
+        "last.decision.seconds",
+        "How long the leader took to decide the last exposure",
+        services.resolver()::lastDecisionSeconds);
     gauge("has.leader", "1 if this node hears a leader", () -> status.leader() >= 0 ? 1 : 0);
     gauge("is.leader", "1 if this node is the leader", () -> status.leader() == self ? 1 : 0);
     leaderGauge(

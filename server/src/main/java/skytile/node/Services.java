@@ -11,6 +11,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.control.Controller;
 import skytile.control.Membership;
+import skytile.decide.FieldIndex;
 import skytile.decide.LostDecisions;
 import skytile.decide.Resolver;
 import skytile.follow.SurveyFollower;
@@ -78,6 +79,7 @@ public final class Services {
   private final SurveyFollower follower;
   private final LocalFiles files;
   private final FileKeeper keeper;
+  private final Resolver resolver;
   private final Controller controller;
 
   public Services(
@@ -113,7 +115,8 @@ public final class Services {
             world, peers, heartbeat, stateMachine, survey.decided(), history, registerFollower);
     PayloadWrites payloads =
         new PayloadWrites(world, stateMachine, files, writes, config.files().inlineBytes());
-    Resolver resolver = new Resolver(world, stateMachine, replicas, payloads);
+    FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
+    resolver = new Resolver(world, stateMachine, replicas, fieldIndex, payloads);
     files.onArrival(resolver::foresee);
     new SaveRequests(
         world.loop(), stateMachine, peers, clock, payloads, config.maxBacklog(), resolver::foresee);
@@ -135,6 +138,7 @@ public final class Services {
             new SurveyFollower.Disks(registerKeeper, store, history),
             config.tiles(),
             config.streams());
+    var _ = follower.pointings().listen(fieldIndex::announce);
     keeper =
         new FileKeeper(
             world.loop(),
@@ -195,6 +199,10 @@ public final class Services {
 
   SurveyFollower follower() {
     return follower;
+  }
+
+  Resolver resolver() {
+    return resolver;
   }
 
   Controller controller() {

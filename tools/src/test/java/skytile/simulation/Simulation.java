@@ -95,6 +95,7 @@ final class Simulation {
     listen();
     watchStatus();
     telescope.observeUpTo(UNDER_FAULTS, SECOND);
+    telescope.announceEvery(2 * SECOND);
     timeline.rest(Duration.ofSeconds(UNDER_FAULTS));
 
     faults.healMajority();

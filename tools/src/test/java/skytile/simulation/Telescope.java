@@ -15,6 +15,7 @@ import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.save.ledger.Admission;
 import skytile.sky.AwkwardSky;
+import skytile.sky.Pointing;
 import skytile.sky.Position;
 import skytile.sky.Vector;
 import skytile.survey.TangentPlane;
@@ -58,6 +59,19 @@ final class Telescope {
       allowed++;
       sendMore();
       site.timeline.after(random.nextLong(2 * gapNanos), () -> observeUpTo(count, gapNanos));
+    }
+  }
+
+  /** Announces the place of one detection of the next exposure, every so often. */
+  void announceEvery(long gapNanos) {
+    if (sent < exposures.size()) {
+      Exposure next = exposures.get(sent);
+      Site.Machine machine = site.any();
+      if (next.size() > 0) {
+        Pointing pointing = new Pointing(next.ra()[0], next.dec()[0], 0.01);
+        machine.life.execute(() -> machine.services.pointings().announce(pointing));
+      }
+      site.timeline.after(random.nextLong(2 * gapNanos), () -> announceEvery(gapNanos));
     }
   }
 
