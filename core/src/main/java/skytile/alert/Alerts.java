@@ -22,6 +22,13 @@ public record Alerts(
     List<LeftOut> longHistories) {
   public record LeftOut(int row, LongHistory history) {}
 
+  /** Takes a range of bytes. */
+  public interface Sink {
+    void append(byte[] bytes, int from, int to);
+  }
+
+  private static final byte[] END_OF_ARRAY = {0};
+
   public int size() {
     return headEnds.length;
   }
@@ -42,18 +49,23 @@ public record Alerts(
 
   public int length(int row) {
     int history = historyEnds[row] - historyStarts[row];
-    return headEnds[row] - headStart(row) + history + (history > 0 ? 1 : 0);
+    return headLength(row) + history + (history > 0 ? 1 : 0);
   }
 
-  public void writeHead(int row, ByteBuffer out) {
-    out.put(heads, headStart(row), headEnds[row] - headStart(row));
+  public int headLength(int row) {
+    return headEnds[row] - headStart(row);
+  }
+
+  public void write(int row, Sink out) {
+    out.append(heads, headStart(row), headEnds[row]);
+    if (historyEnds[row] > historyStarts[row]) {
+      out.append(histories, historyStarts[row], historyEnds[row]);
+      out.append(END_OF_ARRAY, 0, 1);
+    }
   }
 
   public void write(int row, ByteBuffer out) {
-    writeHead(row, out);
-    if (historyEnds[row] > historyStarts[row]) {
-      out.put(histories, historyStarts[row], historyEnds[row] - historyStarts[row]).put((byte) 0);
-    }
+    write(row, (bytes, from, to) -> out.put(bytes, from, to - from));
   }
 
   public byte[] bytes(int row) {

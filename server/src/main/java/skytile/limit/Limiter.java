@@ -144,7 +144,17 @@ public final class Limiter {
   /** Starts the node's own job on the executor, in its turn, and holds a permit until it ends. */
   public <T> CompletableFuture<T> run(
       long amount, long rank, Executor executor, Supplier<CompletableFuture<T>> job) {
-    Permit permit = enqueue(Holder.NODE, Math.max(1, amount), rank);
+    return run(Holder.NODE, amount, rank, executor, job);
+  }
+
+  /** The same for a client's job. */
+  public <T> CompletableFuture<T> run(
+      Holder client,
+      long amount,
+      long rank,
+      Executor executor,
+      Supplier<CompletableFuture<T>> job) {
+    Permit permit = enqueue(client, Math.max(1, amount), rank);
     CompletableFuture<T> result = permit.granted.thenComposeAsync(_ -> job.get(), executor);
     Futures.whenDone(result, permit::close);
     grant();

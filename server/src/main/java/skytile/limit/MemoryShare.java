@@ -34,17 +34,17 @@ public enum MemoryShare {
   LISTING_CACHE(8),
   LIGHT_ALERT_CACHE(32),
   CONDITION_CACHE(16),
-  PUSHDOWN_SCALARS(96),
+  PUSHDOWN_COLUMNS(96),
   LONG_HISTORY_CACHE(32),
   COVERAGE_CACHE(128),
-  LIVE_SCALARS(192),
+  LIVE_COLUMNS(192),
   LIVE_PLANS(96),
-  REPLAY_SCALARS(128),
+  REPLAY_COLUMNS(128),
   REPLAY_PLANS(64),
 
   // Outside the heap, where a third as much again is left for the buffers of connections.
-  LIVE_WINDOWS(896),
-  REPLAY_WINDOWS(128);
+  LIVE_ALERTS(896),
+  REPLAY_ALERTS(128);
 
   /** At this {@code memory-mib}, every limit that the manual states holds in full. */
   public static final int DEFAULT_MIB = 4096;
@@ -55,7 +55,7 @@ public enum MemoryShare {
   /** What a node needs before its first exposure. */
   private static final int FIXED_MIB = 128;
 
-  /** Code, stacks and the collector do not shrink with the setting, so the windows give way. */
+  /** Code, stacks and the collector do not shrink with the setting, so cached alerts give way. */
   private static final int RUNTIME_MIB = 384;
 
   private final long defaultBytes;
@@ -70,7 +70,7 @@ public enum MemoryShare {
   }
 
   public long bytesAt(int memoryMib) {
-    boolean isOffHeap = this == LIVE_WINDOWS || this == REPLAY_WINDOWS;
+    boolean isOffHeap = this == LIVE_ALERTS || this == REPLAY_ALERTS;
     return isOffHeap && memoryMib < DEFAULT_MIB
         ? defaultBytes * Math.max(FIXED_MIB, memoryMib - RUNTIME_MIB) / (DEFAULT_MIB - RUNTIME_MIB)
         : defaultBytes * memoryMib / DEFAULT_MIB;

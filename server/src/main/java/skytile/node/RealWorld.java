@@ -25,6 +25,7 @@ public final class RealWorld implements AutoCloseable {
   private final ExecutorService background;
   private final ExecutorService delivery;
   private final ExecutorService queries;
+  private final ExecutorService senders;
 
   /**
    * Makes the threads.
@@ -44,6 +45,7 @@ public final class RealWorld implements AutoCloseable {
     background = pool(prefix + "background", Math.clamp(cores / 4, 5, 8));
     delivery = pool(prefix + "delivery", Math.max(4, cores));
     queries = pool(prefix + "query", Math.clamp(cores / 2, 5, 16));
+    senders = pool(prefix + "sender", cores + 4); // rendering and slow streams leave a few free
   }
 
   public World world() {
@@ -55,13 +57,14 @@ public final class RealWorld implements AutoCloseable {
         background,
         new FairPool(delivery, System::nanoTime),
         new FairPool(queries, System::nanoTime),
+        new FairPool(senders, System::nanoTime),
         new SecureRandom());
   }
 
   /** Waits for the tasks that are due, and drops all later ones. */
   @Override
   public void close() {
-    List.of(control, workers, readers, files, background, delivery, queries)
+    List.of(control, workers, readers, files, background, delivery, queries, senders)
         .forEach(ExecutorService::close);
   }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import skytile.cluster.Charter;
@@ -87,14 +85,14 @@ final class WarmUp {
               config());
       node.start();
       try (Streams _ = node.streams()) {
-        warmUp.play(world, node, stream);
+        warmUp.play(node, stream);
       }
     } finally {
       disk.list().forEach(disk::delete);
     }
   }
 
-  private void play(World world, Services node, Consumer<ByteBuf> stream)
+  private void play(Services node, Consumer<ByteBuf> stream)
       throws InterruptedException, ExecutionException, TimeoutException {
     for (int id = 1; id <= EXPOSURES; id++) {
       Exposure made = WarmUpSky.exposure(id, DETECTIONS);
@@ -105,12 +103,12 @@ final class WarmUp {
           UploadReader.read(new Heading(id, made.mjd(), made.band()), List.of(body)).whole();
       await(node.survey().save(read.with(made.coverage()), id - 1, false));
       List<CompletableFuture<Void>> ends = new ArrayList<>();
-      ends.add(listen(node, id, Optional.empty(), new Drain(world.loop(), stream)));
+      ends.add(listen(node, id, Optional.empty(), new Drain(stream)));
       if (id % 2 == 0) {
         await(ends.getFirst()); // with no whole stream open, filters take the other path
       }
       for (Filter filter : filters) {
-        ends.add(listen(node, id, Optional.of(filter), new Drain(world.loop(), _ -> {})));
+        ends.add(listen(node, id, Optional.of(filter), new Drain(_ -> {})));
       }
       await(Futures.all(ends));
     }
@@ -146,15 +144,10 @@ final class WarmUp {
   }
 
   /** A connection that takes everything at once. */
-  private record Drain(Executor executor, Consumer<ByteBuf> reader, CompletableFuture<Void> closed)
+  private record Drain(Consumer<ByteBuf> reader, CompletableFuture<Void> closed)
       implements StreamConnection {
-    Drain(Executor executor, Consumer<ByteBuf> reader) {
-      this(executor, reader, new CompletableFuture<>());
-    }
-
-    @Override
-    public ByteBufAllocator allocator() {
-      return ByteBufAllocator.DEFAULT;
+    Drain(Consumer<ByteBuf> reader) {
+      this(reader, new CompletableFuture<>());
     }
 
     @Override

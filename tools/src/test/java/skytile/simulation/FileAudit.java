@@ -54,7 +54,16 @@ final class FileAudit {
     this.site = site;
     AtOnce now = new AtOnce();
     World world =
-        new World(now, now, now, now, now, now::execute, now::execute, new SplittableRandom(0));
+        new World(
+            now,
+            now,
+            now,
+            now,
+            now,
+            now::execute,
+            now::execute,
+            now::execute,
+            new SplittableRandom(0));
     committed =
         new LedgerStateMachine(
             world,

@@ -13,10 +13,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamPart;
 import skytile.publish.stream.Subscriber;
-import skytile.publish.stream.Window;
 
 /** A stream on a follower whose replicas are late. */
 class LateReplicasTest {
@@ -121,7 +121,7 @@ class LateReplicasTest {
     }
 
     @Override
-    public int take(Window window, int from, int to) {
+    public int take(ChunkBytes alerts, int from, int to) {
       return to;
     }
 

@@ -164,6 +164,7 @@ public final class LeaderLoad {
                 plain.background(),
                 plain.delivery(),
                 plain.queries(),
+                plain.senders(),
                 plain.random()),
             links.of(id, life),
             new SegmentStore(new SimulatedDisk(id)),

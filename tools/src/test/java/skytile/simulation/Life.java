@@ -36,6 +36,7 @@ final class Life implements Scheduler {
         this::inBackground,
         this::read,
         pool(10 * MILLI)::execute,
+        pool(MILLI)::execute,
         timeline.random.split());
   }
 

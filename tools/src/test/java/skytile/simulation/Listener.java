@@ -16,12 +16,12 @@ import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.node.Services;
 import skytile.publish.lookup.Lookups;
+import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamPart;
 import skytile.publish.stream.Streams;
 import skytile.publish.stream.Subscriber;
-import skytile.publish.stream.Window;
 import skytile.save.access.LedgerClient;
 import skytile.verify.ReceivedAlert;
 import skytile.verify.Verifier;
@@ -199,9 +199,9 @@ final class Listener {
     }
 
     @Override
-    public int take(Window window, int from, int to) {
-      byte[] bytes = window.bytes(from);
-      long alertId = window.alertId(from);
+    public int take(ChunkBytes alerts, int from, int to) {
+      byte[] bytes = alerts.bytes(from);
+      long alertId = alerts.alertId(from);
       arrive(() -> got(bytes, alertId));
       if (site.timeline.random.nextInt(100) == 0) {
         arrive(this::leave);

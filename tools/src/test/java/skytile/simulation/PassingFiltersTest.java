@@ -165,10 +165,10 @@ class PassingFiltersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 7})
-  void windowsThatWaitAreDroppedWithTheirSubscribersAndOneWhoStaysAsksAgain(int index) {
+  void chunksThatWaitAreDroppedWithTheirSubscribersAndOneWhoStaysAsksAgain(int index) {
     CompletableFuture<Boolean> unstuck = new CompletableFuture<>();
     gate = () -> unstuck;
-    Exposure queued = telescope.exposures.get(index); // its window waits behind others
+    Exposure queued = telescope.exposures.get(index); // its chunk waits behind others
     telescope.exposures.forEach(exposure -> subscribe(exposure.id(), "flux > 0", Timeline.SECOND));
     int begun = builds.size();
     site.timeline.after(Timeline.SECOND, () -> unstuck.complete(true));

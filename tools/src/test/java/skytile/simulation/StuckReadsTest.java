@@ -8,10 +8,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import skytile.alert.Recipe;
 import skytile.cluster.Peers;
 import skytile.exposure.Exposure;
 import skytile.publish.stream.AlertSource.ListAlerts;
-import skytile.publish.stream.StreamPart;
+import skytile.publish.stream.ListScope;
 import skytile.save.ledger.Admission;
 
 class StuckReadsTest {
@@ -40,7 +41,8 @@ class StuckReadsTest {
     Peers peers = stuck.services.peers();
     CompletableFuture<?> listing =
         peers.call(
-            peers.self(), new ListAlerts(List.of(0), 1, 1, StreamPart.WHOLE, true, List.of()));
+            peers.self(),
+            new ListAlerts(List.of(0), 1, 1, Recipe.CURRENT, ListScope.ALL, true, List.of()));
     site.timeline.rest(Duration.ofSeconds(5));
 
     assertThat(listing).isNotDone();

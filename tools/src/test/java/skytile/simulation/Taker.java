@@ -2,8 +2,8 @@ package skytile.simulation;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.Subscriber;
-import skytile.publish.stream.Window;
 
 /** A subscriber that takes one alert at a time, and notes its id. */
 record Taker(List<Long> alertIds) implements Subscriber {
@@ -13,8 +13,8 @@ record Taker(List<Long> alertIds) implements Subscriber {
   }
 
   @Override
-  public int take(Window window, int from, int to) {
-    alertIds.add(window.alertId(from));
+  public int take(ChunkBytes alerts, int from, int to) {
+    alertIds.add(alerts.alertId(from));
     return from + 1;
   }
 

@@ -5,11 +5,11 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.LongAlert;
 import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
-import skytile.publish.stream.Window;
 
 /**
  * Subscribes for one topic, and turns what comes into events. It always has room: the publisher
@@ -57,12 +57,12 @@ record TopicSubscriber(String topic, OpenStream stream, Queue<Event> events) imp
   }
 
   @Override
-  public int take(Window window, int from, int to) {
+  public int take(ChunkBytes alerts, int from, int to) {
     for (int row = from; row < to; row++) {
-      ByteBuffer value = ByteBuffer.allocate(FRAME_BYTES + window.length(row, row + 1));
-      frame(window.recipe(), value);
-      window.copy(row, row + 1, value);
-      events.add(new Alert(topic, window.alertId(row), key(window.objectId(row)), value.array()));
+      ByteBuffer value = ByteBuffer.allocate(FRAME_BYTES + alerts.length(row, row + 1));
+      frame(alerts.recipe(), value);
+      alerts.copy(row, value);
+      events.add(new Alert(topic, alerts.alertId(row), key(alerts.objectId(row)), value.array()));
     }
     return to;
   }

@@ -8,11 +8,11 @@ import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.filter.Where;
 import skytile.publish.lookup.OutburstRanking.Candidate;
+import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamPart;
 import skytile.publish.stream.Streams;
 import skytile.publish.stream.Subscriber;
-import skytile.publish.stream.Window;
 import skytile.world.Futures;
 
 /**
@@ -50,13 +50,13 @@ public final class OutburstReplay implements Subscriber {
   }
 
   @Override
-  public int take(Window window, int from, int to) {
+  public int take(ChunkBytes alerts, int from, int to) {
     for (int row = from; row < to; row++) {
-      AlertColumns alert = AlertColumns.decode(window.recipe(), window.bytes(row), 1);
+      AlertColumns alert = AlertColumns.decode(alerts.recipe(), alerts.bytes(row), 1);
       ranking.add(
           new Candidate(
-              window.objectId(row),
-              window.alertId(row),
+              alerts.objectId(row),
+              alerts.alertId(row),
               alert.doubles(AlertField.MJD)[0],
               (float) alert.doubles(AlertField.OUTBURST)[0]));
     }

@@ -2,8 +2,10 @@ package skytile.publish.stream;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import skytile.alert.Recipe;
 import skytile.exposure.Ids;
 import skytile.store.shard.ShardStore;
@@ -16,6 +18,8 @@ import skytile.store.shard.ShardStore;
  */
 public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   static final AlertKeys NONE = new AlertKeys(new long[0], new long[0], new int[0]);
+
+  private static final int MAX_CHUNK_ROWS = 4096;
 
   int size() {
     return alertIds.length;
@@ -38,12 +42,36 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return sum;
   }
 
-  long cost() {
-    long sum = (long) Recipe.MAX_HEAD_BYTES * size();
-    for (int bytes : curveBytes) {
-      sum += Math.min(bytes, ShardStore.HELD_CURVE_BYTES);
+  BitSet all() {
+    BitSet rows = new BitSet(size());
+    rows.set(0, size());
+    return rows;
+  }
+
+  AlertKeys select(BitSet rows) {
+    Builder some = new Builder(rows.cardinality());
+    for (int from = rows.nextSetBit(0), to; from >= 0; from = rows.nextSetBit(to)) {
+      to = rows.nextClearBit(from);
+      some.add(this, from, to);
     }
-    return sum;
+    return some.take();
+  }
+
+  /** Cuts them into chunks of a bounded {@link #cost}; one alert may be larger. */
+  List<AlertKeys> cut(long maxBytes) {
+    List<AlertKeys> chunks = new ArrayList<>();
+    for (int from = 0, to = 1; from < size(); from = to++) {
+      long bytes = cost(from);
+      while (to < size() && to - from < MAX_CHUNK_ROWS && bytes + cost(to) <= maxBytes) {
+        bytes += cost(to++);
+      }
+      chunks.add(
+          new AlertKeys(
+              Arrays.copyOfRange(objectIds, from, to),
+              Arrays.copyOfRange(alertIds, from, to),
+              Arrays.copyOfRange(curveBytes, from, to)));
+    }
+    return chunks;
   }
 
   int longestCurveBytes() {
@@ -78,9 +106,15 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   }
 
   static final class Builder {
-    private final LongArrayList objectIds = new LongArrayList();
-    private final LongArrayList alertIds = new LongArrayList();
-    private final IntArrayList curveBytes = new IntArrayList();
+    private final LongArrayList objectIds;
+    private final LongArrayList alertIds;
+    private final IntArrayList curveBytes;
+
+    Builder(int expectedRows) {
+      objectIds = new LongArrayList(expectedRows);
+      alertIds = new LongArrayList(expectedRows);
+      curveBytes = new IntArrayList(expectedRows);
+    }
 
     int size() {
       return alertIds.size();
@@ -92,14 +126,9 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
       alertIds.addElements(size(), rows.alertIds, from, to - from);
     }
 
-    /** Gives the rows so far, and starts again. */
     AlertKeys take() {
-      AlertKeys rows =
-          new AlertKeys(objectIds.toLongArray(), alertIds.toLongArray(), curveBytes.toIntArray());
-      objectIds.clear();
-      alertIds.clear();
-      curveBytes.clear();
-      return rows;
+      return new AlertKeys(
+          objectIds.toLongArray(), alertIds.toLongArray(), curveBytes.toIntArray());
     }
   }
 }

@@ -44,22 +44,14 @@ public final class AlertSource {
       List<Integer> shards,
       long first,
       long last,
-      StreamPart share,
+      int recipe,
+      ListScope scope,
       boolean live,
       List<Integer> empty)
       implements Request<ByShard<AlertKeys>> {
     @Override
     public Lane lane() {
       return Lane.ofStream(live);
-    }
-  }
-
-  /** Lists only the alerts that pass at least one of some {@code where} conditions. */
-  public record ListPassing(ListAlerts among, int recipe, List<String> conditions)
-      implements Request<ByShard<AlertKeys>> {
-    @Override
-    public Lane lane() {
-      return among.lane();
     }
   }
 
@@ -98,9 +90,9 @@ public final class AlertSource {
 
   public record Built(int shard, Alerts alerts) {}
 
-  private record LightOrder(AlertBatch batch, boolean onlyIfCached) {}
+  private record LightOrder(Chunk chunk, boolean onlyIfCached) {}
 
-  private record Listing(int shard, long first, long last, StreamPart share) {}
+  private record Listing(int shard, long first, long last, StreamPart part, List<Long> patch) {}
 
   private static final int LONG_CURVES_MIB = 32;
   private static final int LISTED_AT_ONCE = 100_000;
@@ -131,7 +123,6 @@ public final class AlertSource {
     this.world = world;
     this.shards = shards;
     peers.handleWhileWanted(ListAlerts.class, this::list);
-    peers.handleWhileWanted(ListPassing.class, this::listPassing);
     peers.handleWhileWanted(BuildAlerts.class, this::build);
     peers.handleWhileWanted(FindAlert.class, this::find);
     peers.handleWhileWanted(BuildAlert.class, this::buildOne);
@@ -139,7 +130,17 @@ public final class AlertSource {
   }
 
   private CompletableFuture<ByShard<AlertKeys>> list(ListAlerts request, Requester asker) {
-    return ByShard.of(request.shards(), shard -> shard, shard -> list(shard, request, asker));
+    return filters
+        .compile(request.scope().conditions(), executor(request.live()))
+        .thenCompose(
+            conditions ->
+                ByShard.of(
+                    request.shards(),
+                    shard -> shard,
+                    shard ->
+                        conditions.isEmpty()
+                            ? list(shard, request, asker)
+                            : listPassing(shard, request, conditions, asker)));
   }
 
   private CompletableFuture<AlertKeys> list(int shard, ListAlerts request, Requester asker) {
@@ -153,7 +154,14 @@ public final class AlertSource {
                 store -> request.empty().contains(shard) ? AlertKeys.NONE : list(store, request));
     return request.live()
         ? listings.get(
-            new Listing(shard, request.first(), request.last(), request.share()), asker, read)
+            new Listing(
+                shard,
+                request.first(),
+                request.last(),
+                request.scope().part(),
+                request.scope().patch()),
+            asker,
+            read)
         : read.apply(asker);
   }
 
@@ -164,7 +172,7 @@ public final class AlertSource {
       List<Visit> visits = store.visits(first, request.last(), LISTED_AT_ONCE);
       for (Visit visit : visits) {
         for (int row = 0; row < visit.size(); row++) {
-          if (request.share().holds(visit.objectIds()[row])) {
+          if (request.scope().holds(visit.objectIds()[row])) {
             objects.add(visit.objectIds()[row]);
             alerts.add(Ids.alertId(visit.exposureId(), visit.keys()[row]));
           }
@@ -185,24 +193,13 @@ public final class AlertSource {
     return new AlertKeys(objectIds, alerts.toLongArray(), curveBytes);
   }
 
-  private CompletableFuture<ByShard<AlertKeys>> listPassing(ListPassing request, Requester asker) {
-    return filters
-        .compile(request.conditions(), executor(request.among().live()))
-        .thenCompose(
-            conditions ->
-                ByShard.of(
-                    request.among().shards(),
-                    shard -> shard,
-                    shard -> listPassing(shard, request, conditions, asker)));
-  }
-
   private CompletableFuture<AlertKeys> listPassing(
-      int shard, ListPassing request, List<Where> conditions, Requester asker) {
-    Executor on = executor(request.among().live());
+      int shard, ListAlerts request, List<Where> conditions, Requester asker) {
+    Executor on = executor(request.live());
     PushdownFilters.Builder builder =
-        (batch, askers) ->
-            read(shard, batch, on, false, askers).thenApply(built -> built.orElseThrow().alerts());
-    return list(shard, request.among(), asker)
+        (chunk, askers) ->
+            read(shard, chunk, on, false, askers).thenApply(built -> built.orElseThrow().alerts());
+    return list(shard, request, asker)
         .thenComposeAsync(
             rows -> filters.passing(rows, request.recipe(), conditions, builder, asker, on), on);
   }
@@ -215,22 +212,22 @@ public final class AlertSource {
   private CompletableFuture<Optional<Built>> build(
       Order order, BuildAlerts request, Requester asker) {
     boolean onlyIfCached = request.onlyIfCached().contains(order.shard());
-    AlertBatch batch = new AlertBatch(order.rows(), request.recipe(), request.history());
+    Chunk chunk = new Chunk(order.rows(), request.recipe(), request.history());
     Function<Requester, CompletableFuture<Optional<Built>>> read =
-        askers -> read(order.shard(), batch, executor(request.live()), onlyIfCached, askers);
+        askers -> read(order.shard(), chunk, executor(request.live()), onlyIfCached, askers);
     return request.live() && !request.history()
-        ? light.get(new LightOrder(batch, onlyIfCached), asker, read)
+        ? light.get(new LightOrder(chunk, onlyIfCached), asker, read)
         : read.apply(asker);
   }
 
   private CompletableFuture<Optional<Built>> read(
-      int shard, AlertBatch batch, Executor on, boolean onlyIfCached, Requester asker) {
-    AlertKeys rows = batch.rows();
-    Recipe recipe = Recipe.of(batch.recipe());
+      int shard, Chunk chunk, Executor on, boolean onlyIfCached, Requester asker) {
+    AlertKeys rows = chunk.keys();
+    Recipe recipe = Recipe.of(chunk.recipe());
     long last = rows.exposureId(rows.size() - 1);
     BiFunction<CurveSource, LastLimits, Alerts> build =
         (curves, limits) ->
-            recipe.build(rows.objectIds(), rows.alertIds(), curves, limits, batch.history());
+            recipe.build(rows.objectIds(), rows.alertIds(), curves, limits, chunk.history());
     Supplier<CompletableFuture<Optional<Built>>> read =
         () ->
             shards.readWithCoverage(
@@ -263,8 +260,8 @@ public final class AlertSource {
             world.queries(),
             store -> store.lightCurveBytes(object, exposureId))
         .thenApply(bytes -> new AlertKeys(object, new long[] {request.alertId()}, bytes))
-        .thenApply(rows -> new AlertBatch(rows, request.recipe(), true))
-        .thenCompose(batch -> read(request.shard(), batch, world.queries(), false, asker))
+        .thenApply(rows -> new Chunk(rows, request.recipe(), true))
+        .thenCompose(chunk -> read(request.shard(), chunk, world.queries(), false, asker))
         .thenApply(built -> built.orElseThrow().alerts());
   }
 

@@ -30,8 +30,8 @@ public record ArrowStream(int recipe, boolean isCompressed, boolean hasProgress,
   }
 
   @Override
-  public boolean tagsAlerts() {
-    return false;
+  public Subscriber.Form form() {
+    return Subscriber.Form.AVRO;
   }
 
   /** Each batch costs its reader some work for every column, so batches are larger. */
@@ -79,7 +79,7 @@ public record ArrowStream(int recipe, boolean isCompressed, boolean hasProgress,
   }
 
   @Override
-  public byte[] progress(ProgressMark mark) {
+  public byte[] progress(ProgressMark mark, boolean isPadded) {
     Map<String, String> metadata =
         Map.of(
             "completeThrough", Long.toString(mark.completeThrough()),

@@ -85,8 +85,15 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   }
 
   @Override
-  public boolean tagsAlerts() {
-    return hasProgress;
+  public Subscriber.Form form() {
+    return hasProgress ? Subscriber.Form.TAGGED_AVRO : Subscriber.Form.AVRO;
+  }
+
+  @Override
+  public Optional<Frame> frame(int count, int length) {
+    return codec.equals("null")
+        ? Optional.of(new Frame(opening(count, length), SYNC))
+        : Optional.empty();
   }
 
   @Override
@@ -103,7 +110,7 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   @Override
   public List<LongAlert.Section> sections(LongAlert alert) {
     StoredCodec stored = StoredCodec.valueOf(codec.toUpperCase(Locale.ROOT));
-    byte[] tagged = ArrayUtils.addAll(new byte[tagsAlerts() ? 1 : 0], alert.head());
+    byte[] tagged = ArrayUtils.addAll(new byte[hasProgress ? 1 : 0], alert.head());
     byte[] head = ArrayUtils.addAll(stored.opening, stored.store(tagged));
     byte[] tail = ArrayUtils.addAll(stored.store(alert.tail()), stored.closing);
     long pages = alert.history().bytes() + (long) alert.pages() * stored.bytesAPage();
@@ -113,29 +120,19 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
         new LongAlert.Bytes(ArrayUtils.addAll(tail, SYNC)));
   }
 
-  /**
-   * Unfiltered streams share whole blocks, which compress better, and a light alert alone hardly
-   * compresses. Zstandard has no pieces but frames, and stock readers take only one a block.
-   */
-  @Override
-  public Optional<PiecewiseFormat> piecewise(Selection selection) {
-    return codec.equals("deflate") && selection.filter().isPresent() && selection.history()
-        ? Optional.of(new DeflatedAlerts(hasProgress))
-        : Optional.empty();
-  }
-
   @Override
   public int growth() {
     return 1;
   }
 
   @Override
-  public byte[] progress(ProgressMark mark) {
+  public byte[] progress(ProgressMark mark, boolean isPadded) {
+    byte[] padding = isPadded ? PADDING : new byte[0];
     byte[] digest = mark.digest().toString().getBytes(US_ASCII);
-    byte[] record = new byte[PADDING.length + digest.length + 24];
+    byte[] record = new byte[padding.length + digest.length + 24];
     int at = BinaryData.encodeInt(1, record, 0);
     at += BinaryData.encodeLong(mark.completeThrough(), record, at);
-    for (byte[] field : List.of(PADDING, digest)) {
+    for (byte[] field : List.of(padding, digest)) {
       at += BinaryData.encodeInt(field.length, record, at);
       System.arraycopy(field, 0, record, at, field.length);
       at += field.length;
@@ -143,19 +140,10 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
     return block(1, record, at + BinaryData.encodeBoolean(mark.isLast(), record, at));
   }
 
-  /** Whether a block is only its opening, its alerts as they are, and its closing. */
-  boolean isUncompressed() {
-    return codec.equals("null");
-  }
-
-  static byte[] opening(int count, long length) {
+  private static byte[] opening(int count, long length) {
     byte[] bytes = new byte[15];
     int at = BinaryData.encodeInt(count, bytes, 0);
     return Arrays.copyOf(bytes, at + BinaryData.encodeLong(length, bytes, at));
-  }
-
-  static byte[] closing() {
-    return SYNC.clone();
   }
 
   /** Avro's own codec leaves its native memory for the collector to free, which is far too late. */

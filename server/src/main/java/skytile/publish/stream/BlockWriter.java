@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.alert.MatchedAlert;
@@ -32,27 +32,24 @@ import skytile.world.Unavailable;
 public final class BlockWriter implements Subscriber {
   private static final Logger LOG = LoggerFactory.getLogger(BlockWriter.class);
 
-  /** A shorter run of alerts is cheaper to copy than to send as a buffer of its own. */
-  private static final int LEND_BYTES = 16 << 10;
-
-  /** A slice costs no memory of its own, so a window's worth of them fits an outbox. */
-  private static final int SLICE_DISCOUNT = 8;
-
-  /** Room for the alert that fills a block, unless its history is unusually long. */
-  private static final int OVERSHOOT_BYTES = 16 << 10;
+  /**
+   * A stripe does not work out the matches of other stripes' blocks. So it counts each alert's as
+   * its watchlist's memory over this, which keeps a block within some megabytes whatever they are.
+   */
+  private static final int MATCHES_DIVISOR = 64;
 
   /** A reader that has had this many marks can resume from them. */
   private static final int MAX_HELD_MARKS = 64;
 
   private static final int UNDECIDED = 0;
-  private static final int GROWTH = 8;
-  private static final byte[] CLOSING = AvroContainer.closing();
 
   private final OpenStream subscription;
   private final IntFunction<StreamFormat> formats;
   private final StreamConnection connection;
   private final Outbox outbox;
-  private final boolean isSentAsItIs;
+  private final Executor executor;
+  private final OpenBlock block;
+  private final int tagBytes;
   private final Framing framing;
   private final Optional<Watchlist> toMatch;
   private final ProgressTracker progress;
@@ -61,16 +58,12 @@ public final class BlockWriter implements Subscriber {
   private StreamFormat format;
   private int recipe = UNDECIDED;
   private boolean isAtOtherRecipe;
-  private Optional<PiecewiseFormat> piecewise = Optional.empty();
-  private List<ByteBuf> buffers = new ArrayList<>();
-  private List<CompletableFuture<byte[]>> rendered = new ArrayList<>();
-  private @Nullable ByteBuf copies;
-  private long weight;
   private long firstAlertId;
-  private long firstObjectId;
   private long blocks;
   private int count;
-  private int length;
+
+  /** What the block counts as, on every stripe alike. */
+  private long length;
 
   private BlockWriter(
       OpenStream subscription,
@@ -81,8 +74,15 @@ public final class BlockWriter implements Subscriber {
     this.formats = formats;
     this.format = formats.apply(subscription.start().recipe());
     this.connection = connection;
-    outbox = new Outbox(connection, subscription);
-    isSentAsItIs = format instanceof AvroContainer avro && avro.isUncompressed();
+    executor =
+        subscription.newExecutor(
+            why -> {
+              LOG.error("writing a stream failed", why);
+              connection.abort();
+            });
+    outbox = new Outbox(connection, subscription, executor);
+    block = new OpenBlock(subscription.memory());
+    tagBytes = form() == Form.TAGGED_AVRO ? 1 : 0;
     this.framing = framing;
     toMatch = subscription.selection().filter().flatMap(Filter::toMatch);
     progress = new ProgressTracker(subscription.start());
@@ -100,15 +100,18 @@ public final class BlockWriter implements Subscriber {
         connection.closed(),
         () -> {
           subscription.close();
-          connection.executor().execute(writer::discard);
+          writer.executor.execute(() -> writer.block.take().slices().forEach(ByteBuf::release));
         });
-    connection
-        .executor()
-        .execute(
-            () -> {
-              writer.sendProgress(false);
-              subscription.deliverTo(writer, connection.executor());
-            });
+    writer.executor.execute(
+        () -> {
+          writer.sendProgress(false);
+          subscription.deliverTo(writer, writer.executor);
+        });
+  }
+
+  @Override
+  public Form form() {
+    return format.form();
   }
 
   @Override
@@ -151,7 +154,7 @@ public final class BlockWriter implements Subscriber {
                     sendParts(parts);
                   }
                 },
-                connection.executor()),
+                executor),
         _ -> {},
         why -> {
           LOG.info("a stream is cut inside a long alert: {}", why.getMessage());
@@ -171,71 +174,44 @@ public final class BlockWriter implements Subscriber {
   }
 
   @Override
-  public int take(Window window, int from, int to) {
-    beginAlert(window.recipe(), window.alertId(from));
-    int tag = format.tagsAlerts() ? 1 : 0;
-    int end = from;
-    int added;
-    if (toMatch.isPresent()) {
-      added = gatherMatched(window.bytes(end++), toMatch.get(), tag);
-    } else {
-      do {
-        end++;
-        added = window.length(from, end) + tag * (end - from);
-      } while (end < to && length + added < format.blockBytes());
-      if (framing.carries(blocks)) {
-        gather(window, from, end, added);
-      }
-    }
-    if (count == 0) {
-      firstAlertId = window.alertId(from);
-      firstObjectId = window.objectId(from);
-    }
+  public int take(ChunkBytes alerts, int from, int to) {
+    beginAlert(alerts.recipe(), alerts.alertId(from));
+    firstAlertId = count == 0 ? alerts.alertId(from) : firstAlertId;
+    int end = toMatch.isPresent() ? gather(alerts, from, toMatch.get()) : gather(alerts, from, to);
     count += end - from;
-    length += added;
     if (length >= format.blockBytes()) {
       flush();
     }
     return end;
   }
 
-  /** Returns its length. Matches count towards a block, so any number of them is within bounds. */
-  private int gatherMatched(byte[] alert, Watchlist watchlist, int tag) {
-    byte[] matched = MatchedAlert.encode(alert, watchlist::matches);
-    int added = tag + matched.length;
+  /** Returns the row after the last that the block takes. */
+  private int gather(ChunkBytes alerts, int from, int to) {
+    int end = from;
+    int added;
+    do {
+      end++;
+      added = alerts.length(from, end) + tagBytes * (end - from);
+    } while (end < to && length + added < format.blockBytes());
     if (framing.carries(blocks)) {
       subscription.requireMemory(added);
-      extend(added).put(new byte[tag]).put(matched);
+      block.add(alerts, from, end, tagBytes);
     }
-    return added;
+    length += added;
+    return end;
   }
 
-  private void gather(Window window, int from, int end, int added) {
-    int tag = format.tagsAlerts() ? 1 : 0;
-    boolean isLendable = isSentAsItIs && added >= LEND_BYTES && (tag == 0 || end == from + 1);
-    Optional<ByteBuf> slice = isLendable ? window.lend(from, end) : Optional.empty();
-    if (slice.isPresent()) {
-      if (tag == 1) {
-        extend(1).put((byte) 0);
-      }
-      closeCopies();
-      buffers.add(slice.get());
-      weight += added / SLICE_DISCOUNT;
-      return;
+  /** Matches count towards a block, so any number of them is within bounds. */
+  private int gather(ChunkBytes alerts, int row, Watchlist watchlist) {
+    long counted = alerts.length(row, row + 1) + watchlist.memoryBytes() / MATCHES_DIVISOR;
+    if (framing.carries(blocks)) {
+      byte[] matched = MatchedAlert.encode(alerts.bytes(row), watchlist::matches);
+      subscription.requireMemory(matched.length);
+      block.add(matched, tagBytes);
+      counted = framing.stripes() == 1 ? matched.length : counted;
     }
-    subscription.requireMemory(added);
-    if (piecewise.isPresent()) {
-      boolean history = subscription.selection().history();
-      rendered.addAll(
-          subscription.lane().renderer().pieces(piecewise.get(), history, window, from, end));
-    } else if (tag == 0) {
-      window.copy(from, end, extend(added));
-    } else {
-      ByteBuffer out = extend(added);
-      for (int row = from; row < end; row++) {
-        window.copy(row, row + 1, out.put((byte) 0));
-      }
-    }
+    length += tagBytes + counted;
+    return row + 1;
   }
 
   @Override
@@ -277,9 +253,8 @@ public final class BlockWriter implements Subscriber {
     if (recipe == UNDECIDED) {
       recipe = withRecipe;
       format = formats.apply(recipe);
-      piecewise = format.piecewise(subscription.selection()).filter(_ -> toMatch.isEmpty());
       send(format.header(recipe));
-      heldMarks.forEach(mark -> send(format.progress(mark)));
+      heldMarks.forEach(this::send);
       heldMarks.clear();
     }
   }
@@ -294,29 +269,7 @@ public final class BlockWriter implements Subscriber {
     if (recipe == UNDECIDED) {
       heldMarks.add(progress.mark(isLast));
     } else {
-      send(format.progress(progress.mark(isLast)));
-    }
-  }
-
-  /** Room for this many more copied bytes. */
-  private ByteBuffer extend(int bytes) {
-    if (copies == null) {
-      copies = isSentAsItIs ? subscription.memory().buffer(bytes) : Unpooled.buffer(bytes);
-    }
-    int at = copies.writerIndex();
-    if (copies.writableBytes() < bytes) {
-      // Each step copies all so far, so there are few: the last has room for the rest of the block.
-      int rest = Math.max(0, format.blockBytes() - length) + OVERSHOOT_BYTES;
-      copies.capacity(at + bytes + Math.min(rest, GROWTH * at));
-    }
-    return copies.writerIndex(at + bytes).internalNioBuffer(at, bytes);
-  }
-
-  private void closeCopies() {
-    if (copies != null) {
-      buffers.add(copies);
-      weight += copies.capacity();
-      copies = null;
+      send(progress.mark(isLast));
     }
   }
 
@@ -332,49 +285,42 @@ public final class BlockWriter implements Subscriber {
   }
 
   private void sendBlock() {
-    closeCopies();
-    if (isSentAsItIs) {
-      buffers.addFirst(direct(AvroContainer.opening(count, length)));
-      buffers.add(direct(CLOSING));
-      outbox.add(buffers, weight);
-    } else if (piecewise.isPresent()) {
-      outbox.add(
-          Futures.all(rendered).thenApply(piecewise.get()::framed),
-          (long) format.growth() * length);
-      rendered = new ArrayList<>();
-    } else {
-      byte[] raw = buffers.getFirst().array();
-      int alerts = count;
-      int bytes = length;
-      Selection selection = subscription.selection();
-      Optional<Renderer.BlockKey> key =
-          Optional.of(
-                  new Renderer.BlockKey(
-                      format, selection.share(), selection.history(), firstAlertId, count))
-              .filter(_ -> selection.filter().isEmpty());
-      outbox.add(
-          subscription
-              .lane()
-              .renderer()
-              .block(key, firstObjectId, bytes, () -> format.block(alerts, raw, bytes))
-              .thenApply(List::of),
-          Math.max(weight, (long) format.growth() * bytes));
+    OpenBlock.Body body = block.take();
+    List<ByteBuf> slices = body.slices();
+    int bytes = slices.stream().mapToInt(ByteBuf::readableBytes).sum();
+    Optional<StreamFormat.Frame> frame = format.frame(count, bytes);
+    if (frame.isPresent()) {
+      slices.addFirst(Unpooled.wrappedBuffer(frame.get().opening()));
+      slices.add(Unpooled.wrappedBuffer(frame.get().closing()));
+      outbox.add(slices, body.weight());
+      return;
     }
-    buffers = new ArrayList<>();
-    weight = 0;
+    Selection selection = subscription.selection();
+    var key =
+        new StreamLane.BlockKey(
+            format, selection.share(), selection.history(), firstAlertId, count);
+    CompletableFuture<byte[]> rendered =
+        subscription
+            .lane()
+            .render(
+                subscription,
+                Optional.of(key).filter(_ -> selection.filter().isEmpty()),
+                () -> key.format().block(key.count(), join(slices, bytes), bytes));
+    Futures.whenDone(rendered, () -> slices.forEach(ByteBuf::release));
+    outbox.add(rendered, Math.max(body.weight(), (long) format.growth() * bytes));
+  }
+
+  private static byte[] join(List<ByteBuf> slices, int length) {
+    ByteBuffer joined = ByteBuffer.allocate(length);
+    slices.forEach(slice -> joined.put(slice.nioBuffer()));
+    return joined.array();
+  }
+
+  private void send(ProgressMark mark) {
+    outbox.addMark(isPadded -> format.progress(mark, isPadded));
   }
 
   private void send(byte[] bytes) {
     outbox.add(List.of(Unpooled.wrappedBuffer(bytes)), bytes.length);
-  }
-
-  private ByteBuf direct(byte[] bytes) {
-    return connection.allocator().ioBuffer(bytes.length).writeBytes(bytes);
-  }
-
-  private void discard() {
-    closeCopies();
-    buffers.forEach(ByteBuf::release);
-    buffers.clear();
   }
 }

@@ -10,9 +10,10 @@ import skytile.alert.AlertJson;
 
 /** One JSON object a line. */
 public record JsonLines(int recipe, boolean hasProgress, boolean hasMatches)
-    implements StreamFormat, PiecewiseFormat {
+    implements StreamFormat {
   public static final String MEDIA_TYPE = "application/x-ndjson";
 
+  static final int GROWTH = 4;
   private static final String HISTORY = "\"history\":[";
   private static final LongAlert.PageFormat ELEMENTS =
       (records, firstRow) -> AlertJson.elements(records, firstRow == 0);
@@ -27,9 +28,15 @@ public record JsonLines(int recipe, boolean hasProgress, boolean hasMatches)
     return new byte[0];
   }
 
+  /** Lines are rendered by the chunk, for all streams, unless they hold one stream's matches. */
   @Override
-  public boolean tagsAlerts() {
-    return false;
+  public Subscriber.Form form() {
+    return hasMatches ? Subscriber.Form.AVRO : Subscriber.Form.JSON;
+  }
+
+  @Override
+  public Optional<Frame> frame(int count, int length) {
+    return hasMatches ? Optional.empty() : Optional.of(new Frame(new byte[0], new byte[0]));
   }
 
   @Override
@@ -50,23 +57,8 @@ public record JsonLines(int recipe, boolean hasProgress, boolean hasMatches)
   }
 
   @Override
-  public Optional<PiecewiseFormat> piecewise(Selection selection) {
-    return Optional.of(new JsonLines(recipe, false, false));
-  }
-
-  @Override
-  public List<byte[]> pieces(List<byte[]> alerts) {
-    return alerts.stream().map(alert -> block(1, alert, alert.length)).toList();
-  }
-
-  @Override
-  public List<byte[]> framed(List<byte[]> pieces) {
-    return pieces;
-  }
-
-  @Override
   public int growth() {
-    return 4;
+    return GROWTH;
   }
 
   /**
@@ -74,7 +66,7 @@ public record JsonLines(int recipe, boolean hasProgress, boolean hasMatches)
    * column of digits with holes in it for floats, and rounds them.
    */
   @Override
-  public byte[] progress(ProgressMark mark) {
+  public byte[] progress(ProgressMark mark, boolean isPadded) {
     return ("{\"completeThrough\":" + mark.completeThrough())
         .concat(",\"digest\":\"" + mark.digest() + "\",\"isLast\":" + mark.isLast())
         .concat(",\"alertId\":\"\",\"objectId\":\"\"}\n")

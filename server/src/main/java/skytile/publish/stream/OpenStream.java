@@ -5,13 +5,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import skytile.filter.Filter;
 import skytile.limit.Holder;
+import skytile.limit.Origin;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 
 /** A stream that is open, and holds its slot in the node's limits until it is closed. */
 public final class OpenStream {
+  /** A subscriber that keeps the node waiting this long at a time is a slow one. */
+  static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
+
   /** A subscriber may take this long to come over from a failed node, and still counts as live. */
   private static final Duration MOVING = Duration.ofSeconds(20);
 
@@ -20,6 +26,7 @@ public final class OpenStream {
 
   private final Streams streams;
   private final Selection selection;
+  private final ListScope ownScope;
   private final StreamRange start;
   private final StreamSlots.Slot slot;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -27,6 +34,8 @@ public final class OpenStream {
   private final long openedNanos;
   private volatile long completeThrough;
   private volatile int stripes = 1;
+  private Subscriber.Form form = Subscriber.Form.AVRO;
+  private int chunkIndex;
 
   /**
    * Takes a slot, or throws {@link Unavailable}.
@@ -34,22 +43,21 @@ public final class OpenStream {
    * @param ahead the ids of the first exposures from its start on
    */
   OpenStream(
-      Streams streams, Selection selection, StreamRange start, List<Long> ahead, Holder client) {
+      Streams streams,
+      Selection selection,
+      ListScope ownScope,
+      StreamRange start,
+      List<Long> ahead,
+      Holder client) {
     this.streams = streams;
     this.selection = selection;
+    this.ownScope = ownScope;
     this.start = start;
     openedNanos = nanoTime();
     completeThrough = start.from() - 1;
     long recent = streams.survey().arrivals().firstWithin(MOVING).orElse(Long.MAX_VALUE);
     lag = new SubscriberLag(ahead, start.lastPublished(), recent, openedNanos);
-    slot =
-        streams
-            .slots()
-            .enter(
-                selection,
-                new StreamCursor(isLive(), start.from(), start.from(), 0, 0),
-                lag.startsAsReplay(),
-                client);
+    slot = streams.slots().enter(selection, isLive(), lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
   }
 
@@ -76,7 +84,36 @@ public final class OpenStream {
    * @param executor runs one task at a time; the subscriber is called and filters are run on it
    */
   public void deliverTo(Subscriber subscriber, Executor executor) {
-    new Delivery(streams, this, subscriber, executor).begin();
+    form = subscriber.form();
+    slot.isTagged = form == Subscriber.Form.TAGGED_AVRO;
+    new Cursor(streams.survey(), this, subscriber, executor).begin();
+  }
+
+  /**
+   * An executor that runs one task at a time, in this client's share of the senders. Streams that
+   * are behind or have a costly filter get only some of those threads.
+   */
+  Executor newExecutor(Consumer<Throwable> onFailure) {
+    boolean isCostly = selection.filter().filter(Filter::isCostly).isPresent();
+    return new SerialExecutor(
+        task -> streams.senders(!isCostly && isLive()).shareOf(origin()).execute(task), onFailure);
+  }
+
+  Origin origin() {
+    return slot.origin();
+  }
+
+  Subscriber.Form form() {
+    return form;
+  }
+
+  /** What would be listed for it alone. */
+  ListScope ownScope() {
+    return ownScope;
+  }
+
+  boolean hasPatch() {
+    return !ownScope.patch().isEmpty();
   }
 
   /** Stops the stream. Any thread may call it, and more than once. */
@@ -102,10 +139,6 @@ public final class OpenStream {
   /** Whether it began far back, and has not caught up. */
   public boolean isReplay() {
     return slot.isReplay();
-  }
-
-  int followers() {
-    return slot.followers();
   }
 
   public boolean isStalled() {
@@ -149,32 +182,36 @@ public final class OpenStream {
         });
   }
 
-  /** Notes which of its span's batches it is sending. */
-  void moveTo(int batch, int batches) {
-    slot.moveTo(slot.cursor().at(batch, batches));
+  /** The share of all alerts that it has lately taken. */
+  double taken() {
+    return slot.taken;
   }
 
-  /** Notes how many of a span's alerts passed the filter. */
-  void count(Span span, int passed) {
-    if (selection.filter().isEmpty()) {
-      return;
+  /** Notes how many of a span's alerts it took. */
+  void count(Span span, int alerts) {
+    if (selection.filter().isPresent()) {
+      double seen = (double) span.detections();
+      slot.taken = taken() + (alerts - taken() * seen) / (seen + MEMORY_ALERTS);
     }
-    double seen = Math.max(passed, (double) span.detections() / selection.share().count());
-    slot.want(slot.wanted() + (passed - slot.wanted() * seen) / (seen + MEMORY_ALERTS));
   }
 
-  /** Notes that nothing before this exposure is left to send. */
-  void advanceTo(long exposureId, long followingId) {
+  /** Notes that it is at a chunk of the span that starts with this exposure. */
+  void advanceTo(long exposureId, int index) {
     completeThrough = Math.max(completeThrough, exposureId - 1);
+    chunkIndex = index;
     lag.reach(exposureId, streams.survey().lastMarks().lastPublished(), nanoTime());
-    if (isLive()) {
+    slot.isLive = isLive();
+    if (slot.isLive) {
       slot.caughtUp();
     }
-    slot.moveTo(new StreamCursor(isLive(), exposureId, followingId, 0, 0));
+  }
+
+  int chunkIndex() {
+    return chunkIndex;
   }
 
   public LongHistories longHistories() {
-    return streams.longHistories(isLive());
+    return lane().longHistories();
   }
 
   StreamLane lane() {
@@ -189,7 +226,7 @@ public final class OpenStream {
     return streams.loop().nanoTime();
   }
 
-  WindowMemory memory() {
+  PagePool memory() {
     return streams.memory();
   }
 }

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.world.Futures;
@@ -19,22 +21,40 @@ import skytile.world.Futures;
 final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
   private static final int OWN_BYTES = 32 << 10;
-  private static final int UNSENT_BYTES = 256 << 10;
+  private static final int LEAST_UNSENT_BYTES = 256 << 10;
+  private static final int MOST_UNSENT_BYTES = 4 << 20;
   private static final int MOST_BYTES = 12 << 20;
 
-  private record Item(CompletableFuture<List<ByteBuf>> bytes, long weight, boolean wasReady) {}
+  /** What a progress mark counts as, its padding aside. */
+  private static final int MARK_BYTES = 256;
+
+  /** Makes a progress mark's bytes. */
+  interface Mark {
+    byte[] bytes(boolean isPadded);
+  }
+
+  /** A mark has its bytes only once it is written. */
+  private record Item(
+      CompletableFuture<List<ByteBuf>> bytes, long weight, boolean wasReady, @Nullable Mark mark) {}
 
   private final StreamConnection connection;
   private final OpenStream stream;
+  private final Executor executor;
   private final Queue<Item> items = new ArrayDeque<>();
   private CompletableFuture<?> room = CompletableFuture.completedFuture(null);
+
+  /** It grows with what the socket takes at once, so a stalled reader holds little. */
+  private long mostUnsent = LEAST_UNSENT_BYTES;
+
+  private int marks;
   private long held;
   private long unsent;
   private boolean isSendDue;
   private boolean ending;
   private boolean cutting;
 
-  Outbox(StreamConnection connection, OpenStream stream) {
+  Outbox(StreamConnection connection, OpenStream stream, Executor executor) {
+    this.executor = executor;
     this.connection = connection;
     this.stream = stream;
   }
@@ -45,17 +65,21 @@ final class Outbox {
 
   /** Adds bytes that count as this much memory. What one step adds is written together. */
   void add(List<ByteBuf> bytes, long weight) {
-    unsent += weight;
-    add(new Item(CompletableFuture.completedFuture(bytes), weight, true));
-    sendSoon();
+    addReady(new Item(CompletableFuture.completedFuture(bytes), weight, true, null));
+  }
+
+  /** Of the marks that are queued together only the last is padded, which covers the others. */
+  void addMark(Mark mark) {
+    marks++;
+    addReady(new Item(CompletableFuture.completedFuture(List.of()), MARK_BYTES, true, mark));
   }
 
   /** Adds a block that is being rendered, and will take about this much memory. */
-  void add(CompletableFuture<List<byte[]>> rendered, long weight) {
+  void add(CompletableFuture<byte[]> rendered, long weight) {
     CompletableFuture<List<ByteBuf>> bytes =
-        rendered.thenApply(block -> List.of(Unpooled.wrappedBuffer(block.toArray(byte[][]::new))));
-    add(new Item(bytes, weight, false));
-    Futures.whenDone(bytes, () -> connection.executor().execute(this::send));
+        rendered.thenApply(block -> List.of(Unpooled.wrappedBuffer(block)));
+    add(new Item(bytes, weight, false, null));
+    Futures.whenDone(bytes, () -> executor.execute(this::send));
   }
 
   void end() {
@@ -66,7 +90,7 @@ final class Outbox {
   /** Closes so that the reader sees a cut, but only after all that was added. */
   void cutOnceSent() {
     cutting = true;
-    sent(0);
+    sent(0, stream.nanoTime());
   }
 
   private void add(Item item) {
@@ -75,10 +99,12 @@ final class Outbox {
     checkRoom();
   }
 
-  private void sendSoon() {
+  private void addReady(Item item) {
+    unsent += item.weight();
+    add(item);
     if (!isSendDue) {
       isSendDue = true;
-      connection.executor().execute(this::send);
+      executor.execute(this::send);
     }
   }
 
@@ -92,6 +118,12 @@ final class Outbox {
         // The connection closes before anything that follows the gap is written.
         LOG.error("rendering a block failed", item.bytes().exceptionNow());
         connection.abort();
+      } else if (item.mark() != null) {
+        byte[] mark = item.mark().bytes(--marks == 0);
+        ready.add(Unpooled.wrappedBuffer(mark));
+        hold(mark.length);
+        unsent += mark.length;
+        weight += mark.length;
       } else {
         ready.addAll(item.bytes().resultNow());
       }
@@ -100,8 +132,9 @@ final class Outbox {
     }
     long written = weight;
     if (!ready.isEmpty() || written > 0) {
+      long startNanos = stream.nanoTime();
       Futures.whenDone(
-          connection.write(ready), () -> connection.executor().execute(() -> sent(written)));
+          connection.write(ready), () -> executor.execute(() -> sent(written, startNanos)));
     }
     if (ending && items.isEmpty()) {
       ending = false;
@@ -110,7 +143,11 @@ final class Outbox {
     checkRoom();
   }
 
-  private void sent(long weight) {
+  private void sent(long weight, long startNanos) {
+    mostUnsent =
+        stream.nanoTime() - startNanos < OpenStream.SLOW_NANOS
+            ? Math.min(MOST_UNSENT_BYTES, mostUnsent + weight / 8)
+            : LEAST_UNSENT_BYTES;
     unsent -= weight;
     hold(-weight);
     if (cutting && held == 0) {
@@ -126,7 +163,7 @@ final class Outbox {
 
   private void checkRoom() {
     if (held < OWN_BYTES
-        || (unsent < UNSENT_BYTES && held < MOST_BYTES && !stream.memory().isTight())) {
+        || (unsent < mostUnsent && held < MOST_BYTES && !stream.memory().isTight())) {
       room.complete(null);
     } else if (room.isDone()) {
       room = new CompletableFuture<>();

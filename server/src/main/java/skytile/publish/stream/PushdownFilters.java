@@ -13,21 +13,21 @@ import skytile.limit.MemoryShare;
 import skytile.world.Futures;
 
 /**
- * Applies stream servers' {@link Pushdown pushdowns} to a tile owner's alerts, whose scalar fields
- * it computes once for all of them. Any thread may use it.
+ * Applies the conditions of stream servers' {@link ListScope scopes} to a tile owner's alerts,
+ * whose scalar fields it computes once for all of them. Any thread may use it.
  */
 final class PushdownFilters {
   /** Builds light alerts. */
   interface Builder {
-    CompletableFuture<Alerts> build(AlertBatch batch, Requester askers);
+    CompletableFuture<Alerts> build(Chunk chunk, Requester askers);
   }
 
-  private static final int BATCH_BYTES = 2 << 20;
+  private static final int CHUNK_BYTES = 2 << 20;
 
   private final SharedCache<String, Where> compiled =
       new SharedCache<>(MemoryShare.CONDITION_CACHE::bytes, where -> 512 + where.memoryBytes());
-  private final SharedCache<AlertKeys, AlertColumns> scalars =
-      new SharedCache<>(MemoryShare.PUSHDOWN_SCALARS::bytes, StreamLane::weightOf);
+  private final SharedCache<AlertKeys, AlertColumns> columns =
+      new SharedCache<>(MemoryShare.PUSHDOWN_COLUMNS::bytes, StreamLane::weightOf);
 
   CompletableFuture<List<Where>> compile(List<String> conditions, Executor on) {
     Function<String, CompletableFuture<Where>> parse =
@@ -36,7 +36,7 @@ final class PushdownFilters {
         conditions.stream().map(text -> compiled.get(text, () -> parse.apply(text))).toList());
   }
 
-  /** The rows that pass any of the conditions. It works on one batch at a time. */
+  /** The rows that pass any of the conditions. It works on one chunk at a time. */
   CompletableFuture<AlertKeys> passing(
       AlertKeys rows,
       int recipe,
@@ -44,23 +44,21 @@ final class PushdownFilters {
       Builder builder,
       Requester asker,
       Executor on) {
-    BatchCutter cutter = new BatchCutter(BATCH_BYTES, false);
-    cutter.add(rows, 0, rows.size());
-    AlertKeys.Builder kept = new AlertKeys.Builder();
+    AlertKeys.Builder kept = new AlertKeys.Builder(0);
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-    for (AlertKeys batch : cutter.take()) {
+    for (AlertKeys chunk : rows.cut(CHUNK_BYTES)) {
       Function<Requester, CompletableFuture<AlertColumns>> compute =
           askers ->
               builder
-                  .build(new AlertBatch(batch, recipe, false), askers)
+                  .build(new Chunk(chunk, recipe, false), askers)
                   .thenApply(light -> AlertColumns.decode(recipe, light.heads(), light.size()));
       done =
-          done.thenCompose(_ -> scalars.get(batch, asker, compute))
+          done.thenCompose(_ -> columns.get(chunk, asker, compute))
               .thenAcceptAsync(
                   fields -> {
                     BitSet passing = new BitSet();
                     conditions.forEach(condition -> passing.or(condition.passing(fields)));
-                    passing.stream().forEach(row -> kept.add(batch, row, row + 1));
+                    passing.stream().forEach(row -> kept.add(chunk, row, row + 1));
                   },
                   on);
     }

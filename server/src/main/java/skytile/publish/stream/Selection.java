@@ -10,10 +10,6 @@ import skytile.filter.Filter;
  * @param history false for light alerts
  */
 public record Selection(Bounds bounds, StreamPart share, Optional<Filter> filter, boolean history) {
-  public Selection {
-    share = filter.flatMap(Filter::objects).map(share::narrowedTo).orElse(share);
-  }
-
   /**
    * Which exposures a stream covers: those within all the bounds that are given. With no start, it
    * begins after the last published exposure.

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ final class SharedCache<K, V> {
   private final ToLongFunction<V> weigh;
   private final Consumer<V> free;
   private final Supplier<Contents> contents;
-  private Supplier<Predicate<K>> inUse = () -> _ -> false;
+  private @Nullable SharedCache<K, V> other;
   private boolean isClosed;
 
   private final class Contents {
@@ -55,10 +54,12 @@ final class SharedCache<K, V> {
     contents = () -> kept;
   }
 
-  /** Makes the values that are in use, by a test that is asked for at each eviction, go last. */
-  SharedCache<K, V> keeping(Supplier<Predicate<K>> test) {
-    inUse = test;
-    return this;
+  /**
+   * Looks for what it lacks in another cache, to which it adds nothing. Called before its first
+   * use.
+   */
+  void alsoRead(SharedCache<K, V> cache) {
+    other = cache;
   }
 
   /** A hold on a value. Each that is given out is released once. */
@@ -114,13 +115,7 @@ final class SharedCache<K, V> {
     }
   }
 
-  Lease lease(K key, Supplier<CompletableFuture<V>> load) {
-    return lease(key, STAYS, _ -> load.get());
-  }
-
-  /**
-   * The same, for a load that may be dropped. Its requester has left once all who share it have.
-   */
+  /** The load may be dropped: its requester has left once all who share it have. */
   Lease lease(K key, Requester requester, Function<Requester, CompletableFuture<V>> load) {
     Lease entry;
     synchronized (this) {
@@ -156,6 +151,9 @@ final class SharedCache<K, V> {
 
   synchronized Optional<Lease> leaseIfPresent(K key, Requester requester) {
     Lease entry = contents.get().entries.get(key);
+    if (entry == null && other != null) {
+      return other.leaseIfPresent(key, requester);
+    }
     if (entry != null) {
       entry.holders++;
       if (entry.loaded == null) {
@@ -165,15 +163,9 @@ final class SharedCache<K, V> {
     return Optional.ofNullable(entry);
   }
 
-  Optional<CompletableFuture<V>> getIfPresent(K key, Requester requester) {
-    Optional<Lease> lease = leaseIfPresent(key, requester);
-    lease.ifPresent(Lease::release);
-    return lease.map(Lease::value);
-  }
-
   /** Whether the value is cached or on its way. */
   synchronized boolean has(K key) {
-    return contents.get().entries.containsKey(key);
+    return contents.get().entries.containsKey(key) || (other != null && other.has(key));
   }
 
   /** For values that need no freeing, or to load one ahead of its use. */
@@ -196,21 +188,10 @@ final class SharedCache<K, V> {
 
   private void evict() {
     Contents held = contents.get();
-    if (isOverweight(held)) {
-      evictBut(held, inUse.get());
-      evictBut(held, _ -> false);
-    }
-  }
-
-  private boolean isOverweight(Contents held) {
-    return isClosed || held.weight > maxWeight.getAsLong();
-  }
-
-  private void evictBut(Contents held, Predicate<K> kept) {
     for (Iterator<Lease> oldest = held.entries.values().iterator();
-        isOverweight(held) && oldest.hasNext(); ) {
+        (isClosed || held.weight > maxWeight.getAsLong()) && oldest.hasNext(); ) {
       Lease entry = oldest.next();
-      if (entry.holders == 0 && entry.loaded != null && !kept.test(entry.key)) {
+      if (entry.holders == 0 && entry.loaded != null) {
         oldest.remove();
         held.weight -= weigh.applyAsLong(entry.loaded);
         free.accept(entry.loaded);

@@ -11,12 +11,21 @@ import skytile.exposure.ExposureRecord;
  */
 record Span(List<Long> exposureIds, long first, long last, int recipe, long detections) {
   static Span of(List<ExposureRecord> exposures) {
-    return of(exposures, exposures.getFirst().id());
+    return new Span(
+        exposures.stream().map(ExposureRecord::id).toList(),
+        exposures.getFirst().id(),
+        exposures.getLast().id(),
+        exposures.getLast().recipe(),
+        detections(exposures));
   }
 
-  /** Of exposures that hold nothing for the subscriber, who is only told that they are complete. */
+  /**
+   * Of exposures that hold nothing for the subscriber, who is only told that the last is complete.
+   */
   static Span passingOver(List<ExposureRecord> exposures) {
-    return of(exposures, exposures.getLast().id() + 1);
+    ExposureRecord last = exposures.getLast();
+    return new Span(
+        List.of(last.id()), last.id() + 1, last.id(), last.recipe(), detections(exposures));
   }
 
   /** Sends nothing, and only waits for an exposure to be published. */
@@ -24,13 +33,8 @@ record Span(List<Long> exposureIds, long first, long last, int recipe, long dete
     return new Span(List.of(), exposureId + 1, exposureId, recipe, 0);
   }
 
-  private static Span of(List<ExposureRecord> exposures, long first) {
-    return new Span(
-        exposures.stream().map(ExposureRecord::id).toList(),
-        first,
-        exposures.getLast().id(),
-        exposures.getLast().recipe(),
-        exposures.stream().mapToLong(ExposureRecord::detections).sum());
+  private static long detections(List<ExposureRecord> exposures) {
+    return exposures.stream().mapToLong(ExposureRecord::detections).sum();
   }
 
   boolean isBlank() {

@@ -10,7 +10,7 @@ import skytile.sky.Healpix;
 import skytile.sky.Vector;
 
 /**
- * A span's alerts in the stream's order, cut into batches. Where the cuts fall depends on the
+ * A span's alerts in the stream's order, cut into chunks. Where the cuts fall depends on the
  * replicas that answered, but an alert's <em>position</em>, its number in the span, does not.
  */
 final class SpanPlan {
@@ -21,22 +21,23 @@ final class SpanPlan {
 
   private static final double CELL_REACH_ARCSEC = 60;
 
-  private final List<AlertKeys> batches;
+  private final List<AlertKeys> chunks;
   private final int[] starts;
   private final AtomicReferenceArray<Cone> fields;
 
-  private SpanPlan(List<AlertKeys> batches) {
-    this.batches = batches;
-    fields = new AtomicReferenceArray<>(batches.size());
-    starts = new int[batches.size() + 1];
-    for (int i = 0; i < batches.size(); i++) {
-      starts[i + 1] = starts[i] + batches.get(i).size();
+  private SpanPlan(List<AlertKeys> chunks) {
+    this.chunks = chunks;
+    fields = new AtomicReferenceArray<>(chunks.size());
+    starts = new int[chunks.size() + 1];
+    for (int i = 0; i < chunks.size(); i++) {
+      starts[i + 1] = starts[i] + chunks.get(i).size();
     }
   }
 
   /** Merges lists that are each in order. Tiles are ranges of ids, so whole runs move at once. */
-  static SpanPlan merge(List<AlertKeys> lists, int windowBytes) {
-    BatchCutter cutter = new BatchCutter(windowBytes, false);
+  static SpanPlan merge(List<AlertKeys> lists, int chunkBytes) {
+    AlertKeys.Builder merged =
+        new AlertKeys.Builder(lists.stream().mapToInt(AlertKeys::size).sum());
     PriorityQueue<Head> heads = new PriorityQueue<>();
     lists.stream().filter(rows -> rows.size() > 0).forEach(rows -> heads.add(new Head(rows, 0)));
     while (!heads.isEmpty()) {
@@ -46,25 +47,21 @@ final class SpanPlan {
       while (end < head.rows.size() && (rival == null || rival.isAfter(head.rows, end))) {
         end++;
       }
-      cutter.add(head.rows, head.row, end);
+      merged.add(head.rows, head.row, end);
       if (end < head.rows.size()) {
         heads.add(new Head(head.rows, end));
       }
     }
-    return new SpanPlan(cutter.take());
+    return new SpanPlan(merged.take().cut(chunkBytes));
   }
 
   int size() {
-    return starts[batches.size()];
+    return starts[chunks.size()];
   }
 
-  int batchCount() {
-    return batches.size();
-  }
-
-  /** A cone that holds a batch's detections. */
+  /** A cone that holds a chunk's detections. */
   Cone field(int index) {
-    return fields.updateAndGet(index, known -> known != null ? known : fieldOf(rows(index)));
+    return fields.updateAndGet(index, known -> known != null ? known : fieldOf(keys(index)));
   }
 
   private static Cone fieldOf(AlertKeys rows) {
@@ -83,15 +80,15 @@ final class SpanPlan {
     return new Cone(centre, radiusArcsec + CELL_REACH_ARCSEC + Filter.ANCHOR_REACH_ARCSEC);
   }
 
-  AlertKeys rows(int index) {
-    return batches.get(index);
+  AlertKeys keys(int index) {
+    return chunks.get(index);
   }
 
   int startOf(int index) {
     return starts[index];
   }
 
-  /** The index of the batch that holds a position. */
+  /** The index of the chunk that holds a position. */
   int indexOf(int position) {
     int found = Arrays.binarySearch(starts, position);
     return found >= 0 ? found : -found - 2;
@@ -99,8 +96,8 @@ final class SpanPlan {
 
   /** The position of the first alert that comes after this one. */
   int positionAfter(long objectId, long alertId) {
-    for (int index = 0; index < batches.size(); index++) {
-      AlertKeys rows = batches.get(index);
+    for (int index = 0; index < chunks.size(); index++) {
+      AlertKeys rows = chunks.get(index);
       for (int row = 0; row < rows.size(); row++) {
         if (rows.compare(row, objectId, alertId) > 0) {
           return starts[index] + row;
@@ -111,7 +108,7 @@ final class SpanPlan {
   }
 
   long heapBytes() {
-    return 1024 + (long) size() * ROW_BYTES + batches.size() * 256L;
+    return 1024 + (long) size() * ROW_BYTES + chunks.size() * 256L;
   }
 
   private record Head(AlertKeys rows, int row) implements Comparable<Head> {

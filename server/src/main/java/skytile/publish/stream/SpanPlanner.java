@@ -20,7 +20,7 @@ final class SpanPlanner {
 
   private final StreamRange start;
   private final Optional<Filter> filter;
-  private final boolean isNarrow;
+  private final boolean hasPatch;
   private final Deque<Span> spans = new ArrayDeque<>();
   private final List<ExposureRecord> small = new ArrayList<>();
   private final List<ExposureRecord> elsewhere = new ArrayList<>();
@@ -29,15 +29,10 @@ final class SpanPlanner {
   private boolean atEndTime;
   private boolean closed;
 
-  SpanPlanner(StreamRange start, Optional<Filter> filter) {
+  SpanPlanner(StreamRange start, Optional<Filter> filter, boolean hasPatch) {
     this.start = start;
     this.filter = filter;
-    isNarrow =
-        filter
-            .flatMap(Filter::objects)
-            .map(StreamPart.WHOLE::narrowedTo)
-            .filter(StreamPart::isNarrow)
-            .isPresent();
+    this.hasPatch = hasPatch;
     nextId = Math.min(start.from(), start.until());
     closed = start.from() > start.until() && start.until() <= start.lastPublished();
   }
@@ -100,9 +95,9 @@ final class SpanPlanner {
   }
 
   private void send(ExposureRecord exposure) {
-    // Whatever its size, an exposure has few alerts for a stream of a few objects.
+    // Whatever its size, an exposure has few alerts for a stream of a small patch.
     int detections =
-        Math.min(exposure.detections(), isNarrow ? SMALL_DETECTIONS : Integer.MAX_VALUE);
+        Math.min(exposure.detections(), hasPatch ? SMALL_DETECTIONS : Integer.MAX_VALUE);
     boolean isLarge = detections > SMALL_DETECTIONS;
     if (isLarge || (!small.isEmpty() && small.getFirst().recipe() != exposure.recipe())) {
       cut();

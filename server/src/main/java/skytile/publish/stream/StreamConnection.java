@@ -1,18 +1,11 @@
 package skytile.publish.stream;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
-/** The connection that a stream's bytes go to. */
+/** The connection that a stream's bytes go to. Any thread may use it. */
 public interface StreamConnection {
-  /** The connection's own thread. */
-  Executor executor();
-
-  ByteBufAllocator allocator();
-
   /** Sends and releases the buffers. The future ends once they are gone, sent or not. */
   CompletableFuture<?> write(List<ByteBuf> buffers);
 

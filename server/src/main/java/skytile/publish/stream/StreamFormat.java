@@ -5,6 +5,8 @@ import java.util.Optional;
 
 /** How a stream's alerts become bytes, a block at a time. Safe on any thread. */
 public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLines {
+  record Frame(byte[] opening, byte[] closing) {}
+
   String mediaType();
 
   /** Whether it says how far the stream has got. */
@@ -12,10 +14,15 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
 
   byte[] header(int recipe);
 
-  /** Whether each alert in a block follows a zero byte, which picks its branch of a union. */
-  boolean tagsAlerts();
+  /** How the alerts of a block are gathered. */
+  Subscriber.Form form();
 
-  /** A block ends with the alert that brings its Avro bytes to this. */
+  /** What comes before and after a block's alerts, if those are sent just as they were gathered. */
+  default Optional<Frame> frame(int count, int length) {
+    return Optional.empty();
+  }
+
+  /** A block ends with the alert that brings its gathered bytes to this. */
   default int blockBytes() {
     return 128 << 10;
   }
@@ -26,15 +33,11 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
   /** The same for one alert that is too long to hold. It is not compressed. */
   List<LongAlert.Section> sections(LongAlert alert);
 
-  /** How to make this stream's blocks from shared pieces, in place of {@link #block}; if it can. */
-  default Optional<PiecewiseFormat> piecewise(Selection selection) {
-    return Optional.empty();
-  }
-
   /** About how many times its alerts' length a block takes. */
   int growth();
 
-  byte[] progress(ProgressMark mark);
+  /** It may go unpadded if a later mark is queued behind it. */
+  byte[] progress(ProgressMark mark, boolean isPadded);
 
   /** What follows the last block of a stream that is complete. */
   default byte[] trailer() {

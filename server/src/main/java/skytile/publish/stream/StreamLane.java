@@ -3,329 +3,386 @@ package skytile.publish.stream;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.cluster.Requester;
+import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.world.Futures;
+import skytile.world.SharedPool;
+import skytile.world.World;
 
 /**
- * The caches, queues and threads that one class of subscribers shares. Live subscribers have one
- * lane and those who are behind have another. The second reads the first's caches, and can take
- * nothing from it.
+ * Makes and keeps what one class of subscribers shares: spans' plans, and chunks' columns and
+ * alerts. Live subscribers have one lane and those who are behind have another. The second reads
+ * the first's caches, and can take nothing from it. Any thread may use it.
  */
 final class StreamLane {
-  private record PlanKey(long first, long last, StreamPart share, Pushdown pushdown) {}
+  /** Names a block of an unfiltered stream, whose alerts follow from its first and their count. */
+  record BlockKey(
+      StreamFormat format, StreamPart share, boolean history, long firstAlertId, int count) {}
 
-  private record SpanKey(long first, long last) {}
+  private record PlanKey(long first, long last, ListScope scope) {}
+
+  private record Product(Chunk chunk, boolean isJson) {}
 
   /** An alert's scalar fields, and what filters usually derive from them. */
-  private static final long SCALAR_ROW_BYTES = 240;
+  private static final long COLUMNS_ROW_BYTES = 240;
 
-  /**
-   * Scalar fields take a reading of every history, so whole alerts cost little more on a node that
-   * holds every tile, and pay once this share is wanted. Fewer tiles raise the share, up to all.
-   */
-  private static final double WHOLE_FROM = 0.5;
+  /** From this share on, all of a chunk or a span is made, and shared. */
+  private static final double MOST = 0.8;
+
+  /** A scattered alert takes so many times as long to read from a tile as one of a whole chunk. */
+  private static final double SCATTERED_COST = 4;
 
   /** Priority orders only the work that came within one such period, so that nobody starves. */
   private static final long AGEING_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final int EXPOSURE_BITS = 21;
+  private static final int INDEX_BITS = 15;
 
   /** More spans than live streams are spread over. */
   private static final int PUSHDOWNS_KEPT = 128;
 
   private final TileOwners owners;
   private final StreamSlots slots;
-  private final Executor executor;
-  private final StreamLimits.Budget budget;
-  private final int windowBytes;
+  private final PagePool pool;
+  private final boolean isLive;
+  private final int chunkBytes;
+  private final int maxFetches;
   private final LongSupplier period;
-  private final LongSupplier windowCacheBytes;
-  private final @Nullable StreamLane faster;
+  private final LongSupplier alertCacheBytes;
+  private final SharedPool senders;
+
+  /** For the short steps that start and end jobs, which must not queue behind rendering. */
+  private final Executor finisher;
+
   private final SharedCache<PlanKey, SpanPlan> plans;
-  private final SharedCache<SpanKey, Pushdown> pushdowns =
-      new SharedCache<>(() -> PUSHDOWNS_KEPT, _ -> 1);
-  private final SharedCache<AlertKeys, AlertColumns> scalars;
-  private final SharedCache<AlertBatch, Window> windows;
-
-  /** Light alerts and single subscribers' alerts, whose odd sizes would fragment the pool. */
-  private final SharedCache<AlertBatch, Window> smallWindows;
-
-  private final Renderer renderer;
+  private final SharedCache<AlertKeys, AlertColumns> columns;
+  private final SharedCache<Product, ChunkBytes> alerts;
+  private final SharedCache<BlockKey, byte[]> blocks;
+  private final LongHistories longHistories;
   private final Limiter listings;
   private final Limiter fetches;
+  private final Limiter renders;
   private final Counter fetchedBytes;
+  private final Counter jsonBytes;
+
+  /** By the span's first exposure. */
+  private final NavigableMap<Long, ListScope> pushdowns = new TreeMap<>();
+
+  /** For each chunk, the sum of the shares of it that are waiting to be built by themselves. */
+  private final Map<Product, Double> waiting = new HashMap<>();
 
   /**
    * Makes a lane.
    *
-   * @param faster the live lane; null for the live lane itself
+   * @param live the live lane; null for the live lane itself
    */
   StreamLane(
+      World world,
       TileOwners owners,
       StreamSlots slots,
-      Executor executor,
-      StreamLimits.Budget budget,
-      int windowBytes,
-      LongSupplier clock,
-      @Nullable StreamLane faster) {
+      PagePool pool,
+      StreamLimits limits,
+      @Nullable StreamLane live) {
     this.owners = owners;
     this.slots = slots;
-    this.executor = executor;
-    this.budget = budget;
-    this.windowBytes = windowBytes;
-    this.faster = faster;
-    period = () -> Math.floorDiv(clock.getAsLong(), AGEING_NANOS);
-    plans =
-        new SharedCache<PlanKey, SpanPlan>(budget::heapCacheBytes, SpanPlan::heapBytes)
-            .keeping(() -> inUse(PlanKey::first));
-    scalars =
-        new SharedCache<AlertKeys, AlertColumns>(budget::scalarCacheBytes, StreamLane::weightOf)
-            .keeping(() -> inUse(rows -> rows.exposureId(0)));
-    windowCacheBytes = faster == null ? owners.memory()::cacheBytes : budget::windowCacheBytes;
-    windows = new SharedCache<>(windowCacheBytes, Window::weight, Window::free);
-    smallWindows = new SharedCache<>(() -> budget.heapCacheBytes() / 2, Window::weight);
-    renderer = new Renderer(executor, budget, windowBytes, period);
+    this.pool = pool;
+    isLive = live == null;
+    StreamLimits.Budget budget = isLive ? limits.live() : limits.replay();
+    chunkBytes = limits.chunkBytes();
+    maxFetches = budget.fetches();
+    period = () -> Math.floorDiv(world.loop().nanoTime(), AGEING_NANOS);
+    senders = world.senders();
+    finisher = senders.shareOf(this);
+    alertCacheBytes = isLive ? pool::cacheBytes : budget::alertCacheBytes;
+    plans = new SharedCache<>(budget::planCacheBytes, SpanPlan::heapBytes);
+    columns = new SharedCache<>(budget::columnCacheBytes, StreamLane::weightOf);
+    alerts = new SharedCache<>(alertCacheBytes, ChunkBytes::weight, ChunkBytes::free);
+    blocks = new SharedCache<>(budget::blockCacheBytes, block -> 256L + block.length);
+    if (live != null) {
+      plans.alsoRead(live.plans);
+      columns.alsoRead(live.columns);
+      alerts.alsoRead(live.alerts);
+    }
+    longHistories = new LongHistories(owners, isLive, senders, Math.max(2, budget.renders() / 2));
     listings = new Limiter("listings", Math.max(1, budget.fetches() / 4));
     fetches = new Limiter("fetches", budget.fetches());
-    fetchedBytes =
-        Counter.builder("skytile.stream.fetched.bytes")
-            .description("Bytes of alerts that were built for this node's streams")
-            .tag("lane", isLive() ? "live" : "replay")
-            .register(Metrics.globalRegistry);
+    renders = new Limiter("renderings", budget.renders());
+    fetchedBytes = counter("fetched", "Bytes of alerts that were built for this node's streams");
+    jsonBytes = counter("json", "Bytes of JSON lines that were rendered for this node's streams");
   }
 
-  static long weightOf(AlertColumns scalars) {
-    return 2048L + SCALAR_ROW_BYTES * scalars.size();
+  private Counter counter(String name, String description) {
+    return Counter.builder("skytile.stream." + name + ".bytes")
+        .description(description)
+        .tag("lane", isLive ? "live" : "replay")
+        .register(Metrics.globalRegistry);
   }
 
-  int windowBytes() {
-    return windowBytes;
+  static long weightOf(AlertColumns some) {
+    return 2048L + COLUMNS_ROW_BYTES * some.size();
   }
 
-  /** How many batches one subscriber may ask for ahead of itself. */
-  int maxReadAhead() {
-    return budget.fetches();
+  LongHistories longHistories() {
+    return longHistories;
   }
 
-  /** Whether a batch of a plan may be built at once. With a pile-up's histories it may not. */
-  boolean fitsAWindow(AlertBatch batch) {
-    return !batch.history() || batch.rows().size() == 1 || batch.rows().cost() <= 2L * windowBytes;
+  /** How many chunks one subscriber may ask for ahead of itself. */
+  int maxDepth(OpenStream stream) {
+    long bytes = (long) chunkBytes * (isJson(stream) ? 1 + JsonLines.GROWTH : 1);
+    return Math.clamp(alertCacheBytes.getAsLong() / bytes / 2, 1, maxFetches);
+  }
+
+  /** What is listed of a span for a stream. */
+  ListScope scope(OpenStream stream, Span span) {
+    ListScope own = stream.ownScope();
+    if (span.isBlank()) {
+      return ListScope.ALL;
+    }
+    if (!own.equals(ListScope.ALL)) {
+      return stream.hasPatch() || slots.demand(isLive) < MOST ? own : ListScope.ALL;
+    }
+    return ListScope.conditionOf(stream.selection())
+        .filter(_ -> isLive)
+        .flatMap(it -> Optional.of(pushdown(span)).filter(all -> all.conditions().contains(it)))
+        .orElse(ListScope.ALL);
   }
 
   /**
    * The first filtered stream to reach a span settles this node's one pushdown for it, so streams
-   * that come and go cannot multiply the tile owners' work. A stream that it lacks gets none.
+   * that come and go cannot multiply the tile owners' work. It pays on a node that lacks some
+   * tiles, unless whole chunks are built there anyway.
    */
-  CompletableFuture<Pushdown> pushdown(OpenStream stream, Span span) {
-    Optional<String> condition =
-        Pushdown.conditionOf(stream.selection()).filter(_ -> isLive() && !span.isBlank());
-    if (condition.isEmpty()) {
-      return CompletableFuture.completedFuture(Pushdown.NONE);
+  private ListScope pushdown(Span span) {
+    synchronized (pushdowns) {
+      if (!pushdowns.containsKey(span.first())) {
+        List<String> conditions = slots.liveConditions();
+        boolean pays =
+            owners.localShare() < 1
+                && conditions.size() <= ListScope.MAX_CONDITIONS
+                && !paysWhole(slots.demand(true), false);
+        pushdowns.put(
+            span.first(),
+            pays ? new ListScope(StreamPart.WHOLE, List.of(), conditions) : ListScope.ALL);
+      }
+      if (pushdowns.size() > PUSHDOWNS_KEPT) {
+        pushdowns.pollFirstEntry();
+      }
+      return pushdowns.getOrDefault(span.first(), ListScope.ALL);
     }
-    return pushdowns
-        .get(
-            new SpanKey(span.first(), span.last()),
-            () -> CompletableFuture.completedFuture(newPushdown()))
-        .thenApply(all -> all.conditions().contains(condition.get()) ? all : Pushdown.NONE);
   }
 
-  /** It pays on a node that lacks some tiles, unless whole windows are built there anyway. */
-  private Pushdown newPushdown() {
-    List<String> conditions = slots.liveConditions();
-    return owners.localShare() < 1
-            && conditions.size() <= Pushdown.MAX_CONDITIONS
-            && !isWorthWhole(slots.liveDemand())
-        ? new Pushdown(conditions)
-        : Pushdown.NONE;
-  }
-
-  CompletableFuture<SpanPlan> plan(OpenStream stream, Span span, Pushdown pushdown) {
-    StreamPart share = stream.selection().share();
-    PlanKey key = new PlanKey(span.first(), span.last(), share, pushdown);
+  CompletableFuture<SpanPlan> plan(OpenStream stream, Span span, ListScope scope) {
     Supplier<CompletableFuture<SpanPlan>> list =
         () ->
             owners
-                .list(span, share, pushdown, isLive())
-                .thenApplyAsync(lists -> SpanPlan.merge(lists, windowBytes), executor);
-    LongSupplier rank = rank(stream, true);
-    return Optional.ofNullable(faster)
-        .flatMap(live -> live.plans.getIfPresent(key, stream::isClosed))
-        .orElseGet(
-            () -> plans.get(key, stream::isClosed, all -> inTurn(listings, 1, rank, all, list)));
+                .list(span, scope, isLive)
+                .thenApplyAsync(lists -> SpanPlan.merge(lists, chunkBytes), finisher);
+    return plans.get(
+        new PlanKey(span.first(), span.last(), scope),
+        stream::isClosed,
+        all -> inTurn(listings, rank(stream, span.first(), 0), all, list));
   }
 
-  /** The scalar fields of the batch with this index in a span's plan. */
-  CompletableFuture<AlertColumns> scalars(
-      OpenStream stream, Span span, Pushdown pushdown, AlertKeys rows, int index) {
-    return Optional.ofNullable(faster)
-        .flatMap(live -> live.scalars.getIfPresent(rows, stream::isClosed))
-        .orElseGet(
-            () ->
-                scalars.get(
-                    rows,
-                    stream::isClosed,
-                    all -> {
-                      AlertBatch whole = new AlertBatch(rows, span.recipe(), true);
-                      // Somebody wants each alert that a pushdown has left.
-                      boolean isWanted =
-                          pushdown.narrows()
-                              ? stream.selection().history()
-                              : paysToBuild(stream, span, index);
-                      boolean history = hasWindow(whole) || (isWanted && fitsAWindow(whole));
-                      AlertBatch batch = new AlertBatch(rows, span.recipe(), history);
-                      var window = lease(batch, true, rank(stream, true), all);
-                      CompletableFuture<AlertColumns> decoded =
-                          window.value().thenApply(Window::decodeScalars);
-                      Futures.whenDone(decoded, window::release);
-                      return decoded;
-                    }));
+  void askForPlan(OpenStream stream, Span span) {
+    var _ = plan(stream, span, scope(stream, span));
   }
 
   /**
-   * A batch's window, which is built if it is not cached.
-   *
-   * @param isOfPlan whether the batch is a plan's, so that others may want its scalar fields
-   * @param isSmall whether it is for a stream that takes few alerts
+   * A chunk's scalar fields. They take a reading of every history, so they come from whole alerts
+   * if the lane's subscribers took enough of their last exposures, and otherwise from light ones.
    */
-  SharedCache<AlertBatch, Window>.Lease window(
-      OpenStream stream, AlertBatch batch, boolean isOfPlan, boolean isSmall) {
-    return lease(batch, isOfPlan, rank(stream, isSmall), stream::isClosed);
+  CompletableFuture<AlertColumns> columns(OpenStream stream, Pick pick, ListScope scope) {
+    Chunk whole = new Chunk(pick.rows().chunk.keys(), pick.span().recipe(), true);
+    return columns.get(
+        whole.keys(),
+        stream::isClosed,
+        all -> {
+          boolean history = alerts.has(new Product(whole, false)) || wantsWhole(stream, scope);
+          Chunk source = new Chunk(whole.keys(), whole.recipe(), history);
+          return read(
+              whole(new Product(source, false), rank(stream, pick), all),
+              ChunkBytes::decodeColumns);
+        });
+  }
+
+  private boolean wantsWhole(OpenStream stream, ListScope scope) {
+    if (scope.equals(ListScope.ALL)) {
+      return paysWhole(slots.demand(isLive), false);
+    }
+    // Somebody wants each alert that a pushdown has left.
+    return stream.selection().history()
+        && (!scope.conditions().isEmpty()
+            || paysWhole(stream.taken() * scope.part().count(), false));
   }
 
   /**
-   * Whether a plan's batch has a window for those who want only some of it. One is asked for now if
-   * that pays: its scalar fields may have come from light alerts, for a subscriber far ahead.
+   * The alerts of a pick, in the stream's form. They are the whole chunk if that is there, or if
+   * the pick is much of it. Otherwise the pick is narrowed, and only its own are built.
    */
-  boolean sharesWindow(OpenStream stream, Span span, AlertBatch batch, int index) {
-    if (hasWindow(batch)) {
-      return true;
+  SharedCache<?, ChunkBytes>.Lease alerts(OpenStream stream, Pick pick) {
+    return alerts(
+        pick.rows(), isJson(stream), stream.stripes(), rank(stream, pick), stream::isClosed);
+  }
+
+  private SharedCache<?, ChunkBytes>.Lease alerts(
+      Rows rows, boolean isJson, int stripes, long rank, Requester who) {
+    if (rows.origin == null) {
+      Product product = new Product(rows.chunk, isJson);
+      var present = alerts.leaseIfPresent(product, who);
+      if (present.isPresent()) {
+        return present.get();
+      }
+      if (paysWhole(rows.share() * stripes, isJson)) {
+        return whole(product, rank, who);
+      }
     }
-    boolean pays = batch.history() && fitsAWindow(batch) && paysToBuild(stream, span, index);
-    if (pays) {
-      window(stream, batch, true, true).release();
+    Rows origin = rows.narrow();
+    Product own = new Product(rows.chunk, isJson);
+    return alerts.lease(own, who, all -> buildSome(origin, own, rank, all));
+  }
+
+  private SharedCache<?, ChunkBytes>.Lease whole(Product product, long rank, Requester who) {
+    Rows all = new Rows(product.chunk(), product.chunk().keys().all());
+    return alerts.lease(
+        product,
+        who,
+        askers -> inTurn(turns(product), rank, askers, () -> build(all, product, rank, askers)));
+  }
+
+  /**
+   * Builds some rows of a chunk. If by their turn enough others are waiting for rows of it, the
+   * whole chunk is built once instead. So a crowd shares its work just when it is more than the
+   * node can do at once, and a lone reader costs its own bytes.
+   */
+  private CompletableFuture<ChunkBytes> buildSome(
+      Rows some, Product own, long rank, Requester who) {
+    Product whole = new Product(some.chunk, own.isJson());
+    double share = some.share();
+    addWaiting(whole, share);
+    Supplier<CompletableFuture<Optional<ChunkBytes>>> turn =
+        () -> {
+          double wanted = addWaiting(whole, -share) + share;
+          if (who.hasLeft() || !(alerts.has(whole) || paysWhole(wanted, own.isJson()))) {
+            return unlessLeft(who, () -> build(some, own, rank, who)).thenApply(Optional::of);
+          }
+          // The whole chunk needs a turn too, so this one ends without waiting for it.
+          whole(whole, rank, who).release();
+          return CompletableFuture.completedFuture(Optional.empty());
+        };
+    Supplier<CompletableFuture<ChunkBytes>> copy =
+        () -> read(whole(whole, rank, who), it -> it.select(some.wanted, own.chunk(), false, pool));
+    return turns(own)
+        .run(1, rank, finisher, turn)
+        .thenCompose(built -> built.map(CompletableFuture::completedFuture).orElseGet(copy));
+  }
+
+  private double addWaiting(Product chunk, double share) {
+    synchronized (waiting) {
+      Double sum = waiting.merge(chunk, share, (a, b) -> a + b < 1e-9 ? null : a + b);
+      return sum == null ? 0 : sum;
     }
-    return pays;
   }
 
-  private boolean hasWindow(AlertBatch batch) {
-    return cacheOf(batch, true).has(batch) || (faster != null && faster.hasWindow(batch));
+  /** Avro comes from the tile owners, and JSON from Avro. */
+  private CompletableFuture<ChunkBytes> build(
+      Rows rows, Product product, long rank, Requester who) {
+    if (product.isJson()) {
+      Rows source = new Rows(rows.chunk, rows.wanted);
+      var avro = alerts(source, false, 1, rank, who);
+      return read(avro, it -> it.select(source.wanted, product.chunk(), true, pool), senders)
+          .thenApply(json -> counted(json, jsonBytes));
+    }
+    return owners
+        .fetch(product.chunk(), slots.wantsTags(isLive), pool, isLive, finisher)
+        .thenApply(built -> counted(built, fetchedBytes));
   }
 
-  Optional<SharedCache<AlertBatch, Window>.Lease> cachedWindow(
-      AlertBatch batch, boolean isOfPlan, Requester who) {
-    return cacheOf(batch, isOfPlan)
-        .leaseIfPresent(batch, who)
-        .or(() -> faster == null ? Optional.empty() : faster.cachedWindow(batch, isOfPlan, who));
+  private static ChunkBytes counted(ChunkBytes made, Counter bytes) {
+    bytes.increment(made.length(0, made.size()));
+    return made;
   }
 
-  Renderer renderer() {
-    return renderer;
+  /** Compresses a block or turns it into another format, once for all who give the same key. */
+  CompletableFuture<byte[]> render(
+      OpenStream stream, Optional<BlockKey> key, Supplier<byte[]> work) {
+    long rank = rank(stream, stream.completeThrough() + 1, stream.chunkIndex());
+    Function<Holder, CompletableFuture<byte[]>> inTurn =
+        client ->
+            renders.run(
+                client, 1, rank, senders, () -> CompletableFuture.completedFuture(work.get()));
+    return key.map(shared -> blocks.get(shared, () -> inTurn.apply(Holder.NODE)))
+        .orElseGet(() -> inTurn.apply(Holder.pinned(stream.origin())));
   }
 
   void close() {
-    windows.close();
+    alerts.close();
   }
 
-  private static boolean isPooled(AlertBatch batch, boolean isOfPlan) {
-    return isOfPlan && batch.history();
+  /** Whether making all of a chunk is cheaper than making this share of it piecemeal. */
+  private boolean paysWhole(double share, boolean isJson) {
+    return share >= MOST
+        || (!isJson
+            && share * SCATTERED_COST >= 1
+            && share * (1 + (SCATTERED_COST - 1) * owners.localShare()) >= 1);
   }
 
-  private SharedCache<AlertBatch, Window> cacheOf(AlertBatch batch, boolean isOfPlan) {
-    return isPooled(batch, isOfPlan) ? windows : smallWindows;
+  private static boolean isJson(OpenStream stream) {
+    return stream.form() == Subscriber.Form.JSON;
   }
 
-  private boolean isLive() {
-    return faster == null;
+  private Limiter turns(Product product) {
+    return product.isJson() ? renders : fetches;
   }
 
-  /**
-   * Whether enough subscribers will come to the batch before its window has left the cache. An
-   * eighth of that is left for the windows that they are reading meanwhile.
-   */
-  private boolean paysToBuild(OpenStream stream, Span span, int index) {
-    long reach = windowCacheBytes.getAsLong() / windowBytes * 7 / 8;
-    double wanted = slots.demand(isLive(), stream.selection().share(), span.first(), index, reach);
-    return isWorthWhole(wanted);
-  }
-
-  private boolean isWorthWhole(double wanted) {
-    return wanted >= 1 || wanted * owners.localShare() >= WHOLE_FROM;
-  }
-
-  /** Live subscribers all come to the newest exposures, so there the oldest simply go first. */
-  private <K> Predicate<K> inUse(ToLongFunction<K> exposureOf) {
-    Set<Long> exposures = isLive() ? Set.of() : slots.exposuresBeingFiltered();
-    return key -> exposures.contains(exposureOf.applyAsLong(key));
+  private long rank(OpenStream stream, Pick pick) {
+    return rank(stream, pick.span().first(), pick.index());
   }
 
   /**
-   * Among live streams the small go first. Among the others the one that is furthest back does, so
-   * that it catches up with those ahead, and shares their windows from there on. Replays go last.
+   * What is furthest back goes first, so that its stream catches up with those ahead and shares
+   * their work from there on. Live exposures count alike, and replays go last.
    */
-  private LongSupplier rank(OpenStream stream, boolean isSmall) {
-    return () ->
-        (period.getAsLong() << Integer.SIZE)
-            + (isLive()
-                ? (isSmall ? 0 : 1)
-                : stream.isReplay() ? Integer.MAX_VALUE : stream.followers());
+  private long rank(OpenStream stream, long exposureId, int index) {
+    long last = (1 << EXPOSURE_BITS) - 1;
+    long exposure = isLive ? 0 : stream.isReplay() ? last : exposureId % last;
+    return (period.getAsLong() << EXPOSURE_BITS | exposure) << INDEX_BITS
+        | Math.min(index, (1 << INDEX_BITS) - 1);
   }
 
-  private SharedCache<AlertBatch, Window>.Lease lease(
-      AlertBatch batch, boolean isOfPlan, LongSupplier rank, Requester who) {
-    Supplier<CompletableFuture<Window>> fetch =
-        () ->
-            owners
-                .fetch(batch, isPooled(batch, isOfPlan), isLive(), executor)
-                .thenApply(window -> arrived(batch, window, isOfPlan));
-    return Optional.ofNullable(faster)
-        .flatMap(live -> live.cachedWindow(batch, true, who))
-        .orElseGet(
-            () ->
-                cacheOf(batch, isOfPlan)
-                    .lease(
-                        batch,
-                        who,
-                        all ->
-                            inTurn(
-                                fetches,
-                                batch.history() ? batch.rows().cost() / windowBytes : 1,
-                                rank,
-                                all,
-                                fetch)));
+  private <T> CompletableFuture<T> inTurn(
+      Limiter turns, long rank, Requester who, Supplier<CompletableFuture<T>> job) {
+    return turns.run(1, rank, finisher, () -> unlessLeft(who, job));
   }
 
   /** Drops a job that nobody wants by its turn, so the limit on streams bounds waiting work too. */
-  private <T> CompletableFuture<T> inTurn(
-      Limiter limiter,
-      long size,
-      LongSupplier rank,
-      Requester all,
-      Supplier<CompletableFuture<T>> job) {
-    return limiter.run(
-        size,
-        rank.getAsLong(),
-        executor,
-        () -> all.hasLeft() ? Futures.unavailable("its subscribers have left") : job.get());
+  private static <T> CompletableFuture<T> unlessLeft(
+      Requester who, Supplier<CompletableFuture<T>> job) {
+    return who.hasLeft() ? Futures.unavailable("its subscribers have left") : job.get();
   }
 
-  /** Filtered subscribers may come later than the window lasts, and then need only its scalars. */
-  private Window arrived(AlertBatch batch, Window window, boolean isOfPlan) {
-    fetchedBytes.increment(window.length(0, window.size()));
-    if (isOfPlan && slots.hasFilters(isLive())) {
-      var _ =
-          scalars.get(
-              batch.rows(), () -> CompletableFuture.completedFuture(window.decodeScalars()));
-    }
-    return window;
+  private <T> CompletableFuture<T> read(
+      SharedCache<?, ChunkBytes>.Lease lease, Function<ChunkBytes, T> reader) {
+    return read(lease, reader, Runnable::run);
+  }
+
+  private static <T> CompletableFuture<T> read(
+      SharedCache<?, ChunkBytes>.Lease lease, Function<ChunkBytes, T> reader, Executor on) {
+    CompletableFuture<T> result = lease.value().thenApplyAsync(reader, on);
+    Futures.whenDone(result, lease::release);
+    return result;
   }
 }

@@ -9,12 +9,12 @@ import skytile.limit.MemoryShare;
  * @param streams open at once
  * @param replays streams that began far back and have not caught up
  * @param filterBytes of heap for all watchlists and regions
- * @param windowBytes how many bytes of alerts are fetched together
+ * @param chunkBytes how many bytes of alerts are built together
  * @param live for subscribers that keep up
  * @param replay for the others
  */
 public record StreamLimits(
-    int streams, int replays, long filterBytes, int windowBytes, Budget live, Budget replay) {
+    int streams, int replays, long filterBytes, int chunkBytes, Budget live, Budget replay) {
 
   /** For a node with this {@code memory-mib}. */
   public static StreamLimits at(int memoryMib) {
@@ -25,14 +25,14 @@ public record StreamLimits(
         MemoryShare.FILTERS.bytesAt(memoryMib),
         2 << 20,
         new Budget(
-            MemoryShare.LIVE_WINDOWS.bytesAt(memoryMib),
-            MemoryShare.LIVE_SCALARS.bytesAt(memoryMib),
+            MemoryShare.LIVE_ALERTS.bytesAt(memoryMib),
+            MemoryShare.LIVE_COLUMNS.bytesAt(memoryMib),
             MemoryShare.LIVE_PLANS.bytesAt(memoryMib),
             Math.clamp(memoryMib / 64, 4, 32),
             Math.max(1, cores / 2)),
         new Budget(
-            MemoryShare.REPLAY_WINDOWS.bytesAt(memoryMib),
-            MemoryShare.REPLAY_SCALARS.bytesAt(memoryMib),
+            MemoryShare.REPLAY_ALERTS.bytesAt(memoryMib),
+            MemoryShare.REPLAY_COLUMNS.bytesAt(memoryMib),
             MemoryShare.REPLAY_PLANS.bytesAt(memoryMib),
             Math.clamp(memoryMib / 256, 2, 8),
             2));
@@ -41,17 +41,17 @@ public record StreamLimits(
   /**
    * One lane's resources. At a cache's bound the oldest entry goes; at the others, work waits.
    *
-   * @param windowCacheBytes outside the heap; the live lane's also covers what connections queue
-   * @param scalarCacheBytes on the heap, for the fields that filters run on
-   * @param heapCacheBytes for plans; and half as much for small windows
-   * @param fetches windows on their way at once
-   * @param renders blocks being compressed or turned into JSON at once
+   * @param alertCacheBytes outside the heap; the live lane's also covers what connections queue
+   * @param columnCacheBytes on the heap, for the fields that filters run on
+   * @param planCacheBytes on the heap
+   * @param fetches chunks on their way at once
+   * @param renders blocks being compressed, or chunks turned into JSON, at once
    */
   public record Budget(
-      long windowCacheBytes, long scalarCacheBytes, long heapCacheBytes, int fetches, int renders) {
-    /** For rendered blocks, and as much for rendered alerts. */
-    long renderedCacheBytes() {
-      return 2 * heapCacheBytes;
+      long alertCacheBytes, long columnCacheBytes, long planCacheBytes, int fetches, int renders) {
+    /** On the heap, for compressed and Arrow blocks. */
+    long blockCacheBytes() {
+      return 2 * planCacheBytes;
     }
   }
 }

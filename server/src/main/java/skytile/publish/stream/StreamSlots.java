@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skytile.filter.Filter;
 import skytile.limit.FairShare;
@@ -41,56 +40,28 @@ final class StreamSlots {
     return streams.used() < limits.streams() / 2 && replays.used() < limits.replays() / 2;
   }
 
-  synchronized boolean hasFilters(boolean live) {
-    return open.stream().anyMatch(slot -> slot.isFiltered && slot.cursor.isLive() == live);
+  /** How many times over a lane's streams took their last exposures, with the histories. */
+  synchronized double demand(boolean isLive) {
+    return reading(isLive).filter(slot -> slot.history).mapToDouble(slot -> slot.taken).sum();
   }
 
-  synchronized Set<Long> exposuresBeingFiltered() {
-    return open.stream()
-        .filter(slot -> slot.isFiltered)
-        .map(slot -> slot.cursor.exposureId())
-        .collect(Collectors.toSet());
+  /** Whether most of what they took was tagged, so that chunks had better be built that way. */
+  synchronized boolean wantsTags(boolean isLive) {
+    return reading(isLive).mapToDouble(slot -> slot.isTagged ? slot.taken : -slot.taken).sum() > 0;
   }
 
-  /**
-   * How many times over a batch's alerts are wanted with their histories, by the subscribers of a
-   * lane who are at most {@code reach} batches before it.
-   */
-  synchronized double demand(
-      boolean live, StreamPart share, long exposureId, int batch, long reach) {
-    double sum = 0;
-    for (Slot slot : open) {
-      StreamCursor at = slot.cursor;
-      if (slot.history
-          && slot.share.equals(share)
-          && at.isLive() == live
-          && at.isWithin(reach, exposureId, batch)
-          && slot.state() != Holder.State.STALLED) {
-        sum += slot.wanted;
-      }
-    }
-    return sum;
-  }
-
-  /** The conditions of the live streams that are reading. */
   synchronized List<String> liveConditions() {
-    return readingLive().flatMap(slot -> slot.condition.stream()).distinct().toList();
+    return reading(true).flatMap(slot -> slot.condition.stream()).distinct().toList();
   }
 
-  /** How many times over those streams want the alerts, leaving out the readers of parts. */
-  synchronized double liveDemand() {
-    return readingLive().mapToDouble(Slot::wanted).sum();
-  }
-
-  private Stream<Slot> readingLive() {
+  private Stream<Slot> reading(boolean isLive) {
     return open.stream()
-        .filter(slot -> slot.share.equals(StreamPart.WHOLE) && slot.cursor.isLive())
-        .filter(slot -> slot.state() != Holder.State.STALLED);
+        .filter(slot -> slot.isLive == isLive && slot.state() != Holder.State.STALLED);
   }
 
   /** Gives a slot, for which others may be evicted, or throws {@link Unavailable}. */
-  synchronized Slot enter(Selection selection, StreamCursor from, boolean isReplay, Holder client) {
-    Slot slot = new Slot(selection, from, client);
+  synchronized Slot enter(Selection selection, boolean isLive, boolean isReplay, Holder client) {
+    Slot slot = new Slot(selection, isLive, client);
     try {
       // The narrower limits come first: whoever is evicted under them frees a stream too.
       slot.replay = isReplay ? Optional.of(replays.take(slot, 1)) : Optional.empty();
@@ -108,24 +79,23 @@ final class StreamSlots {
   /** One stream's share of the limits. */
   final class Slot implements Holder {
     private final Holder client;
-    private final StreamPart share;
     private final boolean history;
-    private final boolean isFiltered;
     private final Optional<String> condition;
     private final List<Limiter.Permit> permits = new ArrayList<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile Optional<Limiter.Permit> replay = Optional.empty();
-    private volatile StreamCursor cursor;
-    private volatile double wanted;
+    volatile boolean isLive;
+    volatile boolean isTagged;
 
-    private Slot(Selection selection, StreamCursor from, Holder client) {
+    /** The share of all alerts that it has lately taken. It only guides what is built. */
+    volatile double taken;
+
+    private Slot(Selection selection, boolean isLive, Holder client) {
       this.client = client;
-      share = selection.share();
+      this.isLive = isLive;
       history = selection.history();
-      isFiltered = selection.filter().isPresent();
-      condition = Pushdown.conditionOf(selection);
-      wanted = isFiltered ? USUAL_FILTER_SHARE : 1;
-      cursor = from;
+      condition = ListScope.conditionOf(selection);
+      taken = (selection.filter().isPresent() ? USUAL_FILTER_SHARE : 1) / selection.share().count();
     }
 
     @Override
@@ -151,34 +121,6 @@ final class StreamSlots {
 
     boolean isReplay() {
       return replay.isPresent();
-    }
-
-    StreamCursor cursor() {
-      return cursor;
-    }
-
-    /** How many streams that are not live are further back than this one. */
-    int followers() {
-      synchronized (StreamSlots.this) {
-        int count = 0;
-        for (Slot other : open) {
-          count += !other.cursor.isLive() && other.cursor.isBefore(cursor) ? 1 : 0;
-        }
-        return count;
-      }
-    }
-
-    void moveTo(StreamCursor next) {
-      cursor = next;
-    }
-
-    /** The share of its part's alerts that the stream is thought to take. */
-    double wanted() {
-      return wanted;
-    }
-
-    void want(double fraction) {
-      wanted = fraction;
     }
 
     void queue(long bytes) {

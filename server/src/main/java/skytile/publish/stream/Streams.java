@@ -7,17 +7,22 @@ import java.util.concurrent.CompletableFuture;
 import skytile.alert.Alerts;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.ExposureRecord;
+import skytile.limit.FairPool;
 import skytile.limit.Holder;
+import skytile.limit.Limiter;
 import skytile.save.access.LedgerClient;
 import skytile.world.Scheduler;
+import skytile.world.SharedPool;
 import skytile.world.World;
 
 /**
- * A node's stream server. It asks the tile owners which alerts an exposure has, runs its
- * subscribers' filters on their scalar fields, and has those that are wanted built in windows,
- * which subscribers share where that pays. Any thread may use it.
+ * A node's stream server. The tile owners list a span of exposures, which is cut into chunks. Each
+ * subscriber is a {@link Cursor} that filters a chunk's columns and writes its bytes, both of which
+ * its {@link StreamLane} makes once for all. Any thread may use it.
  */
 public final class Streams implements AutoCloseable {
+  private static final int PAGES_A_CHUNK = 32;
+
   private final World world;
   private final LedgerClient ledger;
   private final LiveWaits waits;
@@ -25,41 +30,30 @@ public final class Streams implements AutoCloseable {
   private final StreamSlots slots;
   private final StreamLane live;
   private final StreamLane replay;
-  private final LongHistories liveHistories;
-  private final LongHistories otherHistories;
+  private final PagePool pool;
+  private final SharedPool someSenders;
 
   public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
     this.world = world;
     this.ledger = ledger;
     waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
-    owners =
-        new TileOwners(
-            replicas,
-            ledger::map,
-            new WindowMemory(limits.windowBytes(), limits.live().windowCacheBytes()),
-            waits);
+    owners = new TileOwners(replicas, ledger::map, waits);
     slots = new StreamSlots(limits);
-    int atOnce = Math.max(2, limits.live().renders() / 2);
-    liveHistories = new LongHistories(owners, true, world.delivery(), atOnce);
-    otherHistories = new LongHistories(owners, false, world.queries(), 2);
-    live =
-        new StreamLane(
-            owners,
-            slots,
-            world.delivery(),
-            limits.live(),
-            limits.windowBytes(),
-            world.loop()::nanoTime,
-            null);
-    replay =
-        new StreamLane(
-            owners,
-            slots,
-            world.queries(),
-            limits.replay(),
-            limits.windowBytes(),
-            world.loop()::nanoTime,
-            live);
+    pool = new PagePool(limits.chunkBytes() / PAGES_A_CHUNK, limits.live().alertCacheBytes());
+    Limiter turns = new Limiter("steps of slow streams", limits.live().renders());
+    someSenders =
+        new FairPool(
+            step -> {
+              var _ =
+                  turns.run(
+                      1,
+                      0,
+                      world.senders().shareOf(turns),
+                      () -> CompletableFuture.runAsync(step, Runnable::run));
+            },
+            world.loop()::nanoTime);
+    live = new StreamLane(world, owners, slots, pool, limits, null);
+    replay = new StreamLane(world, owners, slots, pool, limits, live);
   }
 
   /**
@@ -68,6 +62,8 @@ public final class Streams implements AutoCloseable {
    * behind, or past a limit.
    */
   public CompletableFuture<OpenStream> open(Selection selection, Holder client) {
+    List<Long> patch = selection.filter().map(ListScope::patchOf).orElse(List.of());
+    ListScope own = new ListScope(selection.share(), patch, List.of());
     return StreamRange.resolve(selection.bounds(), ledger, owners)
         .thenCompose(
             start ->
@@ -75,7 +71,7 @@ public final class Streams implements AutoCloseable {
                     .thenApply(
                         ahead -> {
                           ledger.requireFitToStream(start.until());
-                          return new OpenStream(this, selection, start, ahead, client);
+                          return new OpenStream(this, selection, own, start, ahead, client);
                         }));
   }
 
@@ -103,12 +99,12 @@ public final class Streams implements AutoCloseable {
   }
 
   public LongHistories longHistories(boolean isLive) {
-    return isLive ? liveHistories : otherHistories;
+    return lane(isLive).longHistories();
   }
 
   /** Takes the live cache's memory from the system now, and not while subscribers wait. Blocks. */
   public void claimMemory() {
-    memory().claim();
+    pool.claim();
   }
 
   /** How long this node has been waiting for alerts that its live subscribers want. */
@@ -125,12 +121,12 @@ public final class Streams implements AutoCloseable {
     return slots.isUnderHalfFull() ? Framing.MAX_STRIPES : 1;
   }
 
-  /** Frees the cached windows, for a process that outlives its stream server. */
+  /** Frees the cached chunks, for a process that outlives its stream server. */
   @Override
   public void close() {
     live.close();
     replay.close();
-    memory().close();
+    pool.close();
   }
 
   Scheduler loop() {
@@ -141,8 +137,12 @@ public final class Streams implements AutoCloseable {
     return ledger;
   }
 
-  WindowMemory memory() {
-    return owners.memory();
+  SharedPool senders(boolean isPrompt) {
+    return isPrompt ? world.senders() : someSenders;
+  }
+
+  PagePool memory() {
+    return pool;
   }
 
   StreamSlots slots() {

@@ -6,6 +6,18 @@ import skytile.exposure.DecidedExposure;
 
 /** Where a subscription's alerts go. Every call comes on its executor, and must not block. */
 public interface Subscriber {
+  /** How a subscriber wants its chunks. */
+  enum Form {
+    AVRO,
+    /** It puts a zero byte before each alert, and so need not copy chunks that have them. */
+    TAGGED_AVRO,
+    JSON
+  }
+
+  default Form form() {
+    return Form.AVRO;
+  }
+
   /** Is done while the subscriber has room. Until it is, it is offered nothing. */
   CompletableFuture<?> room();
 
@@ -13,13 +25,13 @@ public interface Subscriber {
   default void expect(List<DecidedExposure> exposures) {}
 
   /**
-   * Offers consecutive alerts of one exposure. The window is valid only during the call.
+   * Offers consecutive alerts of one exposure. The bytes are valid only during the call.
    *
    * @return the row after the last that it took, which is at least one
    */
-  int take(Window window, int from, int to);
+  int take(ChunkBytes alerts, int from, int to);
 
-  /** Offers an alert that no window holds whole. */
+  /** Offers an alert that no chunk holds whole. */
   default void take(LongAlert alert) {
     throw new UnsupportedOperationException("this subscriber takes no long histories");
   }

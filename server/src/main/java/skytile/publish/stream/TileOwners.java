@@ -27,7 +27,6 @@ import skytile.publish.stream.AlertSource.BuildAlerts;
 import skytile.publish.stream.AlertSource.Built;
 import skytile.publish.stream.AlertSource.FindAlert;
 import skytile.publish.stream.AlertSource.ListAlerts;
-import skytile.publish.stream.AlertSource.ListPassing;
 import skytile.publish.stream.AlertSource.Order;
 import skytile.publish.stream.AlertSource.ReadDetections;
 import skytile.world.Futures;
@@ -47,71 +46,53 @@ final class TileOwners {
 
   private final ReplicaCalls replicas;
   private final Supplier<Optional<ClusterMap>> map;
-  private final WindowMemory pool;
   private final LiveWaits waits;
 
-  TileOwners(
-      ReplicaCalls replicas,
-      Supplier<Optional<ClusterMap>> map,
-      WindowMemory pool,
-      LiveWaits waits) {
+  TileOwners(ReplicaCalls replicas, Supplier<Optional<ClusterMap>> map, LiveWaits waits) {
     this.waits = waits;
     this.replicas = replicas;
     this.map = map;
-    this.pool = pool;
   }
 
   double localShare() {
     return replicas.localShare();
   }
 
-  WindowMemory memory() {
-    return pool;
-  }
-
   /**
    * Each shard's alerts in the span. Success shows that it is published. A pushdown reads every
    * history, so all nodes send theirs to a shard's first replica, which does that once.
    */
-  CompletableFuture<List<AlertKeys>> list(
-      Span span, StreamPart share, Pushdown pushdown, boolean live) {
+  CompletableFuture<List<AlertKeys>> list(Span span, ListScope scope, boolean live) {
     Patience patience = live ? LIVE : REPLAY;
     return withMap(
-            live && !pushdown.narrows(),
+            live && scope.conditions().isEmpty(),
             known -> {
-              Function<List<Integer>, ListAlerts> all =
+              List<Integer> empty = scope.shardsWithout(known);
+              Function<List<Integer>, ListAlerts> request =
                   shards ->
                       new ListAlerts(
-                          shards,
-                          span.first(),
-                          span.last(),
-                          share,
-                          live,
-                          share.shardsWithout(known));
-              return pushdown.narrows()
-                  ? replicas.askInOrder(
-                      known.allShards(),
-                      patience,
-                      shards ->
-                          new ListPassing(all.apply(shards), span.recipe(), pushdown.conditions()))
-                  : replicas.ask(known.allShards(), patience, all);
+                          shards, span.first(), span.last(), span.recipe(), scope, live, empty);
+              return scope.conditions().isEmpty()
+                  ? replicas.ask(known.allShards(), patience, request)
+                  : replicas.askInOrder(known.allShards(), patience, request);
             })
         .thenApply(ByShard::join);
   }
 
-  CompletableFuture<Window> fetch(AlertBatch batch, boolean isPooled, boolean live, Executor on) {
+  /** Has a chunk built, and puts it together on the executor. */
+  CompletableFuture<ChunkBytes> fetch(
+      Chunk chunk, boolean isTagged, PagePool pool, boolean live, Executor on) {
     return withMap(
         live,
         known -> {
-          int[] shardOfRow = new int[batch.rows().size()];
-          Map<Integer, Order> orders = split(batch.rows(), known, shardOfRow);
-          return build(batch, orders, known, live)
+          int[] shardOfRow = new int[chunk.keys().size()];
+          Map<Integer, Order> orders = split(chunk.keys(), known, shardOfRow);
+          return build(chunk, orders, known, live)
               .thenApplyAsync(
                   replies -> {
                     Alerts[] byShard = new Alerts[known.charter().shards()];
                     replies.forEach(built -> byShard[built.shard()] = built.alerts());
-                    return new Window(
-                        batch, shardOfRow, byShard, isPooled ? pool::take : pool::takeFromHeap);
+                    return ChunkBytes.join(chunk, shardOfRow, byShard, isTagged, pool);
                   },
                   on);
         });
@@ -122,14 +103,14 @@ final class TileOwners {
    * replica reads it, so that a cold field is read once, by all disks together.
    */
   private CompletableFuture<List<Built>> build(
-      AlertBatch batch, Map<Integer, Order> orders, ClusterMap known, boolean live) {
+      Chunk chunk, Map<Integer, Order> orders, ClusterMap known, boolean live) {
     Patience patience = live ? LIVE : REPLAY;
     BiFunction<List<Integer>, List<Integer>, BuildAlerts> request =
         (shards, onlyIfCached) ->
             new BuildAlerts(
                 shards.stream().map(s -> Objects.requireNonNull(orders.get(s))).toList(),
-                batch.recipe(),
-                batch.history(),
+                chunk.recipe(),
+                chunk.history(),
                 live,
                 onlyIfCached);
     List<Integer> all = List.copyOf(orders.keySet());
@@ -193,7 +174,7 @@ final class TileOwners {
       while (to < objectIds.length && map.charter().tileOf(objectIds[to]) == tile) {
         shardOfRow[to++] = shard;
       }
-      builders.computeIfAbsent(shard, _ -> new AlertKeys.Builder()).add(rows, from, to);
+      builders.computeIfAbsent(shard, _ -> new AlertKeys.Builder(0)).add(rows, from, to);
     }
     Map<Integer, Order> orders = new TreeMap<>();
     builders.forEach((shard, builder) -> orders.put(shard, new Order(shard, builder.take())));

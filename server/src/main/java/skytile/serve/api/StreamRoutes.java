@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.exposure.Ids;
-import skytile.filter.Filter;
 import skytile.limit.MemoryShare;
 import skytile.publish.stream.ArrowStream;
 import skytile.publish.stream.AvroContainer;
@@ -51,7 +50,6 @@ public final class StreamRoutes {
   private static final int MAX_DESCRIBED = 1024;
 
   private final Streams streams;
-  private final CostlyFilterThreads costlyThreads = new CostlyFilterThreads();
   private final Subscribers subscribers;
   private final Counter refusals =
       Counter.builder("skytile.streams.refused")
@@ -108,7 +106,6 @@ public final class StreamRoutes {
               filter ->
                   open(call, new Selection(bounds, share, filter, history), describe(call, parts)));
     }
-    boolean isCostly = subscription.selection().filter().filter(Filter::isCostly).isPresent();
     StreamFormat format = formatOfRecipe.apply(subscription.start().recipe());
     Map<String, String> headers = new TreeMap<>();
     headers.put("Skytile-Stripes", Integer.toString(streams.stripesOnOffer()));
@@ -119,9 +116,7 @@ public final class StreamRoutes {
     return new Response.Streamed(
         format.mediaType(),
         headers,
-        body ->
-            BlockWriter.connect(
-                subscription, formatOfRecipe, framing, isCostly ? costlyThreads.take(body) : body));
+        body -> BlockWriter.connect(subscription, formatOfRecipe, framing, body));
   }
 
   /** For an operator: the parameters that were given, and the size of each part of the body. */

@@ -1,7 +1,6 @@
 package skytile.serve.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -9,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import skytile.publish.stream.StreamConnection;
 
@@ -88,16 +86,6 @@ public final class ChunkedBody implements StreamConnection {
   @Override
   public CompletableFuture<Void> closed() {
     return closed;
-  }
-
-  @Override
-  public Executor executor() {
-    return socket.executor();
-  }
-
-  @Override
-  public ByteBufAllocator allocator() {
-    return socket.alloc();
   }
 
   private ChannelFuture flush(String framing) {

@@ -17,7 +17,7 @@ class SharedCacheTest {
 
   @Test
   void theOldestGoesButNeverUnderALease() {
-    var held = cache.lease(1, () -> completedFuture("aa"));
+    var held = cache.lease(1, () -> false, _ -> completedFuture("aa"));
     assertThat(cache.get(2, () -> completedFuture("bb"))).isCompletedWithValue("bb");
     assertThat(cache.get(3, () -> completedFuture("cc"))).isCompletedWithValue("cc");
     assertThat(freed).containsExactly("bb");
@@ -30,8 +30,8 @@ class SharedCacheTest {
   @Test
   void aValueLargerThanTheCacheLastsAsLongAsItsLease() {
     CompletableFuture<String> load = new CompletableFuture<>();
-    var first = cache.lease(1, () -> load);
-    var second = cache.lease(1, () -> completedFuture("twice"));
+    var first = cache.lease(1, () -> false, _ -> load);
+    var second = cache.lease(1, () -> false, _ -> completedFuture("twice"));
     load.complete("too large");
     first.release();
     assertThat(second.value()).isCompletedWithValue("too large");
@@ -42,7 +42,7 @@ class SharedCacheTest {
 
   @Test
   void closingFreesEverythingOnceItsLeasesEnd() {
-    var held = cache.lease(1, () -> completedFuture("a"));
+    var held = cache.lease(1, () -> false, _ -> completedFuture("a"));
     assertThat(cache.get(2, () -> completedFuture("b"))).isDone();
     cache.close();
     assertThat(freed).containsExactly("b");
@@ -78,19 +78,27 @@ class SharedCacheTest {
   }
 
   @Test
-  void aDemotedValueGoesFirstAndOneInUseLast() {
-    cache.keeping(() -> key -> key == 1);
+  void aDemotedValueGoesFirst() {
     for (int key = 1; key <= 4; key++) {
       String value = "" + key;
       assertThat(cache.get(key, () -> completedFuture(value))).isDone();
     }
-    var spent = cache.lease(4, () -> completedFuture("again"));
+    var spent = cache.lease(4, () -> false, _ -> completedFuture("again"));
     spent.demote();
     spent.release();
     assertThat(cache.get(5, () -> completedFuture("55"))).isDone();
-    assertThat(freed).containsExactly("4", "2");
-    cache.keeping(() -> _ -> true);
-    assertThat(cache.get(6, () -> completedFuture("6"))).isDone();
-    assertThat(freed).containsExactly("4", "2", "1");
+    assertThat(freed).containsExactly("4", "1");
+  }
+
+  @Test
+  void aCacheThatReadsAnotherTakesNothingFromIt() {
+    SharedCache<Integer, String> second = new SharedCache<>(() -> 4, String::length);
+    second.alsoRead(cache);
+    assertThat(cache.get(1, () -> completedFuture("aaaa"))).isDone();
+
+    assertThat(second.get(1, () -> completedFuture("again"))).isCompletedWithValue("aaaa");
+    assertThat(second.get(2, () -> completedFuture("bbbb"))).isDone();
+    assertThat(cache.has(2)).isFalse();
+    assertThat(freed).isEmpty();
   }
 }

@@ -19,12 +19,12 @@ import skytile.sky.Healpix;
 import skytile.sky.Position;
 
 class SpanPlanTest {
-  private static final int WINDOW_BYTES = 20_000;
+  private static final int CHUNK_BYTES = 20_000;
 
   private record Row(long objectId, long alertId, int curveBytes) {}
 
   @Test
-  void anyShardingMergesIntoTheStreamsOrderInBoundedBatches() {
+  void anyShardingMergesIntoTheStreamsOrderInBoundedChunkes() {
     for (int seed = 0; seed < 100; seed++) {
       Random random = new Random(seed);
       List<Row> rows = randomRows(random);
@@ -34,36 +34,30 @@ class SpanPlanTest {
               .mapToObj(
                   s -> of(rows.stream().filter(r -> charter.shardOf(r.objectId) == s).toList()))
               .toList();
-      SpanPlan plan = SpanPlan.merge(lists, WINDOW_BYTES);
+      SpanPlan plan = SpanPlan.merge(lists, CHUNK_BYTES);
       assertThat(plan.size()).isEqualTo(rows.size());
       for (int position = 0; position < rows.size(); position++) {
         int index = plan.indexOf(position);
-        AlertKeys batch = plan.rows(index);
+        AlertKeys chunk = plan.keys(index);
         Row row = rows.get(position);
-        assertThat(batch.alertIds()[position - plan.startOf(index)]).isEqualTo(row.alertId);
-        assertThat(costOfObjects(batch) <= WINDOW_BYTES || objects(batch) == 1).isTrue();
-        BatchCutter exact = new BatchCutter(WINDOW_BYTES, true);
-        exact.add(batch, 0, batch.size());
-        assertThat(exact.take()).allMatch(cut -> cut.size() == 1 || cut.cost() <= WINDOW_BYTES);
+        assertThat(chunk.alertIds()[position - plan.startOf(index)]).isEqualTo(row.alertId);
+        assertThat(chunk.cost(chunk.all()) <= CHUNK_BYTES || chunk.size() == 1).isTrue();
         assertThat(plan.positionAfter(row.objectId, row.alertId)).isEqualTo(position + 1);
       }
     }
   }
 
   @Test
-  void aPileUpIsCutByItsBytesButItsLightAlertsReadTheHistoryOnce() {
+  void aPileUpIsCutByItsBytes() {
     List<AlertKeys> twins =
         List.of(
             of(IntStream.range(0, 3000).mapToObj(i -> new Row(5, 1L << 28 | i, 900_000)).toList()));
-    assertThat(SpanPlan.merge(twins, WINDOW_BYTES).batchCount()).isOne();
-    BatchCutter withHistories = new BatchCutter(WINDOW_BYTES, true);
-    withHistories.add(twins.getFirst(), 0, 3000);
-    assertThat(withHistories.take()).hasSize(3000);
+    assertThat(SpanPlan.merge(twins, CHUNK_BYTES).indexOf(2999)).isEqualTo(2999);
   }
 
-  /** A batch that a filter does not reach is never read, so a field too small loses alerts. */
+  /** A chunk that a filter does not reach is never read, so a field too small loses alerts. */
   @Test
-  void aBatchsFieldHoldsAllThatCanJoinItsObjects() {
+  void aChunksFieldHoldsAllThatCanJoinItsObjects() {
     for (int seed = 0; seed < 2000; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       Position place = AwkwardSky.place(random);
@@ -77,27 +71,13 @@ class SpanPlanTest {
                           Healpix.index(Healpix.MAX_ORDER, at.raDeg(), at.decDeg()), 1L << 28, 0))
               .sorted(Comparator.comparingLong(Row::objectId))
               .toList();
-      Cone field = SpanPlan.merge(List.of(of(rows)), WINDOW_BYTES).field(0);
+      Cone field = SpanPlan.merge(List.of(of(rows)), CHUNK_BYTES).field(0);
       for (Row row : rows) {
         Position seen =
             AwkwardSky.within(Healpix.centre(row.objectId), Filter.ANCHOR_REACH_ARCSEC, random);
         assertThat(field.contains(seen.vector())).as("seed %d", seed).isTrue();
       }
     }
-  }
-
-  /** What is read for its scalar fields: an object's neighbouring alerts share one history. */
-  private static long costOfObjects(AlertKeys batch) {
-    return firstRows(batch).mapToLong(batch::cost).sum();
-  }
-
-  private static long objects(AlertKeys batch) {
-    return firstRows(batch).count();
-  }
-
-  private static IntStream firstRows(AlertKeys batch) {
-    long[] ids = batch.objectIds();
-    return IntStream.range(0, ids.length).filter(row -> row == 0 || ids[row - 1] != ids[row]);
   }
 
   private static List<Row> randomRows(Random random) {

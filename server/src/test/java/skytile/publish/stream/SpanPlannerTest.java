@@ -19,7 +19,9 @@ class SpanPlannerTest {
   void anEmptyExposureIsPassedOverThoughTheFilterHoldsItsFootprint() {
     SpanPlanner planner =
         new SpanPlanner(
-            range(1, 0, 1, Double.POSITIVE_INFINITY), Optional.of(Where.parse("cone(0, 0, 60)")));
+            range(1, 0, 1, Double.POSITIVE_INFINITY),
+            Optional.of(Where.parse("cone(0, 0, 60)")),
+            true);
     planner.add(List.of(blank(1, 61_000)));
 
     Span span = planner.take().orElseThrow();
@@ -40,7 +42,7 @@ class SpanPlannerTest {
       double fromMjd = 61_000 + random.nextInt(5);
       double untilMjd = fromMjd + random.nextInt(6);
       SpanPlanner planner =
-          new SpanPlanner(range(from, fromMjd, until, untilMjd), Optional.empty());
+          new SpanPlanner(range(from, fromMjd, until, untilMjd), Optional.empty(), false);
       while (!planner.isClosed()) {
         int next = (int) planner.nextId() - 1;
         planner.add(saved.subList(next, Math.min(saved.size(), next + random.nextInt(1, 9))));

@@ -2,41 +2,40 @@ package skytile.publish.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 import skytile.limit.Holder;
 
 class StreamSlotsTest {
-  private static final int BATCHES = 10;
-
   private final StreamSlots slots = new StreamSlots(StreamLimits.at(4096));
 
   @Test
-  void aStreamsFollowersAreThoseFurtherBackThatAreNotLive() {
-    List<Integer> places = new ArrayList<>();
-    for (int place = 0; place < 5 * BATCHES; place++) {
-      places.add(place);
-    }
-    Collections.shuffle(places, new Random(1));
-    enter(true, 0);
-    List<StreamSlots.Slot> behind = places.stream().map(place -> enter(false, place)).toList();
-    assertThat(behind.stream().map(StreamSlots.Slot::followers)).containsExactlyElementsOf(places);
+  void aLanesDemandIsWhatItsOwnStreamsTakeWithHistories() {
+    enter(true, new StreamPart(0, 4), true);
+    enter(true, StreamPart.WHOLE, false);
+    StreamSlots.Slot whole = enter(false, StreamPart.WHOLE, true);
+    assertThat(slots.demand(true)).isEqualTo(0.25);
+    assertThat(slots.demand(false)).isOne();
 
-    behind.get(places.indexOf(0)).leave();
-    assertThat(behind.get(places.indexOf(1)).followers()).isZero();
-    assertThat(enter(false, 1).followers()).as("those abreast are not followers").isZero();
+    whole.isLive = true;
+    assertThat(slots.demand(true)).isEqualTo(1.25);
+    whole.leave();
+    assertThat(slots.demand(true)).isEqualTo(0.25);
   }
 
-  private StreamSlots.Slot enter(boolean isLive, int place) {
-    long exposureId = 1L + place / BATCHES;
-    return slots.enter(
-        new Selection(Selection.Bounds.between(1, 9), StreamPart.WHOLE, Optional.empty(), true),
-        new StreamCursor(isLive, exposureId, exposureId + 1, place % BATCHES, BATCHES),
-        false,
-        Holder.NODE);
+  @Test
+  void chunksAreTaggedIfMostBytesGoToThoseWhoWantTags() {
+    enter(true, new StreamPart(0, 4), true);
+    enter(true, new StreamPart(1, 4), true);
+    assertThat(slots.wantsTags(true)).isFalse();
+
+    enter(true, StreamPart.WHOLE, true).isTagged = true;
+    assertThat(slots.wantsTags(true)).isTrue();
+  }
+
+  private StreamSlots.Slot enter(boolean isLive, StreamPart part, boolean history) {
+    Selection selection =
+        new Selection(Selection.Bounds.between(1, 9), part, Optional.empty(), history);
+    return slots.enter(selection, isLive, false, Holder.NODE);
   }
 }

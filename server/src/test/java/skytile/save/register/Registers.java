@@ -19,7 +19,15 @@ public final class Registers {
   public static RegisterKeeper empty(Scheduler loop) {
     return new RegisterKeeper(
         new World(
-            loop, loop, loop, loop, loop, loop::execute, loop::execute, new SplittableRandom(1)),
+            loop,
+            loop,
+            loop,
+            loop,
+            loop,
+            loop::execute,
+            loop::execute,
+            loop::execute,
+            new SplittableRandom(1)),
         new RegisterStore(new SimulatedDisk(1), RegisterStore.PAGE_ROWS),
         (_, _) -> Futures.unavailable("there is no other copy"));
   }

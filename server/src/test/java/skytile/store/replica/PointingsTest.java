@@ -72,6 +72,7 @@ class PointingsTest {
             reads::add,
             reads::add,
             reads::add,
+            clock::execute,
             new SplittableRandom(1));
     DirectLinks links = new DirectLinks();
     Peers first = new Peers(0, MEMBERS, clock, links.of(0));

@@ -164,6 +164,7 @@ class ShardMaintenanceTest {
               chores::add,
               clock::execute,
               clock::execute,
+              clock::execute,
               new SplittableRandom(1));
       TileSettings settings = new TileSettings(1 << 20, Duration.ZERO, 1 << 20);
       maintenance = new ShardMaintenance(world, shards, settings, () -> 0, () -> isElection);

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.avro.file.DataFileStream;
@@ -219,7 +220,7 @@ class AlertStreamTest {
   }
 
   @Test
-  void theStripesOfABulkyFilterShareTheWholeStreamsWindows() throws Exception {
+  void theStripesOfABulkyFilterShareTheWholeStreamsChunks() throws Exception {
     String part = "from=12&until=12&part=0/5";
     bytes(request(0, part + "&where=flux>500&stripe=0/8"));
     double built = builtBytes(0);
@@ -233,11 +234,30 @@ class AlertStreamTest {
         .toList();
   }
 
+  @Test
+  void manyJsonStreamsAreRenderedOnce() throws Exception {
+    double before = madeBytes(1, "json");
+    List<CompletableFuture<HttpResponse<byte[]>>> streams = new ArrayList<>();
+    for (int least = 0; least < 30; least++) {
+      var request = request(1, "from=12&until=12&history=false&where=flux>" + least);
+      streams.add(
+          HTTP.sendAsync(
+              request.header("Accept", JsonLines.MEDIA_TYPE).build(),
+              HttpResponse.BodyHandlers.ofByteArray()));
+    }
+    double one = streams.stream().mapToInt(it -> it.join().body().length).max().orElseThrow();
+    assertThat(madeBytes(1, "json") - before).isBetween(one, 1.01 * one);
+  }
+
   private static double builtBytes(int node) throws Exception {
+    return madeBytes(node, "fetched");
+  }
+
+  private static double madeBytes(int node, String kind) throws Exception {
     URI metrics = cluster.endpoints().nodes().get(node).resolve("/metrics");
     return new String(bytes(HttpRequest.newBuilder(metrics)), UTF_8)
         .lines()
-        .filter(line -> line.startsWith("skytile_stream_fetched_bytes_total"))
+        .filter(line -> line.startsWith("skytile_stream_" + kind + "_bytes_total"))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
         .reduce(Double::sum)
         .orElseThrow();

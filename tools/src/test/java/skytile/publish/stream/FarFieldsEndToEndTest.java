@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -84,9 +85,11 @@ class FarFieldsEndToEndTest {
             "until=12&after=" + elsewhere,
             "from=1&until=12&part=1/2",
             "from=1&until=12&history=false")) {
-      for (String query : List.of(bounds, bounds + "&progress=true")) {
-        assertThat(lines(query, CONE)).as(query).isEqualTo(lines(query, CONE + " OR dec > 90"));
-      }
+      assertThat(lines(bounds, CONE)).as(bounds).isEqualTo(lines(bounds, CONE + " OR dec > 90"));
+      String query = bounds + "&checkpoints=true";
+      assertThat(lastOfEachRunOfMarks(lines(query, CONE)))
+          .as(query)
+          .isEqualTo(lastOfEachRunOfMarks(lines(query, CONE + " OR dec > 90")));
     }
   }
 
@@ -98,6 +101,15 @@ class FarFieldsEndToEndTest {
     assertThat(fetched()).isEqualTo(before);
     assertThat(lines("from=3&until=6&part=2/7", tooLongToTravel + "OR dec > 90")).isEmpty();
     assertThat(fetched()).isNotEqualTo(before);
+  }
+
+  /** A mark may be left out if the next line says as much. */
+  private static List<String> lastOfEachRunOfMarks(List<String> lines) {
+    IntPredicate isMark = at -> at < lines.size() && lines.get(at).contains("completeThrough");
+    return IntStream.range(0, lines.size())
+        .filter(at -> at == 0 || !isMark.test(at) || !isMark.test(at + 1))
+        .mapToObj(lines::get)
+        .toList();
   }
 
   private static List<String> lines(String query, String condition) throws Exception {

@@ -87,7 +87,7 @@ class SlowReadersTest {
     assertThat(drain(open.get(98))).isEqualTo(prompt);
   }
 
-  /** They share their windows, but encryption gives each a copy of its own. */
+  /** They share their chunks, but encryption gives each a copy of its own. */
   @Test
   void readersThatStallAtOnePlaceHoldNobodyUpAndLoseNothing() throws IOException {
     String query = "from=1001&until=1001";
@@ -101,7 +101,7 @@ class SlowReadersTest {
   }
 
   @Test
-  void filteredReadersThatStallLoseNothingThoughTheirWindowsLeaveTheCache() throws IOException {
+  void filteredReadersThatStallLoseNothingThoughTheirChunksLeaveTheCache() throws IOException {
     String query = "from=1001&until=1001&where=alertId%2520%3D";
     for (int rest = 0; rest < 20; rest++) {
       open.add(connect(query + rest));

@@ -1,0 +1,178 @@
+package skytile.publish.stream;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import skytile.alert.AlertColumns;
+import skytile.exposure.Ids;
+import skytile.filter.Filter;
+
+/**
+ * The chunks just ahead of one {@link Cursor}. It asks for each one's columns, runs the filter on
+ * them, and asks for the alerts that pass. All of those stay in the lane's caches, and are made
+ * again if they have gone from there, so a stalled subscriber holds little more than some ids.
+ */
+final class Lookahead {
+  private static final CompletableFuture<?> NOTHING = CompletableFuture.completedFuture(null);
+
+  private final OpenStream stream;
+  private final SpanPlanner spans;
+  private final Optional<Filter> filter;
+
+  private final Deque<Pick> unfiltered = new ArrayDeque<>();
+  private final Deque<Pick> filtered = new ArrayDeque<>();
+
+  // The span whose chunks come next.
+  private @Nullable Span span;
+  private ListScope scope = ListScope.ALL;
+  private @Nullable CompletableFuture<SpanPlan> plan;
+
+  /** The number in that span of the next alert; below 0 until its plan has come. */
+  private int position;
+
+  /** Those of the first unfiltered chunk. */
+  private @Nullable CompletableFuture<AlertColumns> columns;
+
+  Lookahead(OpenStream stream, SpanPlanner spans) {
+    this.stream = stream;
+    this.spans = spans;
+    filter = stream.selection().filter();
+  }
+
+  /** What to send next. It stays first until it is removed. */
+  Optional<Pick> first() {
+    return Optional.ofNullable(filtered.peek());
+  }
+
+  void removeFirst() {
+    filtered.remove();
+  }
+
+  /** Whether all the spans that are known have been sent. */
+  boolean isDrained() {
+    return filtered.isEmpty() && unfiltered.isEmpty() && span == null && spans.peek().isEmpty();
+  }
+
+  /** What there is to wait for, while there is no first pick. */
+  CompletableFuture<?> awaited() {
+    CompletableFuture<?> awaited = unfiltered.isEmpty() ? plan : columns;
+    return awaited == null ? NOTHING : awaited;
+  }
+
+  /** Leaves the plan and the columns to the caches, for a subscriber that may not read on soon. */
+  void letGo() {
+    plan = null;
+    columns = null;
+  }
+
+  /** Goes as far as it can without waiting, up to so many chunks ahead. */
+  void advance(int depth, BooleanSupplier hasTime) {
+    do {
+      boolean hasMore = true;
+      while (hasMore && filtered.size() + unfiltered.size() < depth) {
+        hasMore = addChunk();
+      }
+    } while (filterChunk() && hasTime.getAsBoolean());
+  }
+
+  private boolean addChunk() {
+    if (span == null) {
+      span = spans.take().orElse(null);
+      if (span == null) {
+        return false;
+      }
+      scope = stream.lane().scope(stream, span);
+      plan = null;
+      position = -1;
+    }
+    if (isMissing(plan)) {
+      plan = stream.lane().plan(stream, span, scope);
+    }
+    SpanPlan known = valueOf(plan);
+    if (known == null) {
+      return false;
+    }
+    position = position < 0 ? begin(span, known) : position;
+    if (position == known.size()) {
+      unfiltered.add(pick(span, 0, AlertKeys.NONE, new BitSet()));
+      span = null;
+      plan = null;
+    } else {
+      addChunk(span, known, known.indexOf(position));
+    }
+    return true;
+  }
+
+  /** Asks for the following span's plan, and gives the position to start at. */
+  private int begin(Span begun, SpanPlan itsPlan) {
+    spans.peek().ifPresent(next -> stream.lane().askForPlan(stream, next));
+    return stream
+        .start()
+        .after()
+        .filter(mark -> Ids.exposureOf(mark.alertId()) >= begun.first())
+        .map(mark -> itsPlan.positionAfter(mark.objectId(), mark.alertId()))
+        .orElse(0);
+  }
+
+  private void addChunk(Span of, SpanPlan itsPlan, int index) {
+    int from = position - itsPlan.startOf(index);
+    position = itsPlan.startOf(index + 1);
+    if (filter.isPresent() && !filter.get().reaches(itsPlan.field(index))) {
+      return;
+    }
+    BitSet rows = stream.selection().share().rowsOf(itsPlan.keys(index));
+    rows.clear(0, from);
+    if (!rows.isEmpty()) {
+      unfiltered.add(pick(of, index, itsPlan.keys(index), rows));
+      if (filter.isPresent()) {
+        var _ = stream.lane().columns(stream, unfiltered.getLast(), scope);
+      }
+    }
+  }
+
+  private boolean filterChunk() {
+    Pick pick = unfiltered.peek();
+    if (pick == null) {
+      return false;
+    }
+    if (filter.isPresent() && !pick.isEnd()) {
+      if (isMissing(columns)) {
+        columns = stream.lane().columns(stream, pick, scope);
+      }
+      AlertColumns known = valueOf(columns);
+      if (known == null) {
+        return false;
+      }
+      columns = null;
+      pick.rows().wanted.and(filter.get().passing(known));
+    }
+    unfiltered.remove();
+    if (pick.isEnd()) {
+      filtered.add(pick);
+    } else if (!pick.rows().wanted.isEmpty()) {
+      filtered.add(pick);
+      stream.lane().alerts(stream, pick).release();
+    }
+    return true;
+  }
+
+  private Pick pick(Span of, int index, AlertKeys keys, BitSet rows) {
+    Chunk chunk = new Chunk(keys, of.recipe(), stream.selection().history());
+    return new Pick(of, index, new Rows(chunk, rows));
+  }
+
+  /** What fails ahead of the subscriber is asked for again. It cuts the stream only if awaited. */
+  private static boolean isMissing(@Nullable CompletableFuture<?> future) {
+    return future == null || future.isCompletedExceptionally();
+  }
+
+  private static <T> @Nullable T valueOf(@Nullable CompletableFuture<T> future) {
+    return future != null && future.state() == CompletableFuture.State.SUCCESS
+        ? future.resultNow()
+        : null;
+  }
+}

@@ -1,0 +1,79 @@
+package skytile.publish.stream;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The alerts that one connection has gathered for its next block. A long run of them is slices of
+ * its chunk's pages, and anything else is copied.
+ */
+final class OpenBlock {
+  /**
+   * A block's alerts, for the receiver to release.
+   *
+   * @param weight the memory that they keep alive
+   */
+  record Body(List<ByteBuf> slices, long weight) {}
+
+  /** A shorter run of alerts is cheaper to copy than to send as a buffer of its own. */
+  private static final int LEND_BYTES = 16 << 10;
+
+  private final int pageBytes;
+  private final Pages copies;
+  private List<ByteBuf> slices = new ArrayList<>();
+  private int copiesLent;
+  private long weight;
+
+  /** A page that two blocks share counts for the first. */
+  private @Nullable ByteBuf lastPage;
+
+  OpenBlock(PagePool pool) {
+    pageBytes = pool.pageBytes();
+    copies = new Pages(pool);
+  }
+
+  /** Adds a range of rows, each after so many bytes of tag. */
+  void add(ChunkBytes alerts, int from, int to, int tagBytes) {
+    if (alerts.tagBytes != tagBytes) {
+      for (int row = from; row < to; row++) {
+        copies.append(Pages.ZERO, 0, tagBytes);
+        copies.append(alerts.pages, alerts.start(row), alerts.offset(row + 1));
+      }
+    } else if (alerts.length(from, to) < LEND_BYTES) {
+      copies.append(alerts.pages, alerts.offset(from), alerts.offset(to));
+    } else {
+      lendCopies();
+      alerts.pages.lend(alerts.offset(from), alerts.offset(to), this::borrow);
+    }
+  }
+
+  void add(byte[] alert, int tagBytes) {
+    copies.append(Pages.ZERO, 0, tagBytes);
+    copies.append(alert);
+  }
+
+  /** Gives what was added, and starts again. */
+  Body take() {
+    lendCopies();
+    Body body = new Body(slices, weight + copies.capacity());
+    copies.release();
+    copiesLent = 0;
+    slices = new ArrayList<>();
+    weight = 0;
+    return body;
+  }
+
+  private void lendCopies() {
+    copies.lend(copiesLent, copies.length(), slices::add);
+    copiesLent = copies.length();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void borrow(ByteBuf slice) {
+    slices.add(slice);
+    weight += slice.unwrap() == lastPage ? 0 : pageBytes;
+    lastPage = slice.unwrap();
+  }
+}

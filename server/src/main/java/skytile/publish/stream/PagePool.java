@@ -1,0 +1,101 @@
+package skytile.publish.stream;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledDirectByteBuf;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A node's memory for alerts outside the heap, in pages of one size, so that it cannot fragment and
+ * a stalled connection keeps alive only the pages that it has queued. There is one budget: what
+ * connections have queued, the live cache gives up. Any thread may use it.
+ */
+final class PagePool {
+  private final int pageBytes;
+  private final long budgetBytes;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** Kept because the first touch of new memory costs more than building the alerts in it. */
+  private final Deque<ByteBuf> spare = new ArrayDeque<>();
+
+  private long takenBytes;
+  private boolean isClosed;
+
+  PagePool(int pageBytes, long budgetBytes) {
+    this.pageBytes = pageBytes;
+    this.budgetBytes = budgetBytes;
+  }
+
+  int pageBytes() {
+    return pageBytes;
+  }
+
+  /** A page, which comes back once it and all its slices are released. */
+  ByteBuf take() {
+    ByteBuf reused;
+    synchronized (this) {
+      takenBytes += pageBytes;
+      reused = spare.pollLast();
+    }
+    ByteBuf memory = reused != null ? reused : Unpooled.directBuffer(pageBytes, pageBytes);
+    return new UnpooledDirectByteBuf(memory.alloc(), memory.nioBuffer(0, pageBytes), pageBytes) {
+      @Override
+      protected void deallocate() {
+        keep(memory, pageBytes);
+      }
+    };
+  }
+
+  /** Takes the whole budget from the system now, so that no exposure waits for that. */
+  void claim() {
+    for (long bytes = pageBytes; bytes <= budgetBytes; bytes += pageBytes) {
+      keep(Unpooled.directBuffer(pageBytes, pageBytes).setZero(0, pageBytes), 0);
+    }
+  }
+
+  synchronized long takenBytes() {
+    return takenBytes;
+  }
+
+  /** What is left for the live cache. */
+  long cacheBytes() {
+    return Math.max(budgetBytes / 8, budgetBytes - queuedBytes.get());
+  }
+
+  /** Notes a change in what connections have queued. */
+  void queue(long bytes) {
+    queuedBytes.addAndGet(bytes);
+  }
+
+  /** Whether connections have queued so much that each must do with one block. */
+  boolean isTight() {
+    return queuedBytes.get() > budgetBytes / 4;
+  }
+
+  /** Whether they have queued all of the budget, which takes stalled readers of large alerts. */
+  boolean isExhausted() {
+    return queuedBytes.get() > budgetBytes;
+  }
+
+  /** Gives the spare pages back to the system, and keeps no more. */
+  synchronized void close() {
+    isClosed = true;
+    trim();
+  }
+
+  private synchronized void keep(ByteBuf memory, int wasTakenBytes) {
+    takenBytes -= wasTakenBytes;
+    spare.addLast(memory);
+    trim();
+  }
+
+  /** TLS has its own copy of what is queued. A full cache keeps spares for chunks on their way. */
+  private void trim() {
+    long room = Math.max(budgetBytes / 16, budgetBytes - takenBytes - queuedBytes.get());
+    while (spare.size() > (isClosed ? 0 : room / pageBytes)) {
+      spare.removeFirst().release();
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package skytile.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.cluster.Peers;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.filter.Filter;
+import skytile.filter.Watchlist;
+import skytile.filter.Where;
+import skytile.publish.stream.AlertSource;
+import skytile.publish.stream.AlertSource.BuildAlerts;
+import skytile.publish.stream.AlertSource.ListAlerts;
+import skytile.publish.stream.AvroContainer;
+import skytile.publish.stream.BlockWriter;
+import skytile.publish.stream.Framing;
+import skytile.publish.stream.Selection;
+import skytile.publish.stream.StreamConnection;
+import skytile.publish.stream.StreamPart;
+
+/** What a stream costs a node, and its reader, beside the alerts that it is sent. */
+class StreamCostTest {
+  private static final Framing CHECKPOINTS = new Framing(true, 0, 1);
+  private static final int PADDING_BYTES = 8192;
+
+  private final Site site = Site.where(each -> each.machines.size() == 1);
+  private final Site.Machine machine = site.machines.getFirst();
+  private long last;
+  private int listed;
+  private int built;
+
+  /** A connection that takes everything at once. */
+  private record Reader(ByteArrayOutputStream bytes, CompletableFuture<Void> closed)
+      implements StreamConnection {
+    @Override
+    public CompletableFuture<?> write(List<ByteBuf> buffers) {
+      for (ByteBuf buffer : buffers) {
+        bytes.writeBytes(ByteBufUtil.getBytes(buffer));
+        buffer.release();
+      }
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public void end() {
+      closed.complete(null);
+    }
+
+    @Override
+    public void abort() {
+      closed.completeExceptionally(new AssertionError("the stream was cut"));
+    }
+
+    List<GenericRecord> records() throws IOException {
+      List<GenericRecord> records = new ArrayList<>();
+      try (var file =
+          new DataFileStream<GenericRecord>(
+              new ByteArrayInputStream(bytes.toByteArray()), new GenericDatumReader<>())) {
+        file.forEach(records::add);
+      }
+      return records;
+    }
+
+    List<GenericRecord> alerts() throws IOException {
+      return records().stream().filter(it -> !it.hasField("padding")).toList();
+    }
+  }
+
+  @BeforeEach
+  void observe() {
+    Peers peers = machine.services.peers();
+    Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
+    new AlertSource(machine.life.world(), owner, machine.services.shards());
+    peers.handle(
+        ListAlerts.class,
+        request ->
+            owner
+                .call(owner.self(), request)
+                .thenApply(
+                    lists -> {
+                      lists.answers().forEach(keys -> listed += keys.alertIds().length);
+                      return lists;
+                    }));
+    peers.handle(
+        BuildAlerts.class,
+        request -> {
+          request.orders().forEach(order -> built += order.rows().alertIds().length);
+          return owner.call(owner.self(), request);
+        });
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cone(200, 0, 10)", "flux > 1e9"})
+  void aReplayThatMatchesNothingIsNotPaddedForEachExposure(String condition) throws IOException {
+    IntStream.range(0, 200).forEach(_ -> expose(3, row -> 10 + row));
+
+    Reader reader = read(Where.parse(condition), CHECKPOINTS, "null");
+
+    assertThat(reader.bytes().size()).isLessThan(8 * PADDING_BYTES);
+    assertThat(reader.records().getLast().get("completeThrough")).isEqualTo(200L);
+    assertThat(reader.records().getLast().get("isLast")).isEqualTo(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "zstandard"})
+  void eachExposureKeepsItsCheckpointAndTheLastMarkItsPadding(String codec) throws IOException {
+    IntStream.range(0, 40).forEach(_ -> expose(3, row -> 10 + row));
+
+    List<GenericRecord> records = read(Where.parse("ra < 10.5"), CHECKPOINTS, codec).records();
+
+    assertThat(records).filteredOn(it -> it.hasField("alertId")).hasSize(40);
+    for (int at = 0; at < records.size(); at++) {
+      if (records.get(at).hasField("alertId")) {
+        assertThat(records.get(at - 1).get("digest").toString())
+            .startsWith(records.get(at).get("exposureId") + "-");
+      }
+    }
+    assertThat(((ByteBuffer) records.getLast().get("padding")).remaining())
+        .isEqualTo(PADDING_BYTES);
+  }
+
+  @Test
+  void aLiveStreamFallsSilentOnlyAfterAPaddedMark() throws IOException {
+    Reader reader = open(Where.parse("ra < 10.5"), Long.MAX_VALUE, CHECKPOINTS, "null");
+    for (int visit = 1; visit <= 5; visit++) {
+      expose(3, row -> 10 + row);
+      site.timeline.rest(Duration.ofSeconds(2));
+
+      GenericRecord mark = reader.records().getLast();
+      assertThat(mark.get("completeThrough")).isEqualTo(last);
+      assertThat(((ByteBuffer) mark.get("padding")).remaining()).isEqualTo(PADDING_BYTES);
+    }
+  }
+
+  @Test
+  void oneStarsConeHasOnlyItsNeighboursListedAndBuilt() throws IOException {
+    IntStream.range(0, 5).forEach(_ -> expose(1200, row -> 10 + row * 0.01));
+
+    Reader reader = read(Where.parse("cone(15, 0, 2)"), CHECKPOINTS, "null");
+
+    assertThat(reader.alerts()).hasSize(5);
+    assertThat(listed).isLessThan(5 * 12);
+    assertThat(built).isLessThan(5 * 12);
+  }
+
+  @Test
+  void aStripeWorksOutOnlyItsOwnMatches() throws IOException {
+    expose(64, row -> 10 + row * 0.002);
+    byte[] cones = ("ra,dec,radius\n" + "10,0,600\n".repeat(20_000)).getBytes(UTF_8);
+    Watchlist watchlist = Watchlist.read(cones, OptionalDouble.empty(), true);
+    ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    long start = thread.getCurrentThreadAllocatedBytes();
+    Reader whole = read(watchlist, CHECKPOINTS, "null");
+    long middle = thread.getCurrentThreadAllocatedBytes();
+    read(watchlist, new Framing(true, 31, 32), "null");
+
+    assertThat(thread.getCurrentThreadAllocatedBytes() - middle).isLessThan((middle - start) / 4);
+    List<GenericRecord> striped = new ArrayList<>();
+    for (int stripe = 0; stripe < 3; stripe++) {
+      striped.addAll(read(watchlist, new Framing(true, stripe, 3), "null").alerts());
+    }
+    assertThat(striped.stream().map(it -> it.get("alert")))
+        .hasSize(64)
+        .containsExactlyInAnyOrderElementsOf(
+            whole.alerts().stream().map(it -> it.get("alert")).toList());
+  }
+
+  private void expose(int rows, IntToDoubleFunction ra) {
+    Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, rows);
+    for (int row = 0; row < rows; row++) {
+      exposure.keys()[row] = row;
+      exposure.ra()[row] = ra.applyAsDouble(row);
+    }
+    site.insist(node -> node.survey().save(exposure, exposure.id() - 1, false), _ -> {});
+    site.timeline.rest(Duration.ofSeconds(last == 1 ? 30 : 1));
+  }
+
+  private Reader read(Filter filter, Framing framing, String codec) {
+    Reader reader = open(filter, last, framing, codec);
+    for (int second = 0; second < 60 && !reader.closed().isDone(); second++) {
+      site.timeline.rest(Duration.ofSeconds(1));
+    }
+    assertThat(reader.closed()).isCompleted();
+    return reader;
+  }
+
+  private Reader open(Filter filter, long until, Framing framing, String codec) {
+    Selection selection =
+        new Selection(
+            Selection.Bounds.between(1, until), StreamPart.WHOLE, Optional.of(filter), true);
+    Reader reader = new Reader(new ByteArrayOutputStream(), new CompletableFuture<>());
+    var format = new AvroContainer(codec, true, filter.toMatch().isPresent());
+    site.insist(
+        node -> node.streams().open(selection),
+        stream -> BlockWriter.connect(stream, _ -> format, framing, reader));
+    return reader;
+  }
+}
