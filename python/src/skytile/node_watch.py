@@ -10,7 +10,7 @@ _POLL_SECONDS = 0.1
 _QUIET_SECONDS = 0.4
 """After this long without bytes the node is asked, and an answer holds for as long."""
 
-_GRACE_SECONDS = 1.0
+_GRACE_SECONDS = 0.6
 """The time that it has to answer. Others are asked after half of it."""
 
 

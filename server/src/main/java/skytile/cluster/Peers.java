@@ -195,7 +195,7 @@ public final class Peers {
           return switch (reply[0]) {
             case ANSWERED -> Wire.decode(replyType, reply, 1);
             case BAD_INPUT -> throw new BadInput((String) Wire.decode(String.class, reply, 1));
-            default -> throw protocol.explain(node, (String) Wire.decode(String.class, reply, 1));
+            default -> throw protocol.explain(node, reply);
           };
         });
   }

@@ -1,9 +1,12 @@
 package skytile.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.wire.Wire;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 
@@ -53,11 +56,11 @@ public final class Protocol {
         });
   }
 
-  /** A peer's refusal, which is put in this release's words if it is of the version. */
-  Unavailable explain(int node, String refusal) {
-    return refusal.endsWith(EARLIER_REFUSAL)
+  /** A peer's refusal. Each earlier release encodes that of a version in its own way. */
+  Unavailable explain(int node, byte[] reply) {
+    return new String(reply, ISO_8859_1).endsWith(EARLIER_REFUSAL)
         ? meet("node " + node + ", which runs release 2 or earlier")
-        : new Unavailable(refusal);
+        : new Unavailable((String) Wire.decode(String.class, reply, 1));
   }
 
   private Unavailable meet(String other) {
