@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.exposure.ContentHash;
@@ -21,20 +24,27 @@ import skytile.world.BadInput;
 public final class Ingest {
   private Ingest() {}
 
+  /** The client is opened while the files are read, since each takes half a second. */
   public static void run(
       List<Path> paths,
       IngestSettings settings,
-      Client client,
+      Supplier<Client> opener,
       Duration patience,
       IngestOutput output)
-      throws IOException, InterruptedException {
+      throws IOException, InterruptedException, ExecutionException {
     Inputs inputs = Inputs.of(paths, output::note);
-    try (Staged staged = Staged.read(inputs.files(), settings, output)) {
+    FutureTask<Staged> reading =
+        new FutureTask<>(() -> Staged.read(inputs.files(), settings, output));
+    Thread.ofPlatform().daemon().name("reading").start(reading);
+    try (Client client = opener.get();
+        Staged staged = reading.get()) {
       Numbering plan = plan(inputs, staged, settings, Optional.of(client));
       staged.leftOut().forEach(output::note);
       inputs.awaitStillness();
       new Sender(() -> client, patience, output).deliver(staged, plan, settings.allowJumps());
       output.result(summary("saved", plan));
+    } finally {
+      reading.cancel(true);
     }
   }
 

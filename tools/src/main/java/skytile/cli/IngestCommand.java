@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -104,7 +105,7 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
   private @Nullable String metrics;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     IngestOutput output = new IngestOutput(out(), err());
     if (watch && (dryRun || paths.size() > 1 || !Files.isDirectory(paths.getFirst()))) {
       throw new BadInput("--watch takes one folder that exists, and no --dry-run");
@@ -117,16 +118,12 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
     }
     if (watch) {
       watch(paths.getFirst(), output);
-    } else if (dryRun && !cluster.isGiven()) {
-      Ingest.dryRun(paths, options.intake(), Optional.empty(), output);
+    } else if (!dryRun) {
+      Duration patience = Duration.ofSeconds(patienceSeconds);
+      Ingest.run(paths, options.intake(), cluster::client, patience, output);
     } else {
-      try (Client client = cluster.client()) {
-        if (dryRun) {
-          Ingest.dryRun(paths, options.intake(), Optional.of(client), output);
-        } else {
-          Duration patience = Duration.ofSeconds(patienceSeconds);
-          Ingest.run(paths, options.intake(), client, patience, output);
-        }
+      try (Client client = cluster.isGiven() ? cluster.client() : null) {
+        Ingest.dryRun(paths, options.intake(), Optional.ofNullable(client), output);
       }
     }
     return 0;

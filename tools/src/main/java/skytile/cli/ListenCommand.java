@@ -1,7 +1,5 @@
 package skytile.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -17,8 +15,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import skytile.alert.AlertJson;
-import skytile.alert.Recipe;
 import skytile.client.AlertFile;
 import skytile.client.AlertStream;
 import skytile.client.Client;
@@ -104,13 +100,14 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
     try (Client client = cluster.client();
         AlertStream stream = client.alerts(subscription);
         AlertFile saved = file.map(AlertFile::new).orElse(null);
+        JsonPrinter lines = json ? new JsonPrinter(out()) : null;
         StreamRecording recording =
             record.isEmpty()
                 ? null
                 : new Recorder(record.get()).tape("listen-" + UUID.randomUUID(), subscription)) {
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> stop(stream, closed), "stop-listening"));
-      boolean ended = copy(stream, saved, recording) && !stoppedByUser;
+      boolean ended = copy(stream, saved, lines, recording) && !stoppedByUser;
       if (recording != null && !ended) {
         recording.leave();
       }
@@ -124,7 +121,10 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
 
   /** Returns whether it got to the end of the stream. */
   private boolean copy(
-      AlertStream stream, @Nullable AlertFile saved, @Nullable StreamRecording recording)
+      AlertStream stream,
+      @Nullable AlertFile saved,
+      @Nullable JsonPrinter lines,
+      @Nullable StreamRecording recording)
       throws IOException, InterruptedException {
     PrintWriter out = out();
     for (boolean first = true; alerts < count.orElse(Long.MAX_VALUE); first = false) {
@@ -139,9 +139,12 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
         recording.write(event);
       }
       switch (event) {
-        case StreamEvent.Alert alert -> take(alert, saved, out);
+        case StreamEvent.Alert alert -> take(alert, saved, lines, out);
         case StreamEvent.Progress mark -> {
           digest = mark.digest();
+          if (lines != null) {
+            lines.flush();
+          }
           if (saved != null) {
             saved.begin(stream.alertSchema()).flush();
           }
@@ -155,17 +158,17 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
     return false;
   }
 
-  private void take(StreamEvent.Alert alert, @Nullable AlertFile saved, PrintWriter out)
+  private void take(
+      StreamEvent.Alert alert,
+      @Nullable AlertFile saved,
+      @Nullable JsonPrinter lines,
+      PrintWriter out)
       throws IOException {
     if (saved != null) {
       saved.write(alert);
     }
-    if (json) {
-      int recipe = Recipe.ofSchema(alert.bareSchema()).version();
-      out.print(
-          new String(
-              AlertJson.lines(recipe, alert.hasMatches(), alert.bytes(), alert.bytes().length),
-              UTF_8));
+    if (lines != null) {
+      lines.print(alert);
     } else if (isTable()) {
       out.print(Terminal.line(alert.decode()) + Terminal.names(alert.matches()) + "\n");
     }

@@ -1,12 +1,11 @@
 package skytile.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -31,30 +30,7 @@ import skytile.world.Unavailable;
     showDefaultValues = true,
     usageHelpAutoWidth = true,
     sortOptions = false,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      MirrorCommand.class,
-      IngestCommand.class,
-      PointCommand.class,
-      StatusCommand.class,
-      GoOnCommand.class,
-      ResendCommand.class,
-      SubscribersCommand.class,
-      TokenCommand.class,
-      ListenCommand.class,
-      SimulateCommand.class,
-      VerifyCommand.class,
-      LoadCommand.class,
-      BackupCommands.Take.class,
-      BackupCommands.Restore.class,
-      BackupCommands.Export.class,
-      BenchCommand.class,
-      BenchFailoverCommand.class,
-      HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
   static final class VersionLine implements CommandLine.IVersionProvider {
     @Override
@@ -63,12 +39,36 @@ public final class Main {
     }
   }
 
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          MirrorCommand.class,
+          IngestCommand.class,
+          PointCommand.class,
+          StatusCommand.class,
+          GoOnCommand.class,
+          ResendCommand.class,
+          SubscribersCommand.class,
+          TokenCommand.class,
+          ListenCommand.class,
+          SimulateCommand.class,
+          VerifyCommand.class,
+          LoadCommand.class,
+          BackupCommands.Take.class,
+          BackupCommands.Restore.class,
+          BackupCommands.Export.class,
+          BenchCommand.class,
+          BenchFailoverCommand.class,
+          HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
     StandardOutput stdout = new StandardOutput();
-    PrintWriter out = new PrintWriter(stdout, true, UTF_8);
-    int status = commandLine().setOut(out).execute(args);
+    PrintWriter out = stdout.new Printer();
+    int status = commandLine(commandsFor(args)).setOut(out).execute(args);
     out.flush();
     Optional<IOException> loss = stdout.loss();
     loss.ifPresent(
@@ -78,8 +78,26 @@ public final class Main {
 
   /** Exits with 2 for a mistake in the arguments, and 1 for any other failure. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    return commandLine(COMMANDS);
+  }
+
+  /** Setting up every command takes a quarter of a second, so a named one is set up alone. */
+  private static List<Class<?>> commandsFor(String[] args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                type ->
+                    type != HelpCommand.class
+                        && args.length > 0
+                        && type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    return named.isEmpty() ? COMMANDS : named;
+  }
+
+  private static CommandLine commandLine(List<Class<?>> commands) {
+    CommandLine line = new CommandLine(new Main());
+    commands.forEach(line::addSubcommand);
+    return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((mistake, _) -> explain(mistake))
         .setExecutionExceptionHandler(

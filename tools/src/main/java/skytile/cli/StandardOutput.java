@@ -1,9 +1,12 @@
 package skytile.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -17,6 +20,27 @@ final class StandardOutput extends OutputStream {
   private static final int FILE_TYPE = 0xf000;
   private static final int PIPE = 0x1000;
   private static final int SOCKET = 0xc000;
+
+  /** Prints text in UTF-8, and also takes text that is in UTF-8 already. */
+  final class Printer extends PrintWriter {
+    Printer() {
+      super(StandardOutput.this, true, UTF_8);
+    }
+
+    void write(byte[] text) {
+      flush();
+      try {
+        StandardOutput.this.write(text);
+      } catch (IOException remembered) {
+        // checkError reports it.
+      }
+    }
+
+    @Override
+    public boolean checkError() {
+      return super.checkError() || failure.isPresent();
+    }
+  }
 
   private final OutputStream out = new FileOutputStream(FileDescriptor.out);
   private volatile Optional<IOException> failure = Optional.empty();
