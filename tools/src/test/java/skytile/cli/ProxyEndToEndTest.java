@@ -33,7 +33,7 @@ class ProxyEndToEndTest {
 
   @TempDir static Path dir;
   private static TestCluster cluster;
-  private static Process nginx;
+  private static ServerProgram nginx;
   private static String proxy;
   private static Path table;
 
@@ -79,37 +79,14 @@ class ProxyEndToEndTest {
                 location /away/ { return 502; }
                 location /sky/\
                 """);
-    Path file =
-        Files.writeString(
-            dir.resolve("nginx.conf"),
-            """
-            daemon off; master_process off; pid nginx.pid; error_log stderr crit; events {}
-            http {
-              access_log off; client_body_temp_path tmp; proxy_temp_path tmp;
-              fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
-              %s
-            }
-            """
-                .formatted(site));
-    nginx =
-        new ProcessBuilder("/usr/sbin/nginx", "-p", dir.toString(), "-c", file.toString())
-            .redirectErrorStream(true)
-            .start();
+    nginx = ServerProgram.nginx(dir, port, site);
     proxy = "https://localhost:" + port;
-    while (nginx.isAlive()) {
-      try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
-        return;
-      } catch (ConnectException _) {
-        Thread.sleep(10);
-      }
-    }
-    throw new AssertionError(new String(nginx.getInputStream().readAllBytes(), UTF_8));
   }
 
   @AfterAll
   static void stop() throws IOException {
     cluster.close();
-    nginx.destroy();
+    nginx.close();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package skytile.faults;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -67,6 +68,33 @@ class MirrorFaultsEndToEndTest {
       assertThat(verdict.broken()).as("%s%n%s", verdict.audit(), mirror.log()).isEmpty();
       assertThat(kafka.mistakes(Selections.file(record, Selections.FULL))).isEmpty();
       assertThat(mirror.log()).contains("tail is set aside as tail.aside-0", "is copied");
+    }
+  }
+
+  @Test
+  void lateLostDamagedAndStaleSlicesBreakNoPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 1, Map.of("shards", "4"));
+        FaultyRelay one = new FaultyRelay(cluster.endpoints(), 0, 0, 1);
+        FaultyRelay two = new FaultyRelay(cluster.endpoints(), 0, 0, 2);
+        TestMirror mirror = new TestMirror(dir.resolve("mirror"));
+        Observatory observatory =
+            new Observatory(
+                cluster.endpoints(),
+                dir.resolve("record"),
+                id -> Uploads.avro(SURVEY.observe(id).exposure()),
+                Duration.ofMillis(400))) {
+      mirror.start(List.of(one.url(), two.url()));
+      observatory.listenTo("mirror", mirror.client());
+      long deadline = System.nanoTime() + Duration.ofMinutes(3).toNanos();
+      while (Stream.of(one, two).flatMap(it -> it.dealt().keySet().stream()).distinct().count()
+          < FaultyRelay.Fault.values().length) {
+        assertThat(deadline - System.nanoTime()).as(mirror.log()).isPositive();
+        Thread.sleep(100);
+      }
+      Observatory.Verdict verdict = observatory.finish();
+
+      assertThat(verdict.broken()).as("%s%n%s", verdict.audit(), mirror.log()).isEmpty();
     }
   }
 }

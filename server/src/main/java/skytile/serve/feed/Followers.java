@@ -33,6 +33,7 @@ final class Followers {
    * @param held the last exposure that the mirror holds
    */
   void polled(Caller caller, long held) {
+    subscribers.requireNotBarred(caller); // a proxy may use one connection for many
     Channel connection = caller.connection();
     Follower follower = open.get(connection);
     if (follower == null) {
