@@ -43,7 +43,7 @@ final class MirrorRegister {
   private final RegisterKeeper keeper;
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile Optional<ClusterMap> map = Optional.empty();
-  private boolean hasWrittenCharter;
+  private Optional<CompletableFuture<Void>> charterWritten = Optional.empty();
 
   /** Blocks while it reads the disk. */
   MirrorRegister(World world, Mirror.Storage storage, DiskWrites writes, RegisterSource upstream) {
@@ -119,11 +119,11 @@ final class MirrorRegister {
   CompletableFuture<Void> meet(Charter charter) {
     found(charter);
     listeners.forEach(Runnable::run);
-    return hasWrittenCharter
-        ? CompletableFuture.completedFuture(null)
-        : writes
-            .persist(() -> disk.write(CHARTER, Envelope.encode(charter())))
-            .thenRun(() -> hasWrittenCharter = true);
+    if (charterWritten.isEmpty()) { // several upstreams are met at once, and one write serves all
+      charterWritten =
+          Optional.of(writes.persist(() -> disk.write(CHARTER, Envelope.encode(charter()))));
+    }
+    return charterWritten.get();
   }
 
   private void found(Charter theirs) {

@@ -87,7 +87,8 @@ class RelayEndToEndTest {
         port,
         shipped("relay.conf", port)
             .replace("sky0.example.org:7400", first.endpoints().nodes().getFirst().getAuthority())
-            .replaceAll("sky\\d.example.org:7400", second.endpoints().nodes().getFirst().getAuthority())
+            .replaceAll(
+                "sky\\d.example.org:7400", second.endpoints().nodes().getFirst().getAuthority())
             .replace("listen 443", "listen 127.0.0.1:" + port)
             .replace("/etc/skytile/public.pem", tls.certificate().toString())
             .replace("/etc/skytile/public.key", tls.key().toString())
@@ -106,7 +107,8 @@ class RelayEndToEndTest {
     Process stat =
         new ProcessBuilder("varnishstat", "-1", "-n", dir + "/varnish", "-f", "MAIN.cache_hit")
             .start();
-    return Long.parseLong(new String(stat.getInputStream().readAllBytes(), UTF_8).split(" +", -1)[1]);
+    return Long.parseLong(
+        new String(stat.getInputStream().readAllBytes(), UTF_8).split(" +", -1)[1]);
   }
 
   private static String alerts(Client from, long through) throws InterruptedException {
@@ -122,7 +124,8 @@ class RelayEndToEndTest {
         IntStream.range(0, 1000)
             .mapToObj(star -> (10 + star * 0.01) + ",0," + (flux + star) + ",10\n")
             .collect(Collectors.joining("", "ra,dec,flux,fluxErr\n", ""));
-    assertThat(to.save(new Upload(id, 61_000 + id, "r", Upload.CSV, rows.getBytes(UTF_8)), PATIENCE))
+    assertThat(
+            to.save(new Upload(id, 61_000 + id, "r", Upload.CSV, rows.getBytes(UTF_8)), PATIENCE))
         .isInstanceOf(Outcome.Saved.class);
   }
 }

@@ -55,7 +55,10 @@ public final class FaultyRelay implements AutoCloseable {
     upstream = cluster.nodes().get(node);
     random = new Random(seed + node);
     client =
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(cluster.tls()).build();
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(cluster.tls())
+            .build();
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 256);
     server.setExecutor(threads);
     server.createContext("/", this::relay);

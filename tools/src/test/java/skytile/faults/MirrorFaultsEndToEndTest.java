@@ -1,6 +1,5 @@
 package skytile.faults;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -72,8 +72,8 @@ class MirrorFaultsEndToEndTest {
   }
 
   @Test
-  void lateLostDamagedAndStaleSlicesBreakNoPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-      throws Exception {
+  void lateLostDamagedAndStaleSlicesBreakNoPromise(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
     try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 1, Map.of("shards", "4"));
         FaultyRelay one = new FaultyRelay(cluster.endpoints(), 0, 0, 1);
         FaultyRelay two = new FaultyRelay(cluster.endpoints(), 0, 0, 2);

@@ -38,9 +38,12 @@ final class FeedPath {
   /** How many mirrors each sender counts. */
   int mirrors = 1;
 
+  boolean forgetsWindows;
+
   final Set<Integer> connectedTo = new HashSet<>();
   int connectionsMade;
   int sentSlices;
+  int emptyAnswers;
   UnaryOperator<FeedNews> tamperNews = UnaryOperator.identity();
   Tamperer tamperFile = (_, _, copy) -> copy;
 

@@ -70,6 +70,21 @@ class FeedSimulationTest {
   }
 
   @Test
+  void aSenderWithoutBbrKeepsItsConnectionsBusyUntilTheTelescopeStops() {
+    path.forgetsWindows = true;
+    assertThat(waits()).allMatch(wait -> wait.compareTo(HEDGED) < 0);
+
+    path.emptyAnswers = 0;
+    site.timeline.rest(Duration.ofSeconds(10));
+    assertThat(path.emptyAnswers).as("one in 0.2 s on each connection").isGreaterThan(24 * 50);
+
+    site.timeline.rest(Duration.ofMinutes(2));
+    path.emptyAnswers = 0;
+    site.timeline.rest(Duration.ofSeconds(40));
+    assertThat(path.emptyAnswers).isLessThanOrEqualTo(2 * 24);
+  }
+
+  @Test
   void lateAndLostSlicesAreAskedForElsewhere() {
     path.lateShare = 0.02;
     path.lostShare = 0.01;
@@ -191,6 +206,7 @@ class FeedSimulationTest {
     List<Duration> _ = waits();
 
     assertThat(early).hasSize(mirrors == 1 ? EXPOSURES - 1 : 0);
+    rangeSizes.remove(1); // hedges
     assertThat(rangeSizes).containsExactly(mirrors == 1 ? SLICES / 24 : SLICES / 3);
   }
 }

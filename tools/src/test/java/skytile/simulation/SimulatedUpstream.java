@@ -152,7 +152,8 @@ final class SimulatedUpstream implements Upstream {
               sendSlices(range, stale.get(), receiver, answer);
               return CompletableFuture.completedFuture(null);
             }
-            return feed.file(range, path.mirrors, () -> isClosed || life.isDead())
+            return feed.file(
+                    range, path.mirrors, path.forgetsWindows, () -> isClosed || life.isDead())
                 .thenCompose(found -> sendAnswer(range, found, receiver, answer));
           });
     }
@@ -160,7 +161,10 @@ final class SimulatedUpstream implements Upstream {
     private CompletableFuture<Void> sendAnswer(
         SliceRange range, Feed.Answer found, Receiver receiver, CompletableFuture<Ending> answer) {
       switch (found) {
-        case Feed.Answer.NotYet _ -> send(0, () -> answer.complete(new Ending.NotYet()));
+        case Feed.Answer.NotYet _ -> {
+          path.emptyAnswers++;
+          send(0, () -> answer.complete(new Ending.NotYet()));
+        }
         case Feed.Answer.Gone(long through) ->
             send(0, () -> answer.complete(new Ending.Gone(through)));
         case Feed.Answer.Found(var head, var file) -> {

@@ -1,5 +1,6 @@
 package skytile.publish.feed;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -44,6 +45,15 @@ public final class Feed {
   /** More than this many fill the link for long enough to delay the cluster's own messages. */
   private static final int FEW_MIRRORS = 8;
 
+  /**
+   * Answers that come this often serve as heartbeats. Cubic keeps a connection's window only while
+   * it has sent something within its retransmission timeout, which is over 200 ms.
+   */
+  private static final Duration KEEPING_WINDOWS = Duration.ofMillis(100);
+
+  /** After this long without an exposure, the telescope has probably stopped. */
+  private static final Duration NIGHT_GAP = Duration.ofMinutes(2);
+
   private final Scheduler loop;
   private final NewsDesk news;
   private final FeedFiles files;
@@ -81,15 +91,23 @@ public final class Feed {
    * Finds a file, and holds the request until it exists. Rows go out as soon as they are saved,
    * unless so many mirrors want them that they would delay the decision.
    *
+   * @param forgetsWindows whether this machine's kernel forgets the window of an idle connection
    * @param hasLeft whether the mirror has closed its connection
    */
-  public CompletableFuture<Answer> file(SliceRange wanted, int mirrors, BooleanSupplier hasLeft) {
+  public CompletableFuture<Answer> file(
+      SliceRange wanted, int mirrors, boolean forgetsWindows, BooleanSupplier hasLeft) {
     return Futures.on(
         loop,
-        () ->
-            wanted.kind() == SliceRange.Kind.ROWS && mirrors <= FEW_MIRRORS
-                ? files.savedRows(wanted.after(), hasLeft)
-                : files.decided(wanted.after(), wanted.kind(), hasLeft));
+        () -> {
+          boolean areFew = mirrors <= FEW_MIRRORS;
+          Duration hold =
+              forgetsWindows && areFew && files.hasAdvancedWithin(NIGHT_GAP)
+                  ? KEEPING_WINDOWS
+                  : wanted.kind().hold();
+          return wanted.kind() == SliceRange.Kind.ROWS && areFew
+              ? files.savedRows(wanted.after(), hold, hasLeft)
+              : files.decided(wanted.after(), wanted.kind(), hold, hasLeft);
+        });
   }
 
   /**

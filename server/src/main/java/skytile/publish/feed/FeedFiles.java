@@ -2,6 +2,7 @@ package skytile.publish.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,8 @@ final class FeedFiles {
   private final Limiter reads =
       new Limiter("bytes of the feed that are being read", MemoryShare.FEED_READS.bytes());
   private Optional<Coming> coming = Optional.empty();
+  private long last;
+  private long advancedNanos;
   private int waitingForRows;
   private boolean isLookingAhead;
 
@@ -60,18 +63,19 @@ final class FeedFiles {
     this.decided = decided;
     this.files = files;
     watch = new Watch(loop);
+    advancedNanos = loop.nanoTime();
     decided.onAdvance(this::changed);
   }
 
   /** Rows that set out as soon as they are saved cross the link while they are being decided. */
-  CompletableFuture<Feed.Answer> savedRows(long after, BooleanSupplier hasLeft) {
+  CompletableFuture<Feed.Answer> savedRows(long after, Duration hold, BooleanSupplier hasLeft) {
     waitingForRows++;
     lookAhead();
     return watch
         .until(
             () ->
                 decided.last() > after || comingAfter(after).isPresent() || hasLeft.getAsBoolean(),
-            SliceRange.Kind.ROWS.hold())
+            hold)
         .thenCompose(
             _ -> {
               waitingForRows--;
@@ -82,9 +86,9 @@ final class FeedFiles {
   }
 
   CompletableFuture<Feed.Answer> decided(
-      long after, SliceRange.Kind kind, BooleanSupplier hasLeft) {
+      long after, SliceRange.Kind kind, Duration hold, BooleanSupplier hasLeft) {
     return watch
-        .until(() -> decided.last() > after || hasLeft.getAsBoolean(), kind.hold())
+        .until(() -> decided.last() > after || hasLeft.getAsBoolean(), hold)
         .thenCompose(_ -> ifDecided(after, kind));
   }
 
@@ -94,7 +98,15 @@ final class FeedFiles {
         .map(Coming::exposure);
   }
 
+  boolean hasAdvancedWithin(Duration time) {
+    return !loop.hasPassed(time, advancedNanos);
+  }
+
   private void changed() {
+    if (decided.last() > last) {
+      last = decided.last();
+      advancedNanos = loop.nanoTime();
+    }
     watch.signal();
     lookAhead();
   }

@@ -1,5 +1,8 @@
 package skytile.serve.feed;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +48,7 @@ public final class FeedRoutes {
   private final ReplicaCalls replicas;
   private final Subscribers subscribers;
   private final Followers followers;
+  private final boolean forgetsWindows = !hasBbr();
   private final Limiter copies = new Limiter("pages of public copies at once", 1);
 
   public FeedRoutes(
@@ -105,7 +109,18 @@ public final class FeedRoutes {
     subscribers.requireNotBarred(call.caller());
     SliceRange wanted = SliceRoute.wanted(call);
     return SliceRoute.response(
-        wanted, Call.await(feed.file(wanted, followers.count(), call.caller().gone()::isDone)));
+        wanted,
+        Call.await(
+            feed.file(wanted, followers.count(), forgetsWindows, call.caller().gone()::isDone)));
+  }
+
+  private static boolean hasBbr() {
+    try {
+      return Files.readAllLines(Path.of("/proc/sys/net/ipv4/tcp_congestion_control")).stream()
+          .anyMatch(name -> name.startsWith("bbr"));
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private Response digest(Call call) {
