@@ -93,6 +93,12 @@ groups:
         annotations:
           summary: "The mirror {{ $labels.instance }} is down, behind or out of touch. Its /readyz says why."
 
+      - alert: SkytileNewObjectsLeapt
+        expr: max(skytile_new_objects_leap_exposure > 0)
+        labels: {severity: ticket}
+        annotations:
+          summary: Exposure {{ printf "%.0f" $value }} founded far more objects than its field's last visits.
+
       - alert: SkytileNodeAway
         expr: max(skytile_nodes_unreachable > 0)
         for: 2m

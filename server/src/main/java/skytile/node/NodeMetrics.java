@@ -20,6 +20,7 @@ final class NodeMetrics {
 
   private final ProcessMetrics metrics;
   private final PromiseMetrics promise;
+  private final NewObjectLeaps leaps = new NewObjectLeaps();
   private final int self;
   private final Scheduler loop;
   private final LedgerClient ledger;
@@ -67,6 +68,10 @@ final class NodeMetrics {
         "uploads.refused",
         "1 if too few voters can write to their disks",
         all -> all.flow().takesUploads() ? 0 : 1);
+    leaderGauge(
+        "new.objects.leap.exposure",
+        "The latest night's last exposure that founded far more objects than is usual in its field",
+        _ -> leaps.latest());
     loop.execute(
         () -> {
           services.controller().onPublished(promise::count);
@@ -80,6 +85,7 @@ final class NodeMetrics {
     status = heard;
     heartbeat.timeliness().ifPresent(promise::hear);
     if (heard.leader() == self) {
+      leaps.follow(ledger, heard.marks().lastPublished(), Thread::startVirtualThread);
       Futures.listen(
           loop,
           ledger.status(),

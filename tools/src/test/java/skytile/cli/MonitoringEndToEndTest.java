@@ -102,6 +102,26 @@ class MonitoringEndToEndTest {
   }
 
   @Test
+  void anExposureThatIsFiveArcsecOffIsNamedAlsoAfterARestart(@TempDir Path dir) throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, 1);
+        Client client = cluster.client()) {
+      for (int id = 1; id <= 5; id++) {
+        StringBuilder rows = new StringBuilder("ra,dec,flux,fluxErr\n");
+        for (int star = 0; star < 200 + id; star++) {
+          rows.append((10 + star / 100.0) + "," + (id == 5 ? 5 / 3600.0 : 0) + ",900,50\n");
+        }
+        save(client, new Upload(id, 61_000, "r", Upload.CSV, rows.toString().getBytes(UTF_8)));
+      }
+      await(() -> sum(cluster, "skytile_new_objects_leap_exposure") == 5);
+      assertThat(client.json("/v1/exposures").findValuesAsText("newObjects"))
+          .containsExactly("201", "1", "1", "1", "205");
+      cluster.local().kill();
+      cluster.local().start();
+      await(() -> sum(cluster, "skytile_new_objects_leap_exposure") == 5);
+    }
+  }
+
+  @Test
   void theAlarmsAreValidAndFireWhenTheyShould() throws Exception {
     promtool("", "check", "config", "deploy/prometheus.yml"); // and the alarms that it names
     promtool("", "test", "rules", "tools/src/test/resources/skytile/cli/alarms-test.yml");

@@ -60,3 +60,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "No node leads the log, so no exposure can be saved."}
+
+  - name: an exposure's positions are off
+    interval: 1m
+    input_series:
+      - {series: 'skytile_new_objects_leap_exposure{instance="leader"}', values: 0 3456789}
+      - {series: 'skytile_new_objects_leap_exposure{instance="follower"}', values: NaN NaN}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: SkytileNewObjectsLeapt, exp_alerts: []}
+      - eval_time: 1m
+        alertname: SkytileNewObjectsLeapt
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: Exposure 3456789 founded far more objects than its field's last visits.}
