@@ -7,6 +7,9 @@ from matplotlib.figure import Figure
 
 import skytile
 
+# A flagged or doubtful detection may be a cosmic ray. Alerts of recipe 1 have no confidence.
+SOUND = "flags = 0 AND (matchConfidence < 0.9) IS NOT TRUE"
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -23,7 +26,7 @@ def main() -> None:
     for alert in client.alerts(
         from_exposure=1,
         until_exposure=client.status()["lastPublished"],
-        where=f"isPrimary AND outburst > {args.least}",
+        where=f"isPrimary AND outburst > {args.least} AND {SOUND}",
         history=False,
     ):
         star = alert["objectId"]

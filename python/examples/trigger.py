@@ -27,6 +27,13 @@ def main() -> None:
     parser.add_argument("--from", dest="start", type=int, help="the first exposure; or the next")
     parser.add_argument("--until", type=int, help="the last exposure; by default there is none")
     parser.add_argument("--quiet-days", type=float, default=30, help="the days that do not count")
+    parser.add_argument(
+        "--site",
+        nargs=2,
+        type=float,
+        metavar=("LON", "LAT"),
+        help="queue only what is 30 degrees up there for over a dark hour of the next 24",
+    )
     args = parser.parse_args()
 
     client = skytile.Client(args.urls)
@@ -38,8 +45,11 @@ def main() -> None:
         "CREATE TABLE IF NOT EXISTS requests"
         " (objectId INTEGER PRIMARY KEY, alertId INTEGER, ra REAL, dec REAL, done INTEGER)"
     )
+    wanted = f"{YOUNG} AND firstMjd >= {first['mjd'] + args.quiet_days}"
+    if args.site:
+        wanted += f" AND hoursVisible({args.site[0]}, {args.site[1]}, 30) > 1"
     with client.alerts(
-        where=f"{YOUNG} AND firstMjd >= {first['mjd'] + args.quiet_days}",
+        where=wanted,
         history=False,
         from_exposure=args.start,
         until_exposure=args.until,

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -165,6 +166,12 @@ def field(seed, size):
         (chance.uniform(0, 360), chance.uniform(-80, -5), chance.uniform(10, 400), 10)
         for _ in range(size)
     ]
+
+
+def conditions(page):
+    """The filters that a page of the manual sets apart."""
+    manual = (ROOT / "docs" / page).read_text(encoding="utf-8")
+    return re.findall(r"^```sql\n(.*?)^```", manual, re.DOTALL | re.MULTILINE)
 
 
 def text(alerts):

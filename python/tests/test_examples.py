@@ -1,14 +1,12 @@
-import csv
 import random
 import sqlite3
 import subprocess
 import sys
-from collections import Counter
 from contextlib import closing
 
 import pyarrow.parquet
 
-from cluster import ROOT, Cluster, field
+from cluster import ROOT, field
 
 EXAMPLES = ROOT / "python" / "examples"
 
@@ -41,42 +39,6 @@ def test_the_trigger_neither_repeats_nor_misses_across_its_crashes(cluster, tmp_
     with closing(sqlite3.connect(queue)) as requests:
         assert sorted(row[0] for row in requests.execute("SELECT alertId FROM requests")) == wanted
     assert len({line.split()[1] for line in announced}) == len(announced)
-
-
-def test_most_of_what_the_trigger_queues_from_simulate_are_young_supernovae(tmp_path):
-    visits = 40
-    simulate = [ROOT / "skytile", "simulate", f"--exposures={visits}", "--seed=2"]
-    simulate += ["--fields=1", "--crowded-fields=0", "--detections=4000"]
-    survey = Cluster(tmp_path / "cluster", nodes=1, settings=())
-    try:
-        subprocess.run([*simulate, "--dir", survey.folder], check=True, stdout=subprocess.DEVNULL)
-        command = [sys.executable, EXAMPLES / "trigger.py", tmp_path / "queue.db", *survey.urls]
-        said = subprocess.check_output([*command, "--from=1", f"--until={visits}"], text=True)
-    finally:
-        survey.run("down")
-
-    truth, first_visit = {}, {}
-    for row in csv.DictReader(subprocess.check_output(simulate, text=True).splitlines()):
-        visit = int(row["exposureId"])
-        truth[(visit << 28) + (int(row["chip"]) << 20) + int(row["source"])] = row
-        first_visit.setdefault((row["truthKind"], row["truthId"]), visit)
-    queued = [truth[int(line.split()[2])] for line in said.splitlines()[1:]]
-    # The first 10 visits are the trigger's quiet days.
-    new = {
-        source: visit
-        for (kind, source), visit in first_visit.items()
-        if kind == "supernova" and 10 < visit < visits
-    }
-    waits = [
-        int(row["exposureId"]) - new[row["truthId"]] for row in queued if row["truthId"] in new
-    ]
-    print(
-        f"{len(queued)} queued, {len(waits)} of {len(new)} new supernovae, waits {Counter(waits)}"
-    )
-    assert len({row["truthId"] for row in queued}) == len(queued)
-    assert len(waits) > len(queued) / 2
-    assert waits.count(1) > len(waits) / 2
-    assert len(waits) > len(new) / 3
 
 
 def test_the_hunt_finds_a_slow_riser_among_flares_and_steady_stars(cluster, tmp_path):

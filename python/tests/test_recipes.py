@@ -11,7 +11,7 @@ from pathlib import Path
 import pyarrow.parquet
 import pytest
 
-from cluster import ROOT, field, free_ports
+from cluster import ROOT, conditions, field, free_ports
 
 PAGE = (ROOT / "docs" / "recipes.md").read_text(encoding="utf-8")
 RECIPES = {
@@ -68,22 +68,36 @@ def running(*command):
 
 
 def test_every_recipe_has_a_test():
-    assert [len(blocks) for blocks in RECIPES.values()] == [1, 3, 1, 1, 2]
+    assert [len(blocks) for blocks in RECIPES.values()] == [2, 1, 3, 1, 1, 2, 0]
 
 
-def test_the_trigger_takes_what_is_new_brighter_and_up(cluster, recipe):
-    (code,) = recipe("A follow-up trigger")
-    # At this site the south pole is always just high enough, and the north never rises.
-    faded, faint, hidden = (10, -89.9, -1e5, 50), (20, -89.9, 1e3, 50), (30, 80, 1e5, 50)
-    stars = [faded, faint, hidden, (40, -89.9, 1e5, 50)]
-    with running("python", "-c", code) as lines:
+def test_the_trigger_takes_what_rises_and_can_be_seen(cluster, client, recipe):
+    cluster.save([])
+    command, where = recipe("A follow-up trigger")
+    # From this site the south pole is always just high enough, and the north never rises.
+    fading, hidden, rising = (10, -89.9), (30, 80), (40, -89.9)
+    with running("bash", "-c", command) as lines:
         assert next(lines) == "listening\n"
-        first = cluster.save(stars)[3]
-        second = cluster.save([*stars, (50, -89.9, 1e5, 50)])[4]
-        assert [next(lines), next(lines)] == [
-            f"observe {first} 40.0 -89.9\n",
-            f"observe {second} 50.0 -89.9\n",
-        ]
+        cluster.save([(*place, 2000, 50) for place in (fading, hidden, rising)], days=31)
+        ids = cluster.save([(*fading, 1000, 50), (*hidden, 4000, 50), (*rising, 4000, 50)], days=1)
+        assert next(lines).split()[2:] == [str(ids[2]), "40.0", "-89.9"]
+    bounds = {"from_exposure": cluster.last, "until_exposure": cluster.last}
+    assert [alert["alertId"] for alert in client.alerts(where=where, **bounds)] == ids[2:]
+
+
+def test_a_shallow_visit_between_two_nights_hides_no_young_transient(cluster, client):
+    def chip(limit):
+        corners = "ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4"
+        return f"chip,limitFlux,{corners}\n0,{limit},119,39,121,39,121,41,119,41\n"
+
+    young, unwatched = (120, 40), (122, 40)
+    cluster.save([], coverage=chip(600), days=1)
+    cluster.save([(*young, 1500, 90), (*unwatched, 1500, 90)], coverage=chip(600), days=1)
+    cluster.save([], coverage=chip(8000), days=1)
+    ids = cluster.save([(*young, 3000, 90), (*unwatched, 3000, 90)], coverage=chip(600), days=1)
+    (where,) = conditions("coverage.md")
+    bounds = {"from_exposure": cluster.last, "until_exposure": cluster.last}
+    assert [alert["alertId"] for alert in client.alerts(where=where, **bounds)] == ids[:1]
 
 
 def test_the_watchlist_gives_names_to_alerts_and_light_curves(cluster, recipe):

@@ -1,0 +1,71 @@
+"""Works out the table of purity and completeness in docs/recipes.md from a simulation's truth."""
+
+import re
+import subprocess
+import sys
+
+import pandas
+import pytest
+
+import skytile
+from cluster import ROOT, Cluster, conditions
+
+PAGE = (ROOT / "docs" / "recipes.md").read_text(encoding="utf-8").split("## How well they do")[1]
+SIMULATE = [ROOT / "skytile", *re.search(r"`(simulate .*?)`", PAGE)[1].split()]
+TABLE = re.findall(r"\| ([\d,]+) \| (\d+)% \| (\d+)% \|$", PAGE, re.MULTILINE)
+
+
+@pytest.fixture(scope="module")
+def survey(tmp_path_factory):
+    started = Cluster(tmp_path_factory.mktemp("survey"), nodes=1, settings=())
+    try:
+        subprocess.run([*SIMULATE, "--dir", started.folder], check=True, stdout=subprocess.DEVNULL)
+        started.last = started.status()["lastSaved"]
+        started.await_published()
+        yield started
+    finally:
+        started.run("down")
+
+
+@pytest.fixture(scope="module")
+def truth():
+    """What each detection was, by its alert's id."""
+    with subprocess.Popen(SIMULATE, stdout=subprocess.PIPE) as simulation:
+        rows = pandas.read_csv(simulation.stdout)
+    return rows.set_index(rows["exposureId"] * 2**28 + rows["chip"] * 2**20 + rows["source"])
+
+
+def test_the_recipes_find_what_the_manual_says(survey, truth, tmp_path):
+    client = skytile.Client(survey.urls)
+
+    def passed(**selection):
+        alerts = client.alerts(from_exposure=1, follow=False, history=False, **selection)
+        return [alert["alertId"] for alert in alerts]
+
+    def queued(name, *options):
+        trigger = [sys.executable, ROOT / "python/examples/trigger.py", tmp_path / name]
+        bounds = ["--from=1", f"--until={survey.last}"]
+        said = subprocess.check_output([*trigger, *survey.urls, *bounds, *options], text=True)
+        return [int(line.split()[2]) for line in said.splitlines()[1:]]
+
+    def figures(alert_ids, wanted):
+        found = set(truth["truthId"][alert_ids])
+        right = len(found.intersection(wanted.index))
+        return f"{len(found):,}", *(f"{100 * right / len(of):.0f}" for of in (found, wanted))
+
+    sources = truth.groupby("truthId").first()
+    supernovae = sources[sources["truthKind"] == "supernova"]
+    later = supernovae[supernovae["mjd"] >= truth["mjd"].min() + 30]
+    outbursts = sources[sources["truthKind"] == "outburst"]
+    _, slow = conditions("recipes.md")
+    (limited,) = conditions("coverage.md")
+    measured = [
+        figures(queued("anywhere.db"), later),
+        figures(queued("site.db", "--site", "149.06", "-31.27"), later),
+        figures(passed(where=limited), supernovae),
+        figures(passed(where="isPrimary AND nHistory = 0 AND brighteningMag < 22"), supernovae),
+        figures(passed(where=slow), outbursts),
+        figures(passed(where=slow.replace("0.5", "0.15")), outbursts),
+        figures(passed(watchlist=outbursts[["ra", "dec"]], radius=2), outbursts),
+    ]
+    assert measured == TABLE
