@@ -53,6 +53,7 @@ the code as it was then, under the names of that time. [The manual](../docs/READ
 | [Upper limits](upper-limits.md) | They are searched for in the register and never stored; the rest of the survey costs nothing, and they do not sharpen the trigger |
 | [Backlogs](backlog.md) | Waiting exposures are decided as one batch, on one answer from the tiles |
 | [Matching early](early-resolution.md) | The leader starts to match an exposure while the log commits it |
+| [The ready field](ready-field.md) | The leader loads an announced field and never updates it; the rule waited for memory, and not for branches |
 | [The outburst score](outburst-score.md) | `outburst` is a cheap formula whose weights were fitted to simulated light curves |
 | [Checking the outburst score](outburst-check.md) | The score is judged on a separately written population, where recipe 1's misses its target |
 
@@ -111,7 +112,7 @@ the code as it was then, under the names of that time. [The manual](../docs/READ
 | --- | --- |
 | [The benchmark](benchmark.md) | Timed subscribers only count and checksum, and a second read goes through the verifier |
 | [The figures of release 1.1](figures-of-release-1.1.md) | Every case as it was timed before the store, the rule and the streams changed: the baseline for timing them again |
-| [Four modules](four-modules.md) | The build is `core`, `client`, `server` and `tools`, and the server's folders follow an exposure |
+| [Modules](modules.md) | The build has six modules, of which `lab` holds what no survey runs, and the server's folders follow an exposure |
 | [The suite's time](test-time.md) | Tests' processes skip the optimizing compiler, and tests that wait overlap; 25 minutes on two cores is missed |
 | [The peer](peer.md) | The comparison is with tuned PostgreSQL, Q3C and Kafka: we meet the target in processor time, and miss it in wait |
 | [The floor of plain sockets](socket-floor.md) | No `sendfile`: it cannot encrypt, and gains little for one subscriber |

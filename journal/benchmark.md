@@ -62,3 +62,15 @@ Comparing one machine's acknowledgment time with another's arrival times needs c
 milliseconds, and having every client upload would change the load. Each other client polls the status, which
 is a quorum read, and dates an acknowledgment at the start of the last request that did not show it. That can
 only lengthen a wait. With two clients on one machine it gave 0.052-0.082 s where the sender had 0.044-0.065 s.
+
+## Five ways in which it misled
+
+| what it did | what that hid | now |
+| --- | --- | --- |
+| only the objects that would be hit had histories | half the cost of reading. `--history all` erred the other way: its exposures needed 16% of the field's detections, where the simulated sky's need 55% to 61% | each object has its own chance of being seen, so an exposure needs 56%. Systematic sampling keeps the number of matches exact |
+| subscribers left out `checkpoints=true` | that our own clients' streams were copied once more | they always send it |
+| a mirror's core-seconds were left out | most of the work, when subscribers read from one | nodes, mirror and subscribers are each given, from the acknowledgment on |
+| `backlog` revisited one warm field | every read from the disk | 40 simulated fields, four of them crowded |
+| each exposure had new connections | a stall that BBR shows only after its start-up | `--age` |
+
+It also prints a timeline of the wait, with floors that are timed in the same run.

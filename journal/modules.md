@@ -1,4 +1,4 @@
-# Four modules
+# Modules
 
 ## The problem
 
@@ -25,3 +25,10 @@ machine, `bench --seed 201`, each run's median wait:
 | --- | --- | --- |
 | ordinary | 0.107, 0.099, 0.110 s | 0.105, 0.103, 0.101 s |
 | crowded | 0.64, 0.62, 0.57 s | 0.56, 0.53, 0.67 s |
+
+## Two more
+
+`bench`, `verify` and `survey` are 6,850 lines that no survey runs, and they sat beside the watcher and the backups. They are now the module
+`lab`. They start clusters and send exposures, and the command line starts them, so they could go neither above `tools` nor below it. The
+code that an observatory runs beside the nodes therefore became `observatory`, and `tools` kept the commands and the tests of whole clusters.
+No line of Java changed. One new module would have needed interfaces for a local cluster and an upload, only to turn a dependency around.
