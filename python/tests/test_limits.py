@@ -2,10 +2,12 @@
 
 import io
 
+import pandas
 import pytest
 import requests
 from astropy.io import votable
 from matplotlib.figure import Figure
+from pandas.testing import assert_frame_equal
 
 import skytile
 from cluster import text
@@ -89,3 +91,31 @@ def test_a_light_curve_has_every_limit_in_each_format(cluster, client, mirror, v
     assert [len(series.lines[0].get_xdata()) for series in axes.containers] == [1, 1]
     drawn = {line.get_label(): list(line.get_ydata()) for line in axes.lines}
     assert [drawn[f"{each['band']} limit"] for each in limits] == [[700], [400.5], [800], [950]]
+
+
+def test_many_light_curves_have_their_limits_and_name_what_matched_nothing(
+    cluster, client, mirror, visits
+):
+    star = cluster.streamed(visits[0])[0]["objectId"]
+    alone = client.light_curve(star, limits=True)
+    for url in (cluster.urls[1], mirror):
+        many = skytile.Client(url).light_curves([star, 5], limits=True)
+        assert many["objectId"].tolist() == [star] * 6
+        assert_frame_equal(many[alone.columns], alone, check_dtype=False)
+
+    cones = [(222.6, 33.6, 2, "never seen"), (*STAR[:2], 2, "seen"), (*STAR[:2], 3, "seen too")]
+    with pytest.warns(match="1 of the cones hold no object: row 0 never seen$"):
+        assert len(client.light_curves(watchlist=cones)) == 2
+    table = client.light_curves(watchlist=cones, limits=True, unmatched=True)
+    assert table["objectId"].tolist()[:6] == [star] * 6
+    assert table.iloc[6:].dropna(axis=1).to_dict("records") == [{"row": 0, "name": "never seen"}]
+
+    files = {"watchlist": "ra,dec,radius,name\n" + "\n".join(",".join(map(str, c)) for c in cones)}
+    route = f"{cluster.urls[0]}/v1/light-curves?limits=true&unmatched=true&format="
+    for format, read in (("csv", pandas.read_csv), ("parquet", pandas.read_parquet)):
+        answer = requests.post(route + format, files=files)
+        assert answer.headers["Skytile-Unmatched"] == "1"
+        got = read(io.BytesIO(answer.content))
+        assert_frame_equal(got.isna(), table.isna())
+        assert got["limitFlux"].dropna().tolist() == [700, 400.5, 800, 950]
+    assert requests.post(route + "csv", files={"objects": "objectId\n5"}).status_code == 400

@@ -1,6 +1,7 @@
 import io
 import json
 import math
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
@@ -145,6 +146,8 @@ class Client:
         *,
         watchlist: Watchlist | None = None,
         radius: float | None = None,
+        limits: bool = False,
+        unmatched: bool | None = None,
     ) -> "pandas.DataFrame":
         """Many objects' detections in one table, by object. It needs pandas and pyarrow.
 
@@ -153,7 +156,11 @@ class Client:
             watchlist: in place of ids, cones that hold the objects' anchors. The table then has
                 the ``row`` and ``name`` of each object's nearest cone.
             radius: in arcsec, for the watchlist's rows that have none.
+            limits: adds a row for each upper limit, as in `light_curve`.
+            unmatched: True adds a row for each cone that holds no object, with only its ``row``
+                and ``name``. By default a warning names such cones, and False is silent.
         """
+        import pandas
         import pyarrow
 
         if (objects is None) == (watchlist is None):
@@ -163,18 +170,32 @@ class Client:
         files = files_of({"watchlist": watchlist})
         if objects is not None:
             files["objects"] = "\n".join(["objectId", *map(_id, objects)]).encode()
-        target = target_of("/v1/light-curves", {"radius": radius})
+        asks_unmatched = unmatched or (unmatched is None and watchlist is not None)
+        query = {"limits": limits, "unmatched": asks_unmatched}
+        target = target_of(
+            "/v1/light-curves", {"radius": radius} | {key: "true" for key in query if query[key]}
+        )
 
         def ask(node: Node) -> Any:
             with closing(Connection(node, target, Arrow.media_type, files)) as answer:
                 return pyarrow.ipc.open_stream(pyarrow.PythonFile(answer, "r")).read_all()
 
-        return cast("pandas.DataFrame", self._nodes.on_any(ask, self._patience).to_pandas())
+        table = self._nodes.on_any(ask, self._patience)
+        if not unmatched and (count := table["objectId"].null_count):
+            _warn_unmatched(table.slice(len(table) - count))
+            table = table.slice(0, len(table) - count)
+        # With a missing value an id would otherwise become a float, and lose digits.
+        whole = {pyarrow.int64(): pandas.Int64Dtype(), pyarrow.uint32(): pandas.UInt32Dtype()}
+        types = whole.get if limits or unmatched else None
+        return cast("pandas.DataFrame", table.to_pandas(types_mapper=types))
 
     def cone(self, ra: float, dec: float, radius_arcsec: float) -> Iterator[SkyObject]:
         """The objects whose anchors are in a cone, by rising id."""
-        for found in self._pages("/v1/objects", "objects", ra=ra, dec=dec, radius=radius_arcsec):
-            yield cast(SkyObject, found | {"objectId": int(found["objectId"])})
+        place = {"ra": ra, "dec": dec, "radius": radius_arcsec}
+        found: Any
+        for found in self._pages("/v1/objects", "objects", limit=10_000, **place):
+            found["objectId"] = int(found["objectId"])
+            yield found
 
     def exposures(self) -> Iterator[dict[str, Any]]:
         """Each saved exposure's id, time, band, count of alerts and footprint."""
@@ -205,6 +226,13 @@ class Client:
             if page["next"] is None:
                 return
             query["next"] = page["next"]
+
+
+def _warn_unmatched(cones: Any) -> None:
+    first = cones.select(["row", "name"]).slice(0, 10).to_pylist()
+    names = ", ".join(f"row {each['row']} {each['name'] or ''}".strip() for each in first)
+    more = " and others, which unmatched=True lists" if len(cones) > len(first) else ""
+    warnings.warn(f"{len(cones)} of the cones hold no object: {names}{more}", stacklevel=3)
 
 
 def _id(given: int | str) -> str:

@@ -24,11 +24,13 @@ public final class Watchlist implements Filter {
   /** Matching slows with the number of rims that pass close to a detection. This bounds it. */
   static final int MAX_SKIES = 100;
 
+  private final int size;
   private final BallTree cones;
   private final Optional<ConeNames> names;
 
   private Watchlist(double[] ra, double[] dec, double[] radius, Optional<ConeNames> names) {
     this.names = names;
+    size = ra.length;
     Arrays.setAll(ra, row -> Position.wrapRa(ra[row]));
     cones = BallTree.of(ra, dec, row -> Vector.chordOf(radius[row]));
   }
@@ -106,6 +108,11 @@ public final class Watchlist implements Filter {
           "%s is %s, but must be %s"
               .formatted(name, Double.isNaN(value) ? "empty" : value, wanted));
     }
+  }
+
+  /** How many rows. */
+  public int size() {
+    return size;
   }
 
   /** The cones that hold a direction, by row. */

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
 import skytile.world.Futures;
+import skytile.world.Invariants;
 import skytile.world.Network;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
@@ -132,10 +133,29 @@ public final class Peers {
         new Handler(type, (request, asker) -> handler.apply(type.cast(request), asker)));
   }
 
-  /** Answers a kind of request on the control thread. */
+  /**
+   * Answers a kind of request on the control thread. Such a handler may change that thread's state,
+   * so an invariant that breaks in it stops the node. In any other it fails only the request, since
+   * the retries of a bad read would stop every replica.
+   */
   public <R, Q extends Request<R>> void handleOnLoop(
       Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-    handle(type, request -> Futures.on(loop, () -> handler.apply(request)));
+    handle(
+        type,
+        request -> {
+          CompletableFuture<R> answer = Futures.on(loop, () -> handler.apply(request));
+          Futures.listen(answer, _ -> {}, this::stopIfBroken);
+          return answer;
+        });
+  }
+
+  private void stopIfBroken(Throwable failure) {
+    if (failure instanceof Invariants.Broken bug) {
+      loop.execute(
+          () -> {
+            throw bug;
+          });
+    }
   }
 
   public <R> CompletableFuture<R> call(int node, Request<R> request) {

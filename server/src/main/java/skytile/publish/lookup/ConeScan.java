@@ -13,7 +13,8 @@ import skytile.sky.Ranges;
 /**
  * Fills one page of a cone search. It walks the cone's cover by rising id, in steps that grow, and
  * keeps what is inside. The cover's rim can hold any number of objects that are not, so the steps
- * are counted, and a page that runs out of them is short.
+ * are counted, and a page that runs out of them is short. Each shard would list a whole step's ids,
+ * so a step also covers only as many tiles as seem to hold them.
  */
 final class ConeScan {
   /** Gives the lowest ids in the ranges, rising, from the shards named. */
@@ -23,7 +24,9 @@ final class ConeScan {
 
   private static final int MIN_STEP_IDS = 256;
   private static final int MAX_STEP_IDS = 16_384;
-  private static final int MAX_STEPS = 12;
+  private static final int MAX_STEPS = 16;
+  private static final int FIRST_TILES = 16;
+  private static final int MAX_GROWTH = 32;
 
   private final Charter charter;
   private final Catalog catalog;
@@ -42,11 +45,11 @@ final class ConeScan {
 
   static CompletableFuture<ConePage> page(
       Charter charter, Catalog catalog, Cone cone, long fromId, int limit) {
-    return new ConeScan(charter, catalog, cone, limit).step(fromId, 0);
+    return new ConeScan(charter, catalog, cone, limit).step(fromId, 0, FIRST_TILES);
   }
 
-  private CompletableFuture<ConePage> step(long fromId, int stepsTaken) {
-    long[] ranges = coverFrom(fromId);
+  private CompletableFuture<ConePage> step(long fromId, int stepsTaken, long tiles) {
+    long[] ranges = coverFrom(fromId, tiles);
     if (ranges.length == 0 || stepsTaken == MAX_STEPS) {
       return finish(ranges.length == 0 ? Optional.empty() : Optional.of(fromId));
     }
@@ -63,9 +66,14 @@ final class ConeScan {
                   found.add(id);
                 }
               }
-              return ids.length < wanted
-                  ? finish(Optional.empty())
-                  : step(ids[wanted - 1] + 1, stepsTaken + 1);
+              if (ids.length == wanted) {
+                return step(ids[wanted - 1] + 1, stepsTaken + 1, tiles);
+              }
+              double growth = 1.5 * (limit + 1 - found.size()) / Math.max(ids.length, 1e-9);
+              return step(
+                  ranges[ranges.length - 1],
+                  stepsTaken + 1,
+                  (long) (tiles * Math.clamp(growth, 1, MAX_GROWTH)));
             });
   }
 
@@ -73,11 +81,18 @@ final class ConeScan {
     return CompletableFuture.completedFuture(new ConePage(found.toLongArray(), next));
   }
 
-  private long[] coverFrom(long fromId) {
+  /** As much of the cover, from an id on, as has the area of some tiles. */
+  private long[] coverFrom(long fromId, long tiles) {
     LongArrayList ranges = new LongArrayList();
-    for (int i = 0; i < cover.length; i += 2) {
+    long left =
+        Healpix.firstId(
+            charter.tileOrder(), Math.min(tiles, Healpix.cellCount(charter.tileOrder())));
+    for (int i = 0; i < cover.length && left > 0; i += 2) {
       if (cover[i + 1] > fromId) {
-        Ranges.append(ranges, Math.max(cover[i], fromId), cover[i + 1]);
+        long start = Math.max(cover[i], fromId);
+        long length = Math.min(cover[i + 1] - start, left);
+        Ranges.append(ranges, start, start + length);
+        left -= length;
       }
     }
     return ranges.toLongArray();

@@ -2,12 +2,12 @@ package skytile.publish.lookup;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import skytile.cluster.ByShard;
@@ -16,11 +16,13 @@ import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
+import skytile.coverage.UpperLimit;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.LightCurves;
 import skytile.publish.lookup.TileLookups.ListObjects;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
+import skytile.world.SharedPool;
 
 /**
  * Reads many objects at a time, with one request to each node, all as of one exposure. Ids are
@@ -42,8 +44,37 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
 
   public record ShardCurves(int shard, LightCurves curves) {}
 
-  static void serve(Peers peers, Shards shards, Executor readers) {
+  /** Any replica knows the coverage of the whole sky, so one shard's is asked for all objects. */
+  public record CountCovering(int shard, long[] objectIds, long exposureId)
+      implements Request.Query<int[]> {}
+
+  public record FindCovering(int shard, long[] objectIds, long exposureId)
+      implements Request.Query<List<List<UpperLimit>>> {}
+
+  static void serve(Peers peers, Shards shards, SharedPool readers) {
     Reads reads = new Reads(shards, readers);
+    peers.handleWhileWanted(
+        CountCovering.class,
+        (asked, requester) ->
+            shards.readWithCoverage(
+                asked.shard(),
+                asked.exposureId(),
+                requester,
+                readers.shareOf(requester),
+                (_, coverage) -> coverage.mostLimits(asked.objectIds(), asked.exposureId())));
+    peers.handleWhileWanted(
+        FindCovering.class,
+        (asked, requester) ->
+            shards.readWithCoverage(
+                asked.shard(),
+                asked.exposureId(),
+                requester,
+                readers.shareOf(requester),
+                (_, coverage) ->
+                    coverage.limits(
+                        asked.objectIds(),
+                        asked.exposureId(),
+                        Collections.nCopies(asked.objectIds().length, new long[0]))));
     peers.handleWhileWanted(
         MeasureCurves.class,
         (asked, requester) ->
@@ -67,7 +98,7 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
                         part.shard(), store.lightCurves(part.objectIds(), asked.exposureId()))));
   }
 
-  private record Reads(Shards shards, Executor readers) {
+  private record Reads(Shards shards, SharedPool readers) {
     <T> CompletableFuture<ByShard<T>> each(
         List<ShardObjects> parts,
         long exposureId,
@@ -81,7 +112,7 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
                   part.shard(),
                   exposureId,
                   requester,
-                  readers,
+                  readers.shareOf(requester),
                   store -> reader.apply(part, store)));
     }
   }
@@ -118,6 +149,22 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
               }
               return readers;
             });
+  }
+
+  /** At least how many exposures covered each of some objects. */
+  public CompletableFuture<int[]> mostLimits(long[] objectIds) {
+    int shard = charter.shardOf(objectIds[0]);
+    return replicas
+        .ask(List.of(shard), _ -> new CountCovering(shard, objectIds, asOf))
+        .thenApply(List::getFirst);
+  }
+
+  /** The exposures that covered each, by rising id. Those that did not detect it are its limits. */
+  public CompletableFuture<List<List<UpperLimit>>> covering(long[] objectIds) {
+    int shard = charter.shardOf(objectIds[0]);
+    return replicas
+        .ask(List.of(shard), _ -> new FindCovering(shard, objectIds, asOf))
+        .thenApply(List::getFirst);
   }
 
   /** The lowest ids of a shard's objects in some ranges, rising. */

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
 import skytile.cluster.ReplicaCalls;
@@ -19,6 +18,7 @@ import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.Streams;
 import skytile.save.access.LedgerClient;
 import skytile.sky.Cone;
+import skytile.world.SharedPool;
 import skytile.world.Unavailable;
 
 /**
@@ -49,12 +49,16 @@ public final class Lookups {
   private static final ReplicaCalls.Patience PATIENCE =
       new ReplicaCalls.Patience(Duration.ofMillis(250), Duration.ofSeconds(15));
 
+  /** A deep field's limits take tenths of a second, which asking twice would only double. */
+  private static final ReplicaCalls.Patience LIMITS_PATIENCE =
+      new ReplicaCalls.Patience(Duration.ofSeconds(2), PATIENCE.limit());
+
   private final LedgerClient ledger;
   private final ReplicaCalls replicas;
   private final Streams streams;
-  private final Executor threads;
+  private final SharedPool threads;
 
-  public Lookups(LedgerClient ledger, ReplicaCalls replicas, Streams streams, Executor threads) {
+  public Lookups(LedgerClient ledger, ReplicaCalls replicas, Streams streams, SharedPool threads) {
     this.ledger = ledger;
     this.replicas = replicas;
     this.streams = streams;
@@ -130,7 +134,10 @@ public final class Lookups {
   public CompletableFuture<List<UpperLimit>> limits(LightCurve curve) {
     int shard = charter().shardOf(curve.objectId());
     return replicas
-        .ask(List.of(shard), PATIENCE, _ -> new ReadLimits(shard, curve.asOf(), curve.objectId()))
+        .ask(
+            List.of(shard),
+            LIMITS_PATIENCE,
+            _ -> new ReadLimits(shard, curve.asOf(), curve.objectId()))
         .thenApply(List::getFirst);
   }
 
@@ -146,7 +153,7 @@ public final class Lookups {
     return ledger.isBehind();
   }
 
-  public Executor threads() {
+  public SharedPool threads() {
     return threads;
   }
 

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -16,6 +15,7 @@ import skytile.exposure.LightCurves;
 import skytile.publish.stream.LongAlert;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
+import skytile.world.SharedPool;
 
 /** A tile owner's side of look-ups. Each request names the exposure that it must have applied. */
 public final class TileLookups {
@@ -33,7 +33,7 @@ public final class TileLookups {
 
   private TileLookups() {}
 
-  public static void serve(Peers peers, Shards shards, Executor readers) {
+  public static void serve(Peers peers, Shards shards, SharedPool readers) {
     CurveBatches.serve(peers, shards, readers);
     peers.handleWhileWanted(
         ReadLightCurve.class,
@@ -42,7 +42,7 @@ public final class TileLookups {
                 read.shard(),
                 read.exposureId(),
                 requester,
-                readers,
+                readers.shareOf(requester),
                 store -> lightCurve(store, read)));
     peers.handleWhileWanted(
         ReadLimits.class,
@@ -51,7 +51,7 @@ public final class TileLookups {
                 read.shard(),
                 read.exposureId(),
                 requester,
-                readers,
+                readers.shareOf(requester),
                 (store, coverage) ->
                     coverage.limits(read.objectId(), read.exposureId(), detectedIn(store, read))));
     peers.handleWhileWanted(
@@ -77,7 +77,7 @@ public final class TileLookups {
   }
 
   private static CompletableFuture<ByShard<long[]>> objects(
-      Shards shards, Executor readers, ListObjects list, Requester requester) {
+      Shards shards, SharedPool readers, ListObjects list, Requester requester) {
     return ByShard.of(
             list.shards(),
             shard -> shard,
@@ -86,7 +86,7 @@ public final class TileLookups {
                     shard,
                     list.exposureId(),
                     requester,
-                    readers,
+                    readers.shareOf(requester),
                     store -> store.anchors(list.ranges(), list.limit())))
         .thenApply(
             reply ->

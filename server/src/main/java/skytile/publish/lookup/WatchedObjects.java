@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class WatchedObjects {
   private final int maxObjects;
   private final long[] cover;
   private final Long2IntMap rows = new Long2IntOpenHashMap();
+  private final BitSet unmatched = new BitSet();
   private int grouped;
   private long tests;
 
@@ -44,6 +46,7 @@ public final class WatchedObjects {
     this.watchlist = watchlist;
     this.maxObjects = maxObjects;
     this.cover = cover;
+    unmatched.set(0, watchlist.size());
   }
 
   /** The listings for the next part of the cover, or none at its end. */
@@ -83,10 +86,16 @@ public final class WatchedObjects {
     return rows;
   }
 
+  /** The watchlist's rows whose cones hold no anchor, once all listings are done. */
+  public synchronized BitSet unmatched() {
+    return unmatched;
+  }
+
   private void test(long objectId) {
     List<Match> matches = watchlist.matches(Healpix.centreVector(objectId));
     synchronized (this) {
       tests += 1 + matches.size();
+      matches.forEach(match -> unmatched.clear(match.row()));
       if (!matches.isEmpty()) {
         rows.put(
             objectId,

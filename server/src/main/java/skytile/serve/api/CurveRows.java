@@ -4,8 +4,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -14,48 +16,63 @@ import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.EncoderFactory;
 import skytile.alert.Recipe;
 import skytile.arrow.TableWriter;
+import skytile.coverage.UpperLimit;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
 import skytile.exposure.Magnitudes;
 
-/** The table of many light curves, as Avro records for a {@link TableWriter}. */
+/**
+ * Some rows of the table of many light curves, as Avro records for a {@link TableWriter}. A row is
+ * a detection, an upper limit, or a watchlist's cone that holds no object. For one thread.
+ */
 final class CurveRows {
   /** A batch ends with the row that brings it to this. Only a very long curve gets there. */
   private static final int BATCH_BYTES = 4 << 20;
 
-  /** What a row has beside its detection and its cone. */
-  private static final int ADDED_BYTES = 32;
+  /** What a row has at most beside a detection's record and its cone. */
+  private static final int ADDED_BYTES = 44;
 
-  private CurveRows() {}
+  private static final int MAX_ROW_BYTES = DetectionCodec.MAX_BYTES + ADDED_BYTES;
 
-  static Schema schema(boolean hasCones) {
+  private final TableWriter table;
+  private final boolean hasLimits;
+  private final List<Supplier<byte[]>> batches = new ArrayList<>();
+  private byte[] rows;
+  private int at;
+
+  /** For about this many bytes of rows. */
+  CurveRows(TableWriter table, boolean hasLimits, long length) {
+    this.table = table;
+    this.hasLimits = hasLimits;
+    rows = new byte[(int) Math.min(length, BATCH_BYTES) + MAX_ROW_BYTES];
+  }
+
+  /** A missing float is NaN, which the table's writers take for null. */
+  static Schema schema(boolean hasLimits, boolean hasCones) {
+    Schema detection = Recipe.of(Recipe.CURRENT).schema().getField("detection").schema();
     SchemaBuilder.FieldAssembler<Schema> fields =
         SchemaBuilder.record("skytile.CurveRow")
             .fields()
-            .requiredLong("objectId")
-            .requiredLong("exposureId")
-            .requiredLong("detectionId")
+            .optionalLong("objectId")
+            .optionalLong("exposureId")
+            .optionalLong("detectionId")
             .requiredDouble("mjd")
             .name("band")
-            .type(
-                Recipe.of(Recipe.CURRENT)
-                    .schema()
-                    .getField("detection")
-                    .schema()
-                    .getField("band")
-                    .schema())
-            .noDefault()
+            .type()
+            .optional()
+            .type(detection.getField("band").schema())
             .requiredDouble("ra")
             .requiredDouble("dec")
             .requiredFloat("flux")
             .requiredFloat("fluxErr")
-            .requiredInt("flags")
+            .optionalInt("flags")
             .requiredFloat("mag")
             .requiredFloat("magErr");
+    fields = hasLimits ? fields.requiredFloat("limitFlux").requiredFloat("limitMag") : fields;
     return (hasCones ? fields.requiredInt("row").optionalString("name") : fields).endRecord();
   }
 
-  /** The last two fields of each row of an object that a watchlist named. */
+  /** The last two fields of each row that a watchlist gave. */
   static byte[] cone(int row, Optional<String> name) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     BinaryEncoder out = EncoderFactory.get().directBinaryEncoder(bytes, null);
@@ -71,64 +88,135 @@ final class CurveRows {
     return bytes.toByteArray();
   }
 
-  /** At least the length of the rows that a light curve of this length gives. */
-  static long length(int curveBytes, byte[] cone) {
-    return curveBytes + (long) curveBytes / DetectionCodec.MIN_BYTES * (ADDED_BYTES + cone.length);
+  /** At least the length of the rows that a light curve of this length and its limits give. */
+  static long length(int curveBytes, int limits, byte[] cone) {
+    return curveBytes
+        + (long) curveBytes / DetectionCodec.MIN_BYTES * (ADDED_BYTES + cone.length)
+        + (long) limits * (MAX_ROW_BYTES + cone.length);
   }
 
-  /** Encodes some objects' rows, which take at most this many bytes. */
-  static List<Supplier<byte[]>> encode(
-      long[] objectIds,
-      List<byte[]> cones,
-      DetectionCodec.Reader[] curves,
-      long length,
-      TableWriter table) {
-    int longestCone = cones.stream().mapToInt(cone -> cone.length).max().orElse(0);
-    byte[] rows =
-        new byte
-            [(int) Math.min(length, BATCH_BYTES)
-                + DetectionCodec.MAX_BYTES
-                + ADDED_BYTES
-                + longestCone];
-    List<Supplier<byte[]>> batches = new ArrayList<>();
-    int at = 0;
-    for (int object = 0; object < objectIds.length; object++) {
-      byte[] cone = cones.get(object);
-      while (curves[object].next()) {
-        at = write(objectIds[object], curves[object], rows, at);
-        System.arraycopy(cone, 0, rows, at, cone.length);
-        at += cone.length;
-        if (at >= BATCH_BYTES) {
-          batches.add(table.batch(rows, at));
-          at = 0;
+  /**
+   * Adds an object's next detections, and the limits that come before the last of them.
+   *
+   * @param covering the exposures that covered it, by rising id, from which these are taken. One
+   *     that detected it gives no limit
+   */
+  void addDetections(
+      long objectId, DetectionCodec.Reader detection, Queue<UpperLimit> covering, byte[] cone) {
+    while (detection.next()) {
+      long exposureId = Ids.exposureOf(detection.id());
+      while (!covering.isEmpty() && covering.element().exposureId() <= exposureId) {
+        UpperLimit limit = covering.remove();
+        if (limit.exposureId() < exposureId) {
+          addLimit(objectId, limit, cone);
         }
       }
+      float flux = detection.flux();
+      begin(cone);
+      putWhole(objectId);
+      putWhole(exposureId);
+      putWhole(detection.id());
+      putDouble(detection.mjd());
+      putWhole(detection.bandCode());
+      putDouble(detection.ra());
+      putDouble(detection.dec());
+      putFloat(flux);
+      putFloat(detection.fluxErr());
+      putWhole(detection.flags());
+      putFloat(finite(Magnitudes.of(flux)));
+      putFloat(finite(Magnitudes.errorOf(flux, detection.fluxErr())));
+      end(Float.NaN, cone);
     }
-    if (at > 0) {
-      batches.add(table.batch(rows, at));
-    }
-    return batches;
   }
 
-  private static int write(long objectId, DetectionCodec.Reader detection, byte[] out, int offset) {
-    float flux = detection.flux();
-    int at = offset + BinaryData.encodeLong(objectId, out, offset);
-    at += BinaryData.encodeLong(Ids.exposureOf(detection.id()), out, at);
-    at =
-        DetectionCodec.write(
-            detection.id(),
-            detection.mjd(),
-            detection.bandCode(),
-            detection.ra(),
-            detection.dec(),
-            Float.floatToIntBits(flux),
-            Float.floatToIntBits(detection.fluxErr()),
-            detection.flags(),
-            out,
-            at);
-    at += BinaryData.encodeFloat(finite(Magnitudes.of(flux)), out, at);
-    return at
-        + BinaryData.encodeFloat(finite(Magnitudes.errorOf(flux, detection.fluxErr())), out, at);
+  void addLimit(long objectId, UpperLimit limit, byte[] cone) {
+    begin(cone);
+    putWhole(objectId);
+    putWhole(limit.exposureId());
+    putNull();
+    putDouble(limit.mjd());
+    putWhole(limit.band().code());
+    putNoMeasurement();
+    end(limit.limitFlux(), cone);
+  }
+
+  void addUnmatched(byte[] cone) {
+    begin(cone);
+    putNull();
+    putNull();
+    putNull();
+    putDouble(Double.NaN);
+    putNull();
+    putNoMeasurement();
+    end(Float.NaN, cone);
+  }
+
+  /** The batches that are full, and are then forgotten here. */
+  List<Supplier<byte[]>> takeFull() {
+    List<Supplier<byte[]>> full = List.copyOf(batches);
+    batches.clear();
+    return full;
+  }
+
+  /** The same, with the last one. */
+  List<Supplier<byte[]>> takeAll() {
+    if (at > 0) {
+      cut();
+    }
+    return takeFull();
+  }
+
+  private void begin(byte[] cone) {
+    int needed = at + MAX_ROW_BYTES + cone.length;
+    if (needed > rows.length) {
+      rows = Arrays.copyOf(rows, needed + needed / 8);
+    }
+  }
+
+  private void end(float limitFlux, byte[] cone) {
+    if (hasLimits) {
+      putFloat(limitFlux);
+      putFloat(finite(Magnitudes.of(limitFlux)));
+    }
+    System.arraycopy(cone, 0, rows, at, cone.length);
+    at += cone.length;
+    if (at >= BATCH_BYTES) {
+      cut();
+    }
+  }
+
+  private void cut() {
+    batches.add(table.batch(rows, at));
+    at = 0;
+  }
+
+  /** From {@code ra} to {@code magErr}. */
+  private void putNoMeasurement() {
+    putDouble(Double.NaN);
+    putDouble(Double.NaN);
+    putFloat(Float.NaN);
+    putFloat(Float.NaN);
+    putNull();
+    putFloat(Float.NaN);
+    putFloat(Float.NaN);
+  }
+
+  private void putNull() {
+    at += BinaryData.encodeInt(0, rows, at);
+  }
+
+  /** The second branch of an optional field, and its value. */
+  private void putWhole(long value) {
+    at += BinaryData.encodeInt(1, rows, at);
+    at += BinaryData.encodeLong(value, rows, at);
+  }
+
+  private void putDouble(double value) {
+    at += BinaryData.encodeDouble(value, rows, at);
+  }
+
+  private void putFloat(float value) {
+    at += BinaryData.encodeFloat(value, rows, at);
   }
 
   private static float finite(double value) {

@@ -11,12 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import skytile.arrow.TableWriter;
+import skytile.coverage.UpperLimit;
 import skytile.exposure.DetectionCodec;
 import skytile.limit.Limiter;
 import skytile.publish.lookup.CurveBatches;
-import skytile.publish.stream.LongAlert;
 import skytile.publish.stream.LongHistories;
 import skytile.serve.http.Call;
 import skytile.serve.http.ChunkedBody;
@@ -29,8 +29,6 @@ import skytile.world.Unavailable;
 final class CurveSender {
   static final int MEASURED_OBJECTS = 4096;
   private static final int PAGE_BYTES = 2 << 20;
-  private static final int LONG_PAGES_A_BATCH =
-      PAGE_BYTES / (LongAlert.PAGE_DETECTIONS * DetectionCodec.MAX_BYTES);
   private static final int AHEAD_BYTES = 4 * PAGE_BYTES;
 
   /** What is ahead, as the curves that were read, as rows, and as text. */
@@ -40,6 +38,7 @@ final class CurveSender {
 
   private final CurveBatches curves;
   private final TableWriter table;
+  private final boolean hasLimits;
   private final Limiter turns;
   private final Executor threads;
   private final ChunkedBody body;
@@ -57,11 +56,13 @@ final class CurveSender {
       CurveBatches curves,
       LongHistories histories,
       TableWriter table,
+      boolean hasLimits,
       Limiter turns,
       Executor threads,
       ChunkedBody body) {
     this.curves = curves;
     this.table = table;
+    this.hasLimits = hasLimits;
     this.turns = turns;
     this.threads = threads;
     this.body = body;
@@ -73,8 +74,9 @@ final class CurveSender {
    * Sends it all, or throws.
    *
    * @param coneOf gives what ends each of an object's rows
+   * @param unmatched the cones that get a row with no object, after all others
    */
-  void send(long[] objectIds, LongFunction<byte[]> coneOf) {
+  void send(long[] objectIds, LongFunction<byte[]> coneOf, Stream<byte[]> unmatched) {
     out.send(table.header());
     LongArrayList page = new LongArrayList();
     List<byte[]> cones = new ArrayList<>();
@@ -84,12 +86,16 @@ final class CurveSender {
           Arrays.copyOfRange(objectIds, from, Math.min(objectIds.length, from + MEASURED_OBJECTS));
       requireOpen();
       int[] lengths = Call.await(turns.run(1, 0, threads, () -> curves.measure(some)));
+      int[] limits =
+          hasLimits
+              ? Call.await(turns.run(1, 0, threads, () -> curves.mostLimits(some)))
+              : new int[some.length];
       for (int object = 0; object < some.length; object++) {
         boolean isLong = lengths[object] > PAGE_BYTES;
         if (lengths[object] > 0 && !isLong) {
           page.add(some[object]);
           cones.add(coneOf.apply(some[object]));
-          length += CurveRows.length(lengths[object], cones.getLast());
+          length += CurveRows.length(lengths[object], limits[object], cones.getLast());
         }
         if (length >= (isLong ? 1 : PAGE_BYTES)) {
           begin(page.toLongArray(), List.copyOf(cones), length);
@@ -106,6 +112,13 @@ final class CurveSender {
       begin(page.toLongArray(), cones, length);
     }
     sendAllAhead();
+    CurveRows rest = new CurveRows(table, hasLimits, 0);
+    unmatched.forEachOrdered(
+        cone -> {
+          rest.addUnmatched(cone);
+          sendAll(rest.takeFull());
+        });
+    sendAll(rest.takeAll());
     out.send(table.end());
     body.end();
   }
@@ -119,19 +132,25 @@ final class CurveSender {
   /** Sends a curve that is longer than a page, by itself. */
   private void sendLong(long objectId, byte[] cone) {
     sendAllAhead();
+    Queue<UpperLimit> covering =
+        new ArrayDeque<>(Call.await(covering(new long[] {objectId})).getFirst());
+    CurveRows rows = new CurveRows(table, hasLimits, PAGE_BYTES);
     LongHistories.Page first = Call.await(histories.records(objectId, curves.asOf(), 0));
     LongAnswer.pages(histories, objectId, curves.asOf(), first)
-        .map(records -> new DetectionCodec.Reader(records, 0, records.length))
-        .gather(Gatherers.windowFixed(LONG_PAGES_A_BATCH))
-        .forEach(
-            pages -> {
-              long[] ids = pages.stream().mapToLong(_ -> objectId).toArray();
-              List<byte[]> cones = Collections.nCopies(ids.length, cone);
-              long length = CurveRows.length(PAGE_BYTES, cone);
-              CurveRows.encode(
-                      ids, cones, pages.toArray(DetectionCodec.Reader[]::new), length, table)
-                  .forEach(batch -> out.send(batch.get()));
+        .forEachOrdered(
+            page -> {
+              rows.addDetections(
+                  objectId, new DetectionCodec.Reader(page, 0, page.length), covering, cone);
+              sendAll(rows.takeFull());
             });
+    covering.forEach(limit -> rows.addLimit(objectId, limit, cone));
+    sendAll(rows.takeAll());
+  }
+
+  private CompletableFuture<List<List<UpperLimit>>> covering(long[] objectIds) {
+    return hasLimits
+        ? curves.covering(objectIds)
+        : CompletableFuture.completedFuture(Collections.nCopies(objectIds.length, List.of()));
   }
 
   private void begin(long[] objectIds, List<byte[]> cones, long length) {
@@ -143,15 +162,32 @@ final class CurveSender {
         () ->
             curves
                 .read(objectIds)
-                .thenApplyAsync(
-                    read -> CurveRows.encode(objectIds, cones, read, length, table), threads);
+                .thenCombineAsync(
+                    covering(objectIds),
+                    (read, limits) -> {
+                      CurveRows rows = new CurveRows(table, hasLimits, length);
+                      for (int object = 0; object < objectIds.length; object++) {
+                        Queue<UpperLimit> covering = new ArrayDeque<>(limits.get(object));
+                        rows.addDetections(
+                            objectIds[object], read[object], covering, cones.get(object));
+                        for (UpperLimit limit : covering) {
+                          rows.addLimit(objectIds[object], limit, cones.get(object));
+                        }
+                      }
+                      return rows.takeAll();
+                    },
+                    threads);
     ahead.add(new Page(length, turns.run(length / PAGE_BYTES, 0, threads, making)));
   }
 
   private void sendPage() {
     Page page = ahead.remove();
-    Call.await(page.batches()).forEach(batch -> out.send(batch.get()));
+    sendAll(Call.await(page.batches()));
     aheadBytes -= page.length();
+  }
+
+  private void sendAll(List<Supplier<byte[]>> batches) {
+    batches.forEach(batch -> out.send(batch.get()));
   }
 
   private void requireOpen() {

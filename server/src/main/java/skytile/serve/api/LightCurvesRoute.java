@@ -3,11 +3,15 @@ package skytile.serve.api;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.commons.lang3.ArrayUtils;
@@ -58,6 +62,13 @@ final class LightCurvesRoute {
   private record ByCone(Watchlist watchlist, long[] cover, Limiter.Permit memory)
       implements Wanted {}
 
+  /** As {@link CurveSender#send} takes them. */
+  private record Found(
+      long[] objectIds,
+      LongFunction<byte[]> coneOf,
+      Stream<byte[]> unmatched,
+      Map<String, String> headers) {}
+
   private final Lookups lookups;
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
   private final HandlerLimiter readings = new HandlerLimiter("reading of a table of objects", 1);
@@ -69,7 +80,8 @@ final class LightCurvesRoute {
   }
 
   Route route() {
-    return Route.of("POST", "/v1/light-curves", this::answer).taking("format", "radius");
+    return Route.of("POST", "/v1/light-curves", this::answer)
+        .taking("format", "radius", "limits", "unmatched");
   }
 
   private Response answer(Call call) {
@@ -79,16 +91,21 @@ final class LightCurvesRoute {
             .map(FORMATS::get)
             .orElse(call.preferred(PARQUET, ArrowStream.MEDIA_TYPE, CSV));
     OptionalDouble radius = FilterFactory.radiusArcsec(call.query());
+    boolean hasLimits = call.query().flag("limits").orElse(false);
+    boolean hasUnmatched = call.query().flag("unmatched").orElse(false);
     Wanted wanted;
     try (BodyReader.Body body = bodies.open(call, 0)) {
       List<Part> parts = body.parts(2);
       BadInput.require(
           parts.size() == 1 && List.of("objects", "watchlist").contains(parts.getFirst().name()),
           "the body needs just one part, named objects or watchlist");
+      BadInput.require(
+          !hasUnmatched || parts.getFirst().name().equals("watchlist"),
+          "unmatched is about a watchlist's rows, and there is no watchlist");
       wanted = readings.pass(() -> readInTurn(parts.getFirst(), radius));
     }
     try {
-      return respond(wanted, type);
+      return respond(wanted, type, hasLimits, hasUnmatched);
     } catch (RuntimeException refusal) {
       wanted.memory().close();
       throw refusal;
@@ -121,14 +138,17 @@ final class LightCurvesRoute {
     return memory.take(Call.holder(), CurveSender.MEMORY_BYTES + bytes);
   }
 
-  private Response respond(Wanted wanted, String type) {
+  private Response respond(Wanted wanted, String type, boolean hasLimits, boolean hasUnmatched) {
     CurveBatches curves = Call.await(lookups.batches());
-    Consumer<CurveSender> sending =
+    Executor threads = lookups.threads().shareOf(Call.holder().origin());
+    Found found =
         switch (wanted) {
-          case ById named -> find(named, curves);
-          case ByCone cones -> find(cones, curves);
+          case ById named -> find(named, curves, threads);
+          case ByCone cones -> find(cones, curves, threads, hasUnmatched);
         };
-    Schema schema = CurveRows.schema(wanted instanceof ByCone);
+    Map<String, String> headers = new HashMap<>(found.headers());
+    headers.put("Skytile-As-Of", Long.toString(curves.asOf()));
+    Schema schema = CurveRows.schema(hasLimits, wanted instanceof ByCone);
     TableWriter table =
         switch (type) {
           case PARQUET -> new ParquetTableWriter(schema);
@@ -138,24 +158,23 @@ final class LightCurvesRoute {
     Limiter.Permit permit = wanted.memory();
     return new Response.Streamed(
         type.equals(CSV) ? CSV + "; charset=utf-8" : type,
-        Map.of("Skytile-As-Of", Long.toString(curves.asOf())),
+        headers,
         body -> {
           try (permit) {
-            sending.accept(
-                new CurveSender(
-                    curves, lookups.longHistories(), table, turns, lookups.threads(), body));
+            new CurveSender(curves, lookups.longHistories(), table, hasLimits, turns, threads, body)
+                .send(found.objectIds(), found.coneOf(), found.unmatched());
           }
         });
   }
 
   /** An unknown id has no rows, which a mirror that is behind cannot vouch for. */
-  private Consumer<CurveSender> find(ById named, CurveBatches curves) {
+  private Found find(ById named, CurveBatches curves, Executor threads) {
     long[] ids = named.objectIds();
     boolean isBehind = lookups.isBehind();
     for (int from = 0; isBehind && from < ids.length; from += CurveSender.MEASURED_OBJECTS) {
       long[] some =
           Arrays.copyOfRange(ids, from, Math.min(ids.length, from + CurveSender.MEASURED_OBJECTS));
-      int[] lengths = Call.await(turns.run(1, 0, lookups.threads(), () -> curves.measure(some)));
+      int[] lengths = Call.await(turns.run(1, 0, threads, () -> curves.measure(some)));
       int unknown = ArrayUtils.indexOf(lengths, 0);
       if (unknown >= 0) {
         throw new Unavailable(
@@ -163,11 +182,11 @@ final class LightCurvesRoute {
                 .formatted(some[unknown], curves.asOf()));
       }
     }
-    return sender -> sender.send(ids, _ -> NO_CONE);
+    return new Found(ids, _ -> NO_CONE, Stream.empty(), Map.of());
   }
 
   /** All objects are found before the answer starts, so that too many are a refusal and no cut. */
-  private Consumer<CurveSender> find(ByCone cones, CurveBatches curves) {
+  private Found find(ByCone cones, CurveBatches curves, Executor threads, boolean hasUnmatched) {
     Watchlist watchlist = cones.watchlist();
     WatchedObjects search = new WatchedObjects(curves, watchlist, cones.cover(), MAX_OBJECTS);
     Queue<WatchedObjects.Listing> pending = new ArrayDeque<>();
@@ -175,10 +194,7 @@ final class LightCurvesRoute {
       var steps =
           Stream.generate(pending::remove)
               .limit(Math.min(TURNS, pending.size()))
-              .map(
-                  next ->
-                      turns.run(
-                          1, 0, lookups.threads(), () -> search.step(next, lookups.threads())))
+              .map(next -> turns.run(1, 0, threads, () -> search.step(next, threads)))
               .toList();
       Call.await(Futures.all(steps)).forEach(pending::addAll);
     }
@@ -189,7 +205,12 @@ final class LightCurvesRoute {
         .memory()
         .resize(
             CurveSender.MEMORY_BYTES + watchlist.memoryBytes() + (long) FOUND_BYTES * ids.length);
-    return sender ->
-        sender.send(ids, id -> CurveRows.cone(rows.get(id), watchlist.nameOf(rows.get(id))));
+    IntFunction<byte[]> cone = row -> CurveRows.cone(row, watchlist.nameOf(row));
+    BitSet unmatched = search.unmatched();
+    return new Found(
+        ids,
+        id -> cone.apply(rows.get(id)),
+        hasUnmatched ? unmatched.stream().mapToObj(cone) : Stream.empty(),
+        Map.of("Skytile-Unmatched", Integer.toString(unmatched.cardinality())));
   }
 }
