@@ -2,7 +2,6 @@ package skytile.coverage;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,11 +10,9 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skytile.exposure.Coverage;
 import skytile.exposure.ExposureRecord;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
-import skytile.sky.Position;
 import skytile.sky.Vector;
 import skytile.world.BoundedCache;
 import skytile.world.Invariants;
@@ -26,9 +23,6 @@ import skytile.world.Invariants;
  * changes no answer. Any thread may use it.
  */
 public final class CoverageIndex {
-  /** From this many objects on, a map of an exposure's chips is worth making for one use. */
-  private static final int OBJECTS_WORTH_A_MAP = 128;
-
   /** Nearly every search ends within so many of the newest visits. */
   private static final int PREPARED_MAPS = 8;
 
@@ -89,97 +83,39 @@ public final class CoverageIndex {
   }
 
   /**
-   * All of an object's limits up to an exposure that has been added, by rising id.
+   * All of an object's limits up to an exposure that has been added, by rising id. It blocks.
    *
    * @param detectedIn the exposures of its detections, rising
    */
   public List<UpperLimit> limits(long objectId, long asOf, long[] detectedIn) {
-    return limits(new long[] {objectId}, asOf, List.of(detectedIn)).getFirst();
+    LimitScan scan = scan(new long[] {objectId}, asOf);
+    scan.steps(List.of(detectedIn)).forEach(Runnable::run);
+    return scan.limits().getFirst();
   }
 
-  /**
-   * The same for each of some objects. An exposure's chips are read once for all neighbours.
-   * Nothing is cached, so that look-ups push out nothing that alerts need.
-   */
-  public List<List<UpperLimit>> limits(long[] objectIds, long asOf, List<long[]> detectedIn) {
-    List<List<UpperLimit>> limits =
-        Stream.<List<UpperLimit>>generate(ArrayList::new).limit(objectIds.length).toList();
-    Vector[] anchors = anchors(objectIds);
-    Position[] places = Stream.of(anchors).map(Vector::position).toArray(Position[]::new);
-    try (Coverages pages = chips.open()) {
-      for (List<Integer> objects : bySquare(anchors)) {
-        Visits visits = visitsNear(objects, anchors, asOf);
-        for (int at = 0; at < visits.size; at++) {
-          Coverage coverage = null;
-          ChipMap map = null;
-          for (int object : objects) {
-            if (!visits.mayCover(at, anchors[object])
-                || Arrays.binarySearch(detectedIn.get(object), visits.ids[at]) >= 0) {
-              continue;
-            }
-            if (coverage == null) {
-              coverage = pages.of(visits.ids[at]);
-              map = objects.size() < OBJECTS_WORTH_A_MAP ? null : new ChipMap(coverage);
-            }
-            double flux =
-                map == null
-                    ? coverage.limitAt(anchors[object], places[object]).orElse(0)
-                    : map.limitAt(anchors[object]);
-            if (flux > 0) {
-              limits.get(object).add(visits.limit(at, flux));
-            }
-          }
-        }
-      }
-    }
-    limits.forEach(some -> some.sort(Comparator.comparingLong(UpperLimit::exposureId)));
-    return limits;
-  }
-
-  /** At least how many limits each object has. It reads no chips. */
-  public int[] mostLimits(long[] objectIds, long asOf) {
-    int[] counts = new int[objectIds.length];
-    Vector[] anchors = anchors(objectIds);
-    for (List<Integer> objects : bySquare(anchors)) {
-      Visits visits = visitsNear(objects, anchors, asOf);
-      for (int object : objects) {
-        for (int at = 0; at < visits.size; at++) {
-          counts[object] += visits.mayCover(at, anchors[object]) ? 1 : 0;
-        }
-      }
-    }
-    return counts;
-  }
-
-  private static Vector[] anchors(long[] objectIds) {
-    return Arrays.stream(objectIds).mapToObj(Healpix::centreVector).toArray(Vector[]::new);
-  }
-
-  private static Iterable<List<Integer>> bySquare(Vector[] anchors) {
-    Map<Square, List<Integer>> groups = new LinkedHashMap<>();
+  /** Begins the same for many objects, and for many threads. */
+  public LimitScan scan(long[] objectIds, long asOf) {
+    Vector[] anchors =
+        Arrays.stream(objectIds).mapToObj(Healpix::centreVector).toArray(Vector[]::new);
+    Map<Square, List<Integer>> bySquare = new LinkedHashMap<>();
     for (int object = 0; object < anchors.length; object++) {
-      groups.computeIfAbsent(Square.of(anchors[object]), _ -> new ArrayList<>()).add(object);
+      bySquare.computeIfAbsent(Square.of(anchors[object]), _ -> new ArrayList<>()).add(object);
     }
-    return groups.values();
+    List<LimitScan.Group> groups = new ArrayList<>();
+    bySquare.forEach(
+        (square, objects) ->
+            groups.add(new LimitScan.Group(objects, new Visits().with(near(square, asOf), asOf))));
+    return new LimitScan(chips::open, anchors, groups);
   }
 
-  private Visits visitsNear(List<Integer> objects, Vector[] anchors, long lastId) {
-    Vector first = anchors[objects.getFirst()];
-    double spread =
-        objects.stream().mapToDouble(it -> first.chordSquared(anchors[it])).max().orElseThrow();
-    long[] near;
-    synchronized (this) {
-      near = exposures.near(first, Math.sqrt(spread), 0, lastId);
-    }
-    return new Visits().with(near, lastId);
+  private synchronized long[] near(Square square, long lastId) {
+    return exposures.near(square, 0, lastId);
   }
 
   private synchronized Visits visits(Square square) {
     Visits visits = Objects.requireNonNullElseGet(lists.get(square), Visits::new);
     if (visits.through < through) {
-      visits =
-          visits.with(
-              exposures.near(square.centre(), Square.REACH, visits.through, through), through);
+      visits = visits.with(exposures.near(square, visits.through, through), through);
       lists.put(square, visits, visits.bytes());
     }
     return visits;

@@ -82,7 +82,7 @@ final class CoveredExposures {
   void add(long[] packed) {
     for (int at = 0; at < packed.length; at += LONGS) {
       long ball = packed[at + 2];
-      Vector centre = new Vector(coordinate(ball, 0), coordinate(ball, 1), coordinate(ball, 2));
+      Vector centre = centre(ball);
       Position place = centre.position();
       int index = (int) Healpix.index(ORDER, place.raDeg(), place.decDeg());
       if (byIndex[index] == null) {
@@ -93,6 +93,10 @@ final class CoveredExposures {
       cell.reach = Math.max(cell.reach, Math.sqrt(centre.chordSquared(cell.centre)) + radius(ball));
       cell.exposures.addElements(cell.exposures.size(), packed, at, LONGS);
     }
+  }
+
+  private static Vector centre(long ball) {
+    return new Vector(coordinate(ball, 0), coordinate(ball, 1), coordinate(ball, 2));
   }
 
   private static double coordinate(long ball, int axis) {
@@ -123,24 +127,25 @@ final class CoveredExposures {
     return packed[at + 2];
   }
 
-  /** Whether a ball comes within a chord of a direction. */
-  static boolean isNear(long ball, Vector direction, double chord) {
+  static boolean holds(long ball, Vector direction) {
     return direction.chordSquared(coordinate(ball, 0), coordinate(ball, 1), coordinate(ball, 2))
-        <= square(radius(ball) + chord);
+        <= square(radius(ball));
   }
 
-  /** Those of a range whose chips may come within a chord of a direction, packed, in no order. */
-  long[] near(Vector direction, double chord, long afterId, long lastId) {
+  /** Those of a range whose chips may touch a square, packed, in no order. */
+  long[] near(Square square, long afterId, long lastId) {
+    Vector centre = square.centre();
     LongArrayList found = new LongArrayList();
     for (Cell cell : inUse) {
-      if (direction.chordSquared(cell.centre) > square(cell.reach + chord)) {
+      if (centre.chordSquared(cell.centre) > square(cell.reach + Square.REACH)) {
         continue;
       }
       long[] packed = cell.exposures.elements();
       for (int each = Bisection.first(cell.size(), it -> cell.id(it) > afterId);
           each < cell.size() && cell.id(each) <= lastId;
           each++) {
-        if (isNear(ball(packed, each * LONGS), direction, chord)) {
+        long ball = ball(packed, each * LONGS);
+        if (square.mayTouch(centre(ball), radius(ball))) {
           found.addElements(found.size(), packed, each * LONGS, LONGS);
         }
       }

@@ -32,6 +32,9 @@ final class Gaps {
 
   private final Square square;
   private final Position centre;
+  private final Angle centreRa;
+  private final Angle centreDec;
+  private final double reachDeg;
 
   /** Null for a cell that no chip has touched. */
   private final double[][] @Nullable [] cells = new double[ACROSS * ACROSS][][];
@@ -43,6 +46,9 @@ final class Gaps {
   Gaps(Square square) {
     this.square = square;
     centre = square.centre().position();
+    centreRa = Angle.of(centre.raDeg());
+    centreDec = Angle.of(centre.decDeg());
+    reachDeg = square.reachDeg();
   }
 
   /** For a direction within its square. */
@@ -64,7 +70,7 @@ final class Gaps {
 
   /** Takes one more exposure's chips away. */
   void subtract(Coverage coverage) {
-    for (Coverage.Chip chip : coverage.near(centre, Math.toDegrees(Square.REACH))) {
+    for (Coverage.Chip chip : coverage.near(centre, reachDeg)) {
       subtract(chip.corners());
     }
   }
@@ -89,7 +95,7 @@ final class Gaps {
   }
 
   long bytes() {
-    long bytes = 200 + (long) Integer.BYTES * cells.length;
+    long bytes = 600 + (long) Integer.BYTES * cells.length;
     for (double[][] polygons : cells) {
       for (int each = 0; polygons != null && each < polygons.length; each++) {
         bytes += 32 + (long) Double.BYTES * polygons[each].length;
@@ -135,12 +141,10 @@ final class Gaps {
     }
   }
 
-  /** Unlike a limit, a gap need not have the same last bit on every machine. */
-  private static Vector direction(Position place) {
-    double ra = Math.toRadians(place.raDeg());
-    double dec = Math.toRadians(place.decDeg());
-    double cosDec = Math.cos(dec);
-    return new Vector(cosDec * Math.cos(ra), cosDec * Math.sin(ra), Math.sin(dec));
+  private Vector direction(Position place) {
+    Angle ra = centreRa.to(place.raDeg());
+    Angle dec = centreDec.to(place.decDeg());
+    return new Vector(dec.cosine() * ra.cosine(), dec.cosine() * ra.sine(), dec.sine());
   }
 
   private double[] whole(int column, int row) {

@@ -33,6 +33,7 @@ record Square(int face, int column, int row) {
   static List<Square> near(Vector direction, double chord) {
     return IntStream.range(0, 6 * ACROSS_FACE * ACROSS_FACE)
         .mapToObj(n -> new Square(n % 6, n / 6 % ACROSS_FACE, n / 6 / ACROSS_FACE))
+        .filter(square -> square.mayTouch(direction, chord))
         .filter(square -> Math.sqrt(square.centre().chordSquared(direction)) <= chord + REACH)
         .toList();
   }
@@ -58,12 +59,39 @@ record Square(int face, int column, int row) {
   }
 
   Vector centre() {
+    return at(leastU() + SIDE / 2, leastV() + SIDE / 2);
+  }
+
+  /** How far its furthest corner is from its centre. */
+  double reachDeg() {
+    return IntStream.range(0, 4)
+            .mapToObj(corner -> at(leastU() + (corner & 1) * SIDE, leastV() + (corner >> 1) * SIDE))
+            .mapToDouble(centre()::separationArcsec)
+            .max()
+            .orElseThrow()
+        / 3600;
+  }
+
+  /** False if a ball lies wholly beyond the plane through one of its sides. */
+  boolean mayTouch(Vector centre, double radius) {
+    Vector turned = turned(centre);
+    return isBetween(turned.x(), turned.z(), leastU(), radius)
+        && isBetween(turned.y(), turned.z(), leastV(), radius);
+  }
+
+  private static boolean isBetween(double along, double outwards, double least, double radius) {
+    double most = least + SIDE;
+    return least * outwards - along <= radius * Math.sqrt(1 + least * least)
+        && along - most * outwards <= radius * Math.sqrt(1 + most * most);
+  }
+
+  private Vector at(double u, double v) {
     double[] xyz = new double[3];
-    xyz[face % 3] = face < 3 ? 1 : -1;
-    xyz[(face + 1) % 3] = leastU() + SIDE / 2;
-    xyz[(face + 2) % 3] = leastV() + SIDE / 2;
-    double length = Math.sqrt(xyz[0] * xyz[0] + xyz[1] * xyz[1] + xyz[2] * xyz[2]);
-    return new Vector(xyz[0] / length, xyz[1] / length, xyz[2] / length);
+    double length = Math.sqrt(1 + u * u + v * v);
+    xyz[face % 3] = (face < 3 ? 1 : -1) / length;
+    xyz[(face + 1) % 3] = u / length;
+    xyz[(face + 2) % 3] = v / length;
+    return new Vector(xyz[0], xyz[1], xyz[2]);
   }
 
   /** A vector in the face's frame, where a direction meets the face at u = x / z and v = y / z. */

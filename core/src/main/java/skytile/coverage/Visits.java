@@ -99,7 +99,7 @@ final class Visits {
 
   /** Whether the ball round an exposure's chips holds a direction. */
   boolean mayCover(int at, Vector direction) {
-    return CoveredExposures.isNear(balls[at], direction, 0);
+    return CoveredExposures.holds(balls[at], direction);
   }
 
   UpperLimit limit(int at, double flux) {

@@ -124,21 +124,24 @@ public record Coverage(byte[] bytes) {
   private boolean mayOverlap(int index, Position place, double halfWidth, double halfHeight) {
     double ra = ra(index, 0);
     double across = 0;
-    double south = dec(index, 0);
-    double north = south;
     for (int corner = 1; corner < CORNERS; corner++) {
       double east = Math.abs(turn(ra(index, corner) - ra));
-      double dec = dec(index, corner);
       across = east > across ? east : across;
-      south = dec < south ? dec : south;
-      north = dec > north ? dec : north;
     }
-    // An edge bulges towards the pole, by less than this. A wider chip may hold the pole itself.
-    double bulge = Math.toRadians(across) * across / 2;
-    return across > 20
-        || (place.decDeg() + halfHeight >= south - bulge
-            && place.decDeg() - halfHeight <= north + bulge
-            && Math.abs(turn(place.raDeg() - ra)) <= across + halfWidth);
+    if (across > 20) {
+      return true; // It may hold a pole.
+    }
+    if (Math.abs(turn(place.raDeg() - ra)) > across + halfWidth) {
+      return false;
+    }
+    // An edge bulges towards the pole, by less than the second term.
+    double reach = halfHeight + Math.toRadians(across) * across / 2;
+    int sides = 0;
+    for (int corner = 0; corner < CORNERS; corner++) {
+      double north = dec(index, corner) - place.decDeg();
+      sides += north > reach ? 1 : north < -reach ? -1 : 0;
+    }
+    return Math.abs(sides) < CORNERS;
   }
 
   private static double turn(double degrees) {

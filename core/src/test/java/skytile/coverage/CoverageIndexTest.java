@@ -257,8 +257,10 @@ class CoverageIndexTest {
     List<long[]> seen =
         Arrays.stream(objects).mapToObj(_ -> new long[] {1 + random.nextInt(30)}).toList();
 
-    List<List<UpperLimit>> all = index.limits(objects, 28, seen);
-    int[] most = index.mostLimits(objects, 28);
+    LimitScan scan = index.scan(objects, 28);
+    scan.steps(seen).reversed().forEach(Runnable::run);
+    List<List<UpperLimit>> all = scan.limits();
+    int[] most = scan.mostLimits();
     assertThat(all.stream().mapToInt(List::size).sum()).isGreaterThan(1000);
     for (int object = 0; object < objects.length; object++) {
       assertThat(all.get(object))

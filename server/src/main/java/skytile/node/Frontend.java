@@ -52,7 +52,9 @@ final class Frontend {
     warm =
         warmsUp
             ? CompletableFuture.runAsync(
-                () -> warmUp(data.rehearsal(), streams), Thread.ofPlatform().name("warm-up")::start)
+                    () -> warmUp(data.rehearsal(), streams),
+                    Thread.ofPlatform().name("warm-up")::start)
+                .thenCompose(_ -> follower.tiles().shards().sky().prepared())
             : CompletableFuture.completedFuture(null);
     publisher =
         kafka.map(chosen -> new Publisher(chosen, follower.peers(), follower.ledger(), streams));

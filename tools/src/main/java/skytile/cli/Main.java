@@ -61,6 +61,7 @@ public final class Main {
           BackupCommands.Export.class,
           BenchCommand.class,
           BenchFailoverCommand.class,
+          BenchFloodsCommand.class,
           HelpCommand.class);
 
   private Main() {}

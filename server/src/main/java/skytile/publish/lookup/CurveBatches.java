@@ -61,20 +61,17 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
                 asked.exposureId(),
                 requester,
                 readers.shareOf(requester),
-                (_, coverage) -> coverage.mostLimits(asked.objectIds(), asked.exposureId())));
+                (_, coverage) ->
+                    coverage.scan(asked.objectIds(), asked.exposureId()).mostLimits()));
     peers.handleWhileWanted(
         FindCovering.class,
         (asked, requester) ->
-            shards.readWithCoverage(
-                asked.shard(),
-                asked.exposureId(),
-                requester,
+            TileLookups.limits(
+                shards,
                 readers.shareOf(requester),
-                (_, coverage) ->
-                    coverage.limits(
-                        asked.objectIds(),
-                        asked.exposureId(),
-                        Collections.nCopies(asked.objectIds().length, new long[0]))));
+                requester,
+                asked,
+                _ -> Collections.nCopies(asked.objectIds().length, new long[0])));
     peers.handleWhileWanted(
         MeasureCurves.class,
         (asked, requester) ->

@@ -4,18 +4,24 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
+import skytile.coverage.LimitScan;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
+import skytile.publish.lookup.CurveBatches.FindCovering;
 import skytile.publish.stream.LongAlert;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
+import skytile.world.Futures;
 import skytile.world.SharedPool;
+import skytile.world.Unavailable;
 
 /** A tile owner's side of look-ups. Each request names the exposure that it must have applied. */
 public final class TileLookups {
@@ -47,15 +53,54 @@ public final class TileLookups {
     peers.handleWhileWanted(
         ReadLimits.class,
         (read, requester) ->
-            shards.readWithCoverage(
-                read.shard(),
-                read.exposureId(),
-                requester,
-                readers.shareOf(requester),
-                (store, coverage) ->
-                    coverage.limits(read.objectId(), read.exposureId(), detectedIn(store, read))));
+            limits(
+                    shards,
+                    readers.shareOf(requester),
+                    requester,
+                    new FindCovering(read.shard(), new long[] {read.objectId()}, read.exposureId()),
+                    store -> List.of(detectedIn(store, read)))
+                .thenApply(List::getFirst));
     peers.handleWhileWanted(
         ListObjects.class, (list, requester) -> objects(shards, readers, list, requester));
+  }
+
+  /** Takes the steps of a scan side by side, and none once its asker has left. */
+  static CompletableFuture<List<List<UpperLimit>>> limits(
+      Shards shards,
+      Executor threads,
+      Requester requester,
+      FindCovering asked,
+      Function<ShardStore, List<long[]>> detectedIn) {
+    record Begun(LimitScan scan, List<Runnable> steps) {}
+    return shards
+        .readWithCoverage(
+            asked.shard(),
+            asked.exposureId(),
+            requester,
+            threads,
+            (store, coverage) -> {
+              LimitScan scan = coverage.scan(asked.objectIds(), asked.exposureId());
+              return new Begun(scan, scan.steps(detectedIn.apply(store)));
+            })
+        .thenCompose(
+            begun ->
+                Futures.all(
+                        begun.steps().stream()
+                            .map(
+                                step ->
+                                    CompletableFuture.runAsync(
+                                        whileWanted(requester, step), threads))
+                            .toList())
+                    .thenApply(_ -> begun.scan().limits()));
+  }
+
+  private static Runnable whileWanted(Requester requester, Runnable step) {
+    return () -> {
+      if (requester.hasLeft()) {
+        throw new Unavailable("a read was dropped, because its asker had left");
+      }
+      step.run();
+    };
   }
 
   private static LightCurves lightCurve(ShardStore store, ReadLightCurve read) {

@@ -89,6 +89,17 @@ public final class SkyIndex {
     }
   }
 
+  /** Completes once the pages that it has now are indexed and their deep fields are prepared. */
+  public CompletableFuture<Void> prepared() {
+    return load()
+        .thenCompose(
+            _ -> {
+              synchronized (this) {
+                return preparing;
+              }
+            });
+  }
+
   private void addNext(long through) {
     long after = index.through();
     List<PageRange> pages = store.ranges();

@@ -131,6 +131,10 @@ public final class Shards {
     return register.store();
   }
 
+  public SkyIndex sky() {
+    return register.sky();
+  }
+
   RegisterKeeper keeper() {
     return register;
   }

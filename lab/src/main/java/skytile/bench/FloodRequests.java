@@ -1,0 +1,130 @@
+package skytile.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.net.URLEncoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import skytile.client.Subscription.Body;
+import skytile.exposure.Exposure;
+
+/** The heaviest legal use that we know of each public route. */
+final class FloodRequests {
+  /**
+   * What a flood's clients repeat.
+   *
+   * @param target of each client, by its number
+   * @param isLive whether it takes each new exposure, and so has a claim to a share of the link
+   */
+  record Kind(IntFunction<String> target, String accept, Optional<Body> body, boolean isLive) {}
+
+  private static final String AVRO = "application/avro";
+  private static final String JSON_LINES = "application/x-ndjson";
+  private static final String ARROW = "application/vnd.apache.arrow.stream";
+  private static final String ANY = "*/*";
+
+  /** By name. Each is made for the last exposure that is published. */
+  final Map<String, LongFunction<Kind>> kinds = new LinkedHashMap<>();
+
+  /**
+   * Aims them at one field.
+   *
+   * @param object one with a long history
+   * @param rows of the longest watchlists
+   */
+  FloodRequests(Exposure field, long object, int rows) {
+    String live = "/v1/alerts?";
+    kinds.put("live", _ -> live(_ -> live, AVRO));
+    kinds.put("live-json", _ -> live(_ -> live + "history=false", JSON_LINES));
+    kinds.put("live-arrow", _ -> live(n -> live + "codec=zstandard&" + own(n), ARROW));
+    kinds.put("live-deflate", _ -> live(n -> live + "codec=deflate&" + own(n), AVRO));
+    kinds.put("live-where", _ -> live(n -> live + costlyCondition(field, n), AVRO));
+    kinds.put(
+        "live-matches",
+        _ -> post(live + "matches=true&stripe=31/32", cones(field, rows, 0.1, 3600), true));
+    kinds.put("watchlists", _ -> post(live + "follow=false", cones(field, rows, 80, 2), false));
+    kinds.put("replay", last -> get(n -> replay(n, last), AVRO));
+    kinds.put("replay-json", last -> get(n -> replay(n, last), JSON_LINES));
+    kinds.put("replay-where", last -> get(n -> replay(n, last) + "&where=score%3E0.999", AVRO));
+    kinds.put(
+        "recent-arrow",
+        last -> get(n -> live + "follow=false&codec=zstandard&from=" + last + "&" + own(n), ARROW));
+    kinds.put(
+        "alert",
+        _ -> get(n -> "/v1/alerts/" + field.alertId(n % field.size()), "application/json"));
+    kinds.put(
+        "object", _ -> get(_ -> "/v1/objects/" + object + "?format=votable&limits=true", ANY));
+    kinds.put(
+        "light-curves",
+        _ -> post("/v1/light-curves?format=csv&limits=true", cones(field, 1, 0, 3600), false));
+    kinds.put("cone", _ -> get(_ -> "/v1/objects?ra=0&dec=0&radius=648000&limit=10000", ANY));
+    kinds.put("scs", _ -> get(_ -> "/v1/scs?RA=0&DEC=0&SR=180&MAXREC=100000", ANY));
+    kinds.put("outbursts", _ -> get(_ -> "/v1/outbursts?nights=180", ANY));
+    kinds.put("exposures", _ -> get(_ -> "/v1/exposures?limit=5000", ANY));
+    kinds.put("status", _ -> get(n -> n % 2 == 0 ? "/v1/status" : "/v1/waits", ANY));
+    kinds.put("metrics", _ -> get(_ -> "/metrics", ANY));
+    String[] files = {"/v1/openapi.json", "/", "/subjects/alerts-value/versions/latest"};
+    kinds.put("files", _ -> get(n -> files[n % files.length], ANY));
+    kinds.put("feed-news", _ -> get(_ -> "/v1/feed/news?after=0&atOnce=true", ANY));
+    kinds.put(
+        "feed-slices",
+        last -> get(n -> "/v1/feed/slices?of=rows&after=" + (last - 1 - n % 3), ANY));
+    kinds.put(
+        "feed-copy", last -> get(_ -> "/v1/feed/curves/0?from=0&size=32768&asOf=" + last, ANY));
+  }
+
+  private static Kind get(IntFunction<String> target, String accept) {
+    return new Kind(target, accept, Optional.empty(), false);
+  }
+
+  private static Kind live(IntFunction<String> target, String accept) {
+    return new Kind(target, accept, Optional.empty(), true);
+  }
+
+  private static Kind post(String target, Body body, boolean isLive) {
+    return new Kind(_ -> target, ANY, Optional.of(body), isLive);
+  }
+
+  /** Each client starts elsewhere, so that none gains from another's work. */
+  private static String replay(int client, long last) {
+    return "/v1/alerts?follow=false&from=" + (1 + Math.floorMod(last / 2 - 47L * client, last));
+  }
+
+  /** A filter that passes nearly all, and that no other client has. */
+  private static String own(int client) {
+    return "where=objectId%25" + (1009 + client) + "%3E0";
+  }
+
+  private static String costlyCondition(Exposure field, int client) {
+    String condition =
+        IntStream.range(0, 100)
+            .mapToObj(
+                term ->
+                    "cone(%s,%s,%s)"
+                        .formatted(
+                            field.ra()[term % field.size()],
+                            field.dec()[term % field.size()],
+                            1 + client))
+            .collect(joining(" OR "));
+    return "where=" + URLEncoder.encode(condition, UTF_8);
+  }
+
+  private static Body cones(Exposure field, int rows, double spreadDeg, int radiusArcsec) {
+    SplittableRandom random = new SplittableRandom(1);
+    int middle = field.size() / 2;
+    StringBuilder table = new StringBuilder("ra,dec,radius\n");
+    for (int row = 0; row < rows; row++) {
+      double ra = field.ra()[middle] + spreadDeg * random.nextDouble(-1, 1);
+      double dec = field.dec()[middle] + spreadDeg * random.nextDouble(-1, 1);
+      table.append((float) ra).append(',').append((float) Math.clamp(dec, -90, 90));
+      table.append(',').append(radiusArcsec).append('\n');
+    }
+    return Body.multipart(Map.of("watchlist", table.toString().getBytes(UTF_8)));
+  }
+}
