@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,9 @@ public final class RegisterStore {
   private final SkyFiles skyFiles;
   private final Object writing = new Object();
   private volatile RegisterState state = RegisterState.EMPTY;
+
+  /** Made once, since every alert opens a cursor. */
+  private final Supplier<RegisterState> latest = () -> state;
 
   /** What the last sync wrote. An earlier process's may not have ended, so it does not count. */
   private volatile Optional<RegisterState> synced = Optional.empty();
@@ -179,7 +183,7 @@ public final class RegisterStore {
   }
 
   CoverageCursor coverages() {
-    return new CoverageCursor(() -> state, pages);
+    return new CoverageCursor(latest, pages);
   }
 
   /** The first rows in a range: those of one page, or of the tail. */
