@@ -45,6 +45,7 @@ public final class RegisterStore {
   private volatile RegisterState state = RegisterState.EMPTY;
 
   /** Made once, since every alert opens a cursor. */
+  @SuppressWarnings("UnnecessaryLambda")
   private final Supplier<RegisterState> latest = () -> state;
 
   /** What the last sync wrote. An earlier process's may not have ended, so it does not count. */

@@ -2,13 +2,11 @@ package skytile.serve.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SniHandler;
@@ -47,7 +45,7 @@ public final class HttpServer implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             Runtime.getRuntime().availableProcessors(),
             new DefaultThreadFactory("http-loop"),
-            NioIoHandler.newFactory());
+            Sockets.handlers());
     Connections connections = new Connections(limits);
     connections.fitToDescriptors();
     var _ = loops.scheduleWithFixedDelay(connections::fitToDescriptors, 1, 1, TimeUnit.SECONDS);
@@ -64,7 +62,7 @@ public final class HttpServer implements AutoCloseable {
     var bound =
         new ServerBootstrap()
             .group(loops)
-            .channel(NioServerSocketChannel.class)
+            .channel(Sockets.listener())
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(new AcceptBrake(connections::maxSockets))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -72,9 +70,10 @@ public final class HttpServer implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(512, 2048, MAX_READ_BYTES))
             .childHandler(
-                new ChannelInitializer<>() {
+                new ChannelInitializer<SocketChannel>() {
                   @Override
-                  protected void initChannel(Channel channel) {
+                  protected void initChannel(SocketChannel channel) {
+                    Sockets.tune(channel);
                     tls.ifPresent(
                         byName ->
                             channel

@@ -1,0 +1,50 @@
+package skytile.serve.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+
+/**
+ * The server's sockets: Linux's own where there are, since Java's cannot choose congestion control.
+ */
+final class Sockets {
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_CONGESTION = 13;
+
+  /** Every Linux lets any user choose it, which is not so of cubic. */
+  private static final byte[] UNPACED = "reno".getBytes(US_ASCII);
+
+  static final RawUnixChannelOption CONGESTION_CONTROL =
+      new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, UNPACED.length);
+
+  private Sockets() {}
+
+  static IoHandlerFactory handlers() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static Class<? extends ServerChannel> listener() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * A far client keeps the system's congestion control, which should be BBR. One on this machine
+   * has no congestion, and BBR's pacing would only slow it.
+   */
+  static void tune(SocketChannel socket) {
+    InetAddress client = socket.remoteAddress().getAddress();
+    if (client.isLoopbackAddress() || client.equals(socket.localAddress().getAddress())) {
+      socket.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(UNPACED));
+    }
+  }
+}
