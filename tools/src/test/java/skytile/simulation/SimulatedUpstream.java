@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import skytile.cluster.ReplicaCalls;
@@ -113,12 +114,14 @@ final class SimulatedUpstream implements Upstream {
    * good, or the sender has died without a reset, it is silent.
    */
   private final class Pipe implements Connection {
+    private record Packet(long arrivesNanos, LongSupplier extraNanos, Runnable arrival) {}
+
     private final int upstream;
+    private final Deque<Packet> inFlight = new ArrayDeque<>();
     private final Deque<Runnable> unserved = new ArrayDeque<>();
     private final Deque<CompletableFuture<?>> unanswered = new ArrayDeque<>();
     private Optional<Sender> sender = Optional.empty();
     private Life senderLife = life;
-    private long clearNanos;
     private boolean isServing;
     private boolean isSilent;
     private boolean isClosed;
@@ -137,7 +140,7 @@ final class SimulatedUpstream implements Upstream {
                   .thenAccept(
                       news -> {
                         FeedNews sent = path.tamperNews.apply(news);
-                        send(0, () -> answer.complete(sent));
+                        send(() -> answer.complete(sent));
                       }));
     }
 
@@ -163,10 +166,10 @@ final class SimulatedUpstream implements Upstream {
       switch (found) {
         case Feed.Answer.NotYet _ -> {
           path.emptyAnswers++;
-          send(0, () -> answer.complete(new Ending.NotYet()));
+          send(() -> answer.complete(new Ending.NotYet()));
         }
         case Feed.Answer.Gone(long through) ->
-            send(0, () -> answer.complete(new Ending.Gone(through)));
+            send(() -> answer.complete(new Ending.Gone(through)));
         case Feed.Answer.Found(var head, var file) -> {
           return file.get()
               .thenAccept(
@@ -187,15 +190,15 @@ final class SimulatedUpstream implements Upstream {
       int to = SliceRange.offset(range.to(), copy.bytes().length);
       int middle = timeline.random.nextInt(from, to + 1);
       path.sentSlices += range.to() - range.from();
-      send(0, () -> receiver.begin(copy.head()));
+      send(() -> receiver.begin(copy.head()));
       for (byte[] piece :
           List.of(
               Arrays.copyOfRange(copy.bytes(), from, middle),
               Arrays.copyOfRange(copy.bytes(), middle, to))) {
         isSilent |= path.losesPiece();
-        send(path.delayOfPiece(upstream), () -> receiver.take(piece));
+        send(() -> path.delayOfPiece(upstream), () -> receiver.take(piece));
       }
-      send(0, () -> answer.complete(new Ending.Sent()));
+      send(() -> answer.complete(new Ending.Sent()));
     }
 
     private <T> CompletableFuture<T> request(
@@ -239,16 +242,37 @@ final class SimulatedUpstream implements Upstream {
     }
 
     private void reset(String why) {
-      send(0, () -> unanswered.forEach(it -> it.completeExceptionally(new Unavailable(why))));
+      send(() -> unanswered.forEach(it -> it.completeExceptionally(new Unavailable(why))));
     }
 
-    private void send(long extraNanos, Runnable arrival) {
+    private void send(Runnable arrival) {
+      send(() -> 0, arrival);
+    }
+
+    /**
+     * The extra delay is that of the path when the packet's turn comes, as in a socket's buffer.
+     */
+    private void send(LongSupplier extraNanos, Runnable arrival) {
       isSilent |= path.isCut;
       if (!isSilent) {
         long arrivesNanos = timeline.now() + path.oneWayNanos + timeline.delay(5 * MILLI);
-        clearNanos = Math.max(clearNanos + 1, arrivesNanos) + extraNanos;
-        timeline.after(clearNanos - timeline.now(), () -> life.execute(arrival));
+        inFlight.add(new Packet(arrivesNanos, extraNanos, arrival));
+        if (inFlight.size() == 1) {
+          deliverFirst();
+        }
       }
+    }
+
+    private void deliverFirst() {
+      Packet first = inFlight.getFirst();
+      timeline.after(
+          Math.max(0, first.arrivesNanos() - timeline.now()) + first.extraNanos().getAsLong(),
+          () -> {
+            life.execute(inFlight.remove().arrival());
+            if (!inFlight.isEmpty()) {
+              deliverFirst();
+            }
+          });
     }
 
     @Override

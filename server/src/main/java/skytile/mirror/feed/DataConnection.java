@@ -194,18 +194,21 @@ final class DataConnection {
     return movedNanos;
   }
 
-  /** Whether its first request has brought nothing for longer than it could be held. */
+  /**
+   * Whether a new connection would serve better: this one has brought nothing for longer than its
+   * first request could be held, or is still busy with a file that came long ago by other ways.
+   */
   boolean isStalled() {
     Request first = owed.peekFirst();
     if (first == null) {
       return false;
     }
     Download download = first.download;
-    Duration limit =
-        !download.isOpen()
-            ? Timeouts.SILENT
-            : download.isDue() ? Timeouts.SLOW : first.range.kind().hold().plus(Timeouts.SLOW);
-    return loop.hasPassed(limit, later(first.startNanos(), movedNanos));
+    if (!download.isOpen()) {
+      return loop.hasPassed(Timeouts.SILENT, download.endedNanos());
+    }
+    Duration hold = download.isDue() ? Duration.ZERO : first.range.kind().hold();
+    return loop.hasPassed(hold.plus(Timeouts.SLOW), later(first.startNanos(), movedNanos));
   }
 
   void close() {

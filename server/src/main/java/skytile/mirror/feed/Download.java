@@ -75,6 +75,7 @@ final class Download {
   private Optional<Outcome> outcome = Optional.empty();
   private byte[] file = new byte[0];
   private long dueNanos;
+  private long endedNanos;
   private OptionalLong halfNanos = OptionalLong.empty();
   private long goneThrough = Long.MAX_VALUE;
   private int hedgedSlices;
@@ -92,8 +93,7 @@ final class Download {
     fallDue();
     expected = Optional.of(exposure);
     if (head.filter(it -> !it.isOf(exposure)).isPresent()) {
-      outcome =
-          Optional.of(new Outcome.Failed("a copy is of another exposure than the news names"));
+      finish(new Outcome.Failed("a copy is of another exposure than the news names"));
     }
   }
 
@@ -101,6 +101,17 @@ final class Download {
     if (!isDue()) {
       dueNanos = loop.nanoTime();
     }
+  }
+
+  private void finish(Outcome how) {
+    if (isOpen()) {
+      endedNanos = loop.nanoTime();
+    }
+    outcome = Optional.of(how);
+  }
+
+  long endedNanos() {
+    return endedNanos;
   }
 
   Optional<Outcome> outcome() {
@@ -126,7 +137,7 @@ final class Download {
 
   /** Also lets go of the bytes, which a slow request would otherwise keep in memory. */
   void close() {
-    outcome = Optional.of(new Outcome.Failed("it is not wanted"));
+    finish(new Outcome.Failed("it is not wanted"));
     file = new byte[0];
   }
 
@@ -190,9 +201,9 @@ final class Download {
     if (!silent.isEmpty()) {
       silent.clear();
     } else if (!lacking.isEmpty()) {
-      outcome = Optional.of(new Outcome.Gone(goneThrough));
+      finish(new Outcome.Gone(goneThrough));
     } else if (isDue() && held.cardinality() == heldAtLastFailure) {
-      outcome = Optional.of(new Outcome.Failed("no upstream gives it"));
+      finish(new Outcome.Failed("no upstream gives it"));
     } else {
       heldAtLastFailure = held.cardinality();
       failed.clear();
@@ -305,7 +316,7 @@ final class Download {
       file = new byte[theirs.bytes()];
       expected.ifPresent(this::expect);
     } else if (head.filter(theirs::isSameFile).isEmpty()) {
-      outcome = Optional.of(new Outcome.Failed("the upstreams' copies differ"));
+      finish(new Outcome.Failed("the upstreams' copies differ"));
     }
     take(request.range, 0, new byte[0]); // a tiny file has empty slices
   }
@@ -317,7 +328,7 @@ final class Download {
     }
     int start = offset(range.from()) + before;
     if (bytes.length > offset(range.to()) - start) {
-      outcome = Optional.of(new Outcome.Failed("an upstream sends more than it was asked for"));
+      finish(new Outcome.Failed("an upstream sends more than it was asked for"));
       return;
     }
     System.arraycopy(bytes, 0, file, start, bytes.length);
@@ -330,7 +341,7 @@ final class Download {
       halfNanos = OptionalLong.of(loop.nanoTime() - dueNanos);
     }
     if (held.cardinality() == SLICES) {
-      outcome = Optional.of(new Outcome.Whole(head.orElseThrow().exposure(), file));
+      finish(new Outcome.Whole(head.orElseThrow().exposure(), file));
     }
   }
 
