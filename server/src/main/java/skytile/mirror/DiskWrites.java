@@ -43,7 +43,7 @@ final class DiskWrites {
   private void attempt(Runnable write, CompletableFuture<Void> done) {
     Futures.listen(
         world.loop(),
-        CompletableFuture.runAsync(write, world.workers()),
+        CompletableFuture.runAsync(write, world.files()),
         _ -> {
           refusals.remove(write);
           done.complete(null);

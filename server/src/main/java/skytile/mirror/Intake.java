@@ -7,13 +7,14 @@ import java.util.concurrent.CompletableFuture;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Coverage;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.Decision;
 import skytile.exposure.DecisionOffsets;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
+import skytile.follow.SurveyFollower;
 import skytile.limit.MemoryShare;
-import skytile.save.access.SliceService;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.wire.Wire;
@@ -34,7 +35,7 @@ final class Intake {
   private final World world;
   private final MirrorRegister register;
   private final MirrorFiles files;
-  private final SliceService slices;
+  private final SurveyFollower follower;
   private final RegisterSource upstream;
   private Optional<CheckedRows> undecided = Optional.empty();
 
@@ -42,13 +43,13 @@ final class Intake {
       World world,
       MirrorRegister register,
       MirrorFiles files,
-      SliceService slices,
+      SurveyFollower follower,
       RegisterSource upstream) {
     this.upstream = upstream;
     this.world = world;
     this.register = register;
     this.files = files;
-    this.slices = slices;
+    this.follower = follower;
   }
 
   /** Earlier rows are written first, so a disk that refuses them holds the feed back. */
@@ -93,28 +94,40 @@ final class Intake {
             .orElseThrow(
                 () -> new Wire.Malformed("exposure " + exposure.id() + " came without its rows"));
     return CompletableFuture.supplyAsync(
-            () -> ExposureFile.encode(DecisionOffsets.decode(checked.rows(), offsets)),
+            () ->
+                MirrorFiles.checked(
+                    exposure.exposure(),
+                    checked.rows(),
+                    DecisionOffsets.decode(checked.rows(), offsets)),
             world.workers())
-        .thenComposeAsync(file -> store(exposure, checked, file), world.loop());
+        .thenComposeAsync(
+            decision -> {
+              follower.feed().passOn(exposure, offsets);
+              return store(exposure, checked, decision);
+            },
+            world.loop());
   }
 
+  /** The slices are cut while the decision is synced, and wait for the tiles in their cache. */
   private CompletableFuture<Void> store(
-      DecidedExposure exposure, CheckedRows checked, byte[] file) {
-    return CompletableFuture.allOf(
-            slices.cut(
+      DecidedExposure exposure, CheckedRows checked, Decision decision) {
+    var _ =
+        follower
+            .slices()
+            .cut(
                 files.held(
                     exposure,
                     () -> CompletableFuture.completedFuture(checked.rows()),
-                    () -> CompletableFuture.completedFuture(file))),
-            checked.written(),
-            files.putDecision(exposure, file))
-        .thenComposeAsync(
+                    _ -> CompletableFuture.completedFuture(decision)));
+    return CompletableFuture.supplyAsync(() -> ExposureFile.encode(decision), world.files())
+        .thenComposeAsync(file -> files.putDecision(exposure, file), world.loop())
+        .thenCompose(_ -> checked.written())
+        .thenCompose(
             _ -> {
               undecided = Optional.empty();
               return register.add(
-                  List.of(row(exposure, ExposureFile.shiftsOf(file), checked.rows().coverage())));
-            },
-            world.loop());
+                  List.of(row(exposure, decision.shifts(), checked.rows().coverage())));
+            });
   }
 
   /** Their shifts and coverage are in files that the upstream lacks, so its register is read. */

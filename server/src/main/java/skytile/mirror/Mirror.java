@@ -123,7 +123,7 @@ public final class Mirror {
             config.tiles(),
             config.streams());
     Pointings pointings = follower.pointings();
-    Intake intake = new Intake(world, register, files, follower.slices(), upstream.register());
+    Intake intake = new Intake(world, register, files, follower, upstream.register());
     reader =
         new FeedReader(
             world,

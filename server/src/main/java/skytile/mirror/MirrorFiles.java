@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -118,26 +119,16 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
                 if (!holds(next) || (!batch.isEmpty() && detections > maxDetections)) {
                   break;
                 }
-                batch.add(
-                    held(
-                        next,
-                        () ->
-                            rows(next.exposure())
-                                .thenApplyAsync(
-                                    it -> ExposureFile.decodeRows(bytes(it)), world.workers()),
-                        () -> decision(next).thenApply(MirrorFiles::bytes)));
+                batch.add(held(next, () -> readRows(next), rows -> readDecision(next, rows)));
               }
               return batch;
             });
   }
 
-  /**
-   * Its cut fails as {@link Wire.Malformed} unless the decision is the one that the entry names.
-   */
   Held held(
       DecidedExposure entry,
       Supplier<CompletableFuture<Exposure>> rows,
-      Supplier<CompletableFuture<byte[]>> decision) {
+      Function<Exposure, CompletableFuture<Decision>> decision) {
     Charter charter = register.charter();
     return new Held(
         Lineage.of(entry),
@@ -145,15 +136,27 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
         charter.shards(),
         () ->
             rows.get()
-                .thenCombineAsync(
-                    decision.get(),
-                    (read, file) ->
-                        Slicer.cut(charter, read, checked(entry.exposure(), read, file)),
-                    world.workers()));
+                .thenCompose(
+                    read ->
+                        decision
+                            .apply(read)
+                            .thenApplyAsync(it -> Slicer.cut(charter, read, it), world.workers())));
   }
 
-  private static Decision checked(ExposureRecord exposure, Exposure rows, byte[] file) {
-    Decision decision = ExposureFile.decodeDecision(file);
+  private CompletableFuture<Exposure> readRows(DecidedExposure entry) {
+    return rows(entry.exposure())
+        .thenApplyAsync(file -> ExposureFile.decodeRows(bytes(file)), world.workers());
+  }
+
+  private CompletableFuture<Decision> readDecision(DecidedExposure entry, Exposure rows) {
+    return Futures.on(world.loop(), () -> decision(entry))
+        .thenApplyAsync(
+            file -> checked(entry.exposure(), rows, ExposureFile.decodeDecision(bytes(file))),
+            world.workers());
+  }
+
+  /** Throws {@link Wire.Malformed} unless it is the decision that the record names. */
+  static Decision checked(ExposureRecord exposure, Exposure rows, Decision decision) {
     if (decision.objectIds().length != rows.size()
         || exposure.decision().filter(hash -> !hash.names(rows, decision)).isPresent()) {
       throw new Wire.Malformed(
@@ -163,7 +166,10 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
   }
 
   private static byte[] bytes(Stored file) {
-    return ((Stored.Held) file).bytes();
+    if (file instanceof Stored.Held(byte[] bytes)) {
+      return bytes;
+    }
+    throw new Unavailable("an exposure's file has just been found unreadable");
   }
 
   private boolean holds(DecidedExposure exposure) {

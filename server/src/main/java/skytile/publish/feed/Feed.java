@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.save.access.LedgerClient;
 import skytile.sky.Pointing;
@@ -130,6 +131,11 @@ public final class Feed {
     nextRead = Optional.empty();
     lastRead = readLastSaved.get();
     return lastRead;
+  }
+
+  /** Takes a checked decision as another feed sent it, so that it need not be coded again. */
+  public void passOn(DecidedExposure entry, byte[] coded) {
+    files.keepDecision(entry, coded);
   }
 
   /** Passes a pointing on to every mirror. For the control thread alone. */

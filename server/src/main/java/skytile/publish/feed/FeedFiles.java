@@ -189,6 +189,10 @@ final class FeedFiles {
                 () -> inTurn(exposure, CODING_BYTES_A_ROW, () -> codedDecision(entry))));
   }
 
+  void keepDecision(DecidedExposure entry, byte[] coded) {
+    cache.put(entry.digest(), completedFuture(new Stored.Held(coded)), coded.length);
+  }
+
   /** Rows that are not cached are read outside their own turn, which would wait for this one. */
   private CompletableFuture<Stored> codedDecision(DecidedExposure entry) {
     ExposureRecord exposure = entry.exposure();

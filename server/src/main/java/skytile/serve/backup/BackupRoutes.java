@@ -82,7 +82,10 @@ public final class BackupRoutes {
                 call -> {
                   ShardPages.CopyVisits wanted =
                       new ShardPages.CopyVisits(
-                          shard(call, ledger), asOf(call), from(call), size(call));
+                          shard(call, ledger),
+                          asOf(call),
+                          from(call),
+                          size(call, ShardCopy.FULL_VISITS));
                   HistoryDigest _ = decidedDigest(wanted.asOf(), ledger);
                   var page = Call.await(pages.visits(wanted));
                   return new Visits(historyOf(page, asOf(call), ledger), page);
@@ -117,7 +120,7 @@ public final class BackupRoutes {
         shard,
         new Region(from(call), to, after, asOf(call)),
         new CurvePosition(from(call), afterId),
-        size(call));
+        size(call, ShardCopy.FULL_PAGE));
   }
 
   private static HistoryDigest historyOf(ShardPages.Page page, long asOf, LedgerClient ledger) {
@@ -146,8 +149,8 @@ public final class BackupRoutes {
     return required(call, "from", 0, Long.MAX_VALUE);
   }
 
-  private static int size(Call call) {
-    return (int) required(call, "size", 1, ShardCopy.FULL_PAGE);
+  private static int size(Call call, int most) {
+    return (int) required(call, "size", 1, most);
   }
 
   private static long required(Call call, String name, long min, long max) {

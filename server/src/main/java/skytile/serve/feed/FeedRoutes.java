@@ -7,13 +7,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.limit.Holder;
-import skytile.limit.Limiter;
 import skytile.publish.feed.Feed;
 import skytile.publish.feed.FeedNews;
 import skytile.publish.feed.SliceRange;
@@ -39,17 +36,13 @@ public final class FeedRoutes {
 
   static final String MEDIA_TYPE = "application/octet-stream";
 
-  private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(20);
-
-  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
-
   private final Feed feed;
   private final LedgerClient ledger;
   private final ReplicaCalls replicas;
   private final Subscribers subscribers;
   private final Followers followers;
   private final boolean forgetsWindows = !hasBbr();
-  private final Limiter copies = new Limiter("pages of public copies at once", 1);
+  private final CopyTurns copies;
 
   public FeedRoutes(
       Feed feed, LedgerClient ledger, ReplicaCalls replicas, Subscribers subscribers) {
@@ -57,6 +50,7 @@ public final class FeedRoutes {
     this.feed = feed;
     this.ledger = ledger;
     this.replicas = replicas;
+    copies = new CopyTurns(ledger);
     followers = new Followers(subscribers, ledger);
   }
 
@@ -128,19 +122,9 @@ public final class FeedRoutes {
     return answer(new DigestAsOf(Call.await(ledger.digestAsOf(asOf))));
   }
 
-  /** All public copies together get one page at a time, and leave the disk idle half the time. */
   private Response inTurn(Call call, Route.Handler page) {
     subscribers.requireNotBarred(call.caller());
-    Limiter.Permit turn = copies.await(Holder.pinned(call.caller().origin()), 1, 0, WAIT_FOR_TURN);
-    long startNanos = System.nanoTime();
-    try {
-      return page.handle(call);
-    } finally {
-      long restNanos = System.nanoTime() - startNanos;
-      CompletableFuture.delayedExecutor(
-              Math.min(restNanos, LONGEST_REST.toNanos()), TimeUnit.NANOSECONDS)
-          .execute(turn::close);
-    }
+    return copies.read(Holder.pinned(call.caller().origin()), () -> page.handle(call));
   }
 
   private static Response answer(Record value) {

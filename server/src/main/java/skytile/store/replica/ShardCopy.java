@@ -32,7 +32,12 @@ public final class ShardCopy {
     }
   }
 
+  /** The objects in a page of light curves, at most. */
   public static final int FULL_PAGE = 1 << 15;
+
+  /** The detections in a page of visits, which then has about as many bytes. */
+  public static final int FULL_VISITS = 8 * FULL_PAGE;
+
   private static final ReplicaCalls.Patience PATIENCE =
       new ReplicaCalls.Patience(Duration.ofSeconds(3), Duration.ofSeconds(5));
 
@@ -124,8 +129,9 @@ public final class ShardCopy {
   }
 
   private void visits(long from, Consumer<Visit> into) {
+    int detections = pageSize == FULL_PAGE ? FULL_VISITS : pageSize;
     page(
-        source.visits(new ShardPages.CopyVisits(shard, region.through(), from, pageSize)),
+        source.visits(new ShardPages.CopyVisits(shard, region.through(), from, detections)),
         () -> visits(from, into),
         page -> {
           List<Visit> visits =

@@ -1,0 +1,61 @@
+package skytile.serve.feed;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import skytile.limit.Holder;
+import skytile.limit.Limiter;
+import skytile.save.access.LedgerClient;
+
+/**
+ * Paces the pages of all public copies together. Between exposures they may take half the cores.
+ * While an exposure is on its way to subscribers they get one page at a time, and then rest for as
+ * long as that took.
+ */
+final class CopyTurns {
+  /** Fewer than the threads of queries, so that a look-up finds one free. */
+  private static final int MAX_PAGES = 4;
+
+  /** Subscribers take a decided exposure within this time, unless their own links are the limit. */
+  private static final Duration DELIVERY = Duration.ofSeconds(2);
+
+  private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(20);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+
+  private final BooleanSupplier isLive;
+  private final Limiter pages;
+  private final Limiter besideLive = new Limiter("pages of public copies beside an exposure", 1);
+
+  CopyTurns(LedgerClient ledger) {
+    this(
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_PAGES),
+        () ->
+            ledger.lastMarks().backlog() > 0
+                || ledger.arrivals().firstWithin(DELIVERY).isPresent());
+  }
+
+  CopyTurns(int pagesAtOnce, BooleanSupplier isLive) {
+    this.isLive = isLive;
+    pages = new Limiter("pages of public copies at once", pagesAtOnce);
+  }
+
+  /** Blocks until it is the client's turn, and reads the page. */
+  <T> T read(Holder client, Supplier<T> page) {
+    try (var _ = pages.await(client, 1, 0, WAIT_FOR_TURN)) {
+      return isLive.getAsBoolean() ? readAndRest(client, page) : page.get();
+    }
+  }
+
+  private <T> T readAndRest(Holder client, Supplier<T> page) {
+    Limiter.Permit turn = besideLive.await(client, 1, 0, WAIT_FOR_TURN);
+    long startNanos = System.nanoTime();
+    try {
+      return page.get();
+    } finally {
+      long restNanos = Math.min(System.nanoTime() - startNanos, LONGEST_REST.toNanos());
+      CompletableFuture.delayedExecutor(restNanos, TimeUnit.NANOSECONDS).execute(turn::close);
+    }
+  }
+}
