@@ -103,6 +103,17 @@ class FormatTwoTest {
     assertThat(alertsRestoredFrom(backup)).isEqualTo(SHA_256_OF_ALERTS);
   }
 
+  /** Release 2.0.0 copied its shards, patched them after an absence, and was killed. */
+  @Test
+  void aMirrorThatCopiedPagesOpensWhole() throws Exception {
+    Folders.unzip(FormatTwoTest.class.getResourceAsStream("../node/mirror-2.0.zip"), dir);
+    try (TestMirror mirror = new TestMirror(dir.resolve("copied"))) {
+      mirror.start(List.of());
+      assertThat(stream(mirror.client(), 10))
+          .isEqualTo("f20a95ca0c4ae9b7476ba4f07115b6ec057bb4c4010caef38fd1d441bf545982");
+    }
+  }
+
   private static void create(Path home) throws IOException {
     LocalSetup.create(
         home,
