@@ -95,7 +95,7 @@ public final class Mirror {
     files = new MirrorFiles(world, storage.exposures(), writes, register);
     history = storage.shards().history();
     freshness = new Freshness(loop, writes);
-    ledger = new MirrorLedger(loop, register, freshness, config);
+    ledger = new MirrorLedger(loop, register, freshness, config, () -> streams().longestLiveWait());
     Peers peers =
         new Peers(MirrorRegister.SELF.id(), List.of(MirrorRegister.SELF), loop, new NoNetwork());
     StoredRegisters own = new StoredRegisters(world, peers, register.store());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Timeouts;
@@ -15,7 +16,6 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.DecidedExposures;
-import skytile.save.access.DecisionTimes;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
@@ -42,9 +42,11 @@ final class MirrorLedger implements LedgerClient {
   private final MirrorRegister register;
   private final Freshness freshness;
   private final Mirror.Config config;
-  private final DecisionTimes decisionTimes;
   private final DecidedExposures decided;
   private final Watch watch;
+
+  /** How long live subscribers have been waiting for alerts that the tiles hold. */
+  private final Supplier<Duration> liveWait;
 
   /** After a start, the tiles can reach this exposure from the mirror's own files. */
   private long replayThrough;
@@ -53,13 +55,18 @@ final class MirrorLedger implements LedgerClient {
   private volatile int currentShards;
   private volatile int backlog;
 
-  MirrorLedger(Scheduler loop, MirrorRegister register, Freshness freshness, Mirror.Config config) {
+  MirrorLedger(
+      Scheduler loop,
+      MirrorRegister register,
+      Freshness freshness,
+      Mirror.Config config,
+      Supplier<Duration> liveWait) {
+    this.liveWait = liveWait;
     this.loop = loop;
     this.register = register;
     this.freshness = freshness;
     this.config = config;
-    decisionTimes = new DecisionTimes(loop);
-    decided = new DecidedExposures(loop, this::poll, decisionTimes);
+    decided = new DecidedExposures(loop, this::poll);
     watch = new Watch(loop);
     replayThrough = register.end().exposureId();
     levelNanos = loop.nanoTime();
@@ -169,9 +176,14 @@ final class MirrorLedger implements LedgerClient {
             freshness.waitingFor(),
             Optional.of(config.version()));
     int current = currentShards;
+    double waitSeconds = liveWait.get().toMillis() / 1e3;
     int leader = freshness.isFit() ? MirrorRegister.SELF.id() : -1;
     return new ClusterStatus(
-        marks, leader, List.of(self), new ClusterStatus.Tiles(current, 0, self.shards() - current));
+        marks,
+        leader,
+        List.of(self),
+        new ClusterStatus.Tiles(current, 0, self.shards() - current),
+        new ClusterStatus.Flow(waitSeconds, waitSeconds, true));
   }
 
   @Override
@@ -210,11 +222,6 @@ final class MirrorLedger implements LedgerClient {
   }
 
   @Override
-  public CompletableFuture<List<DecidedExposure>> awaitDecided(long fromId) {
-    return Futures.on(loop, () -> decided.await(Math.max(0, fromId - 1)));
-  }
-
-  @Override
   public CompletableFuture<Optional<HistoryDigest>> digestAsOf(long exposureId, Lineage within) {
     return read(rows -> rows.digestAsOf(exposureId, within));
   }
@@ -232,11 +239,6 @@ final class MirrorLedger implements LedgerClient {
   @Override
   public Optional<ClusterMap> map() {
     return register.map();
-  }
-
-  @Override
-  public DecisionTimes arrivals() {
-    return decisionTimes;
   }
 
   @Override

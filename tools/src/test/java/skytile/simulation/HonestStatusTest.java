@@ -105,6 +105,27 @@ class HonestStatusTest {
         .allMatch(it -> it.services.survey().lastStatus().flow().oldestWaitSeconds() > 20);
   }
 
+  @Test
+  void aMirrorWhoseAlertsAreNotBuiltSaysSoToo() {
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
+    save(1);
+    rest(10);
+    Listener.Server serving = mirror.asServer();
+    Life life = serving.machine().life;
+    assertThat(serving.ledger().lastStatus().problems()).isEmpty();
+    life.hangReads();
+    Selection all =
+        new Selection(Selection.Bounds.between(1, 1), StreamPart.WHOLE, Optional.empty(), true);
+    site.ask(
+        serving.machine(),
+        _ -> serving.streams().open(all),
+        stream -> life.execute(() -> stream.deliverTo(new Taker(new ArrayList<>()), life)),
+        Assertions::fail);
+    rest(25);
+
+    assertThat(serving.ledger().lastStatus().flow().isStalled()).isTrue();
+  }
+
   private void assertWellOnceHealed() {
     site.machines.forEach(it -> it.exposures.heal());
     rest(3);

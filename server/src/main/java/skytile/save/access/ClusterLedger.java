@@ -8,7 +8,6 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
-import skytile.exposure.DecidedExposure;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
@@ -18,34 +17,28 @@ import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Marks;
 import skytile.save.ledger.Payload;
-import skytile.world.Futures;
 import skytile.world.Unavailable;
 import skytile.world.World;
 
 /** The cluster's ledger, as any node reaches it: through the leader of the log. */
 public final class ClusterLedger implements LedgerClient {
 
-  private final World world;
   private final Peers peers;
   private final Heartbeat heartbeat;
   private final LeaderCalls leader;
   private final DecidedExposures decided;
   private final Saves saves;
-  private final DecisionTimes arrivals;
 
   public ClusterLedger(
       World world, Peers peers, Heartbeat heartbeat, QuorumWrites writes, int inlineBytes) {
-    this.world = world;
     this.peers = peers;
     this.heartbeat = heartbeat;
     this.leader = new LeaderCalls(world.loop(), peers, heartbeat);
     this.saves = new Saves(world, leader, writes, inlineBytes);
-    this.arrivals = new DecisionTimes(world.loop());
     this.decided =
         new DecidedExposures(
             world.loop(),
-            after -> leader.call(new LeaderRequests.AwaitDecided(after), Timeouts.ANSWER),
-            arrivals);
+            after -> leader.call(new LeaderRequests.AwaitDecided(after), Timeouts.ANSWER));
   }
 
   /** After a failure, the exposure may or may not be saved. */
@@ -155,11 +148,6 @@ public final class ClusterLedger implements LedgerClient {
   }
 
   @Override
-  public CompletableFuture<List<DecidedExposure>> awaitDecided(long fromId) {
-    return Futures.on(world.loop(), () -> decided.await(Math.max(0, fromId - 1)));
-  }
-
-  @Override
   public CompletableFuture<Optional<HistoryDigest>> digestAsOf(long exposureId, Lineage within) {
     return leader.call(new LeaderRequests.GetDigest(exposureId, within), Timeouts.ANSWER);
   }
@@ -187,11 +175,6 @@ public final class ClusterLedger implements LedgerClient {
   @Override
   public Optional<ClusterMap> map() {
     return heartbeat.map();
-  }
-
-  @Override
-  public DecisionTimes arrivals() {
-    return arrivals;
   }
 
   @Override

@@ -38,10 +38,8 @@ public final class DecidedExposures {
    * @param poll gives a page of the decided exposures past an id, or none after a while
    */
   public DecidedExposures(
-      Scheduler loop,
-      LongFunction<CompletableFuture<List<DecidedExposure>>> poll,
-      DecisionTimes decisionTimes) {
-    this.decisionTimes = decisionTimes;
+      Scheduler loop, LongFunction<CompletableFuture<List<DecidedExposure>>> poll) {
+    this.decisionTimes = new DecisionTimes(loop);
     this.loop = loop;
     this.poll = poll;
     this.watch = new Watch(loop);
@@ -73,6 +71,17 @@ public final class DecidedExposures {
     listeners.add(listener);
   }
 
+  /** Any thread may ask. */
+  DecisionTimes times() {
+    return decisionTimes;
+  }
+
+  /** As {@link #await}, from an id on and for any thread. */
+  CompletableFuture<List<DecidedExposure>> awaitFrom(long fromId) {
+    return Futures.on(loop, () -> await(Math.max(0, fromId - 1)));
+  }
+
+  /** The next ones past an id, or none after a while. */
   public CompletableFuture<List<DecidedExposure>> await(long after) {
     if (after < keptAfter) {
       return ask(after);

@@ -75,7 +75,9 @@ public interface LedgerClient {
       long fromId, double fromMjd, double untilMjd, int limit);
 
   /** The next decided exposures at or past this id, or none after a while. It does not fail. */
-  CompletableFuture<List<DecidedExposure>> awaitDecided(long fromId);
+  default CompletableFuture<List<DecidedExposure>> awaitDecided(long fromId) {
+    return decided().awaitFrom(fromId);
+  }
 
   /**
    * The digest of the exposures up to this id, which need not be that of an exposure. It is empty
@@ -97,7 +99,9 @@ public interface LedgerClient {
   /** The newest map that this node has heard of. */
   Optional<ClusterMap> map();
 
-  DecisionTimes arrivals();
+  default DecisionTimes arrivals() {
+    return decided().times();
+  }
 
   /** For the control thread alone. */
   DecidedExposures decided();
