@@ -25,7 +25,7 @@ public enum MemoryShare {
   FILTER_BODIES(64),
   LIGHT_CURVE_TABLES(192),
   UNSENT_ANSWERS(128),
-  FEED_READS(64),
+  FEED_WINDOW(32),
 
   // Caches on the heap.
   FILE_CACHE(80),

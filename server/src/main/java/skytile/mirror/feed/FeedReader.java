@@ -59,7 +59,7 @@ public final class FeedReader {
   /** A mirror that is behind pulls so many exposures at once, within the bytes. */
   private static final int WINDOW = 16;
 
-  private static final long WINDOW_BYTES = MemoryShare.FEED_READS.bytes() / 2;
+  private static final long WINDOW_BYTES = MemoryShare.FEED_WINDOW.bytes();
 
   /** Longer than upstreams repeat a pointing, so that none circles among mirrors. */
   private static final Duration POINTING_REMEMBERED = Duration.ofSeconds(10);

@@ -24,8 +24,8 @@ public final class Feed {
     /**
      * The file exists.
      *
-     * @param file gives it from the cache, or reads it again. It is called for each piece that is
-     *     sent, so that a slow reader keeps no file in memory
+     * @param file gives it from memory, or reads it again. It is called for each piece that is
+     *     sent, so that slow readers cannot fill the heap
      */
     record Found(FileHead head, Supplier<CompletableFuture<byte[]>> file) implements Answer {}
 

@@ -2,11 +2,11 @@ package skytile.publish.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import skytile.cluster.Timeouts;
@@ -36,21 +36,16 @@ final class FeedFiles {
   private record Coming(long after, ExposureRecord exposure) {}
 
   private static final int ENTRIES = 8 * DecidedExposures.PAGE;
-  private static final int READING_BYTES_A_ROW = 22;
 
-  /** Both files, packed and unpacked. */
-  private static final int CODING_BYTES_A_ROW = 72;
-
+  private final World world;
   private final Scheduler loop;
-  private final Executor coders;
   private final DecidedExposures decided;
   private final ExposureFiles files;
   private final Watch watch;
   private final BoundedCache<Long, DecidedExposure> nextAfter = new BoundedCache<>(ENTRIES);
   private final BoundedCache<Record, CompletableFuture<Stored>> cache =
       new BoundedCache<>(MemoryShare.FEED_CACHE.bytes());
-  private final Limiter reads =
-      new Limiter("bytes of the feed that are being read", MemoryShare.FEED_READS.bytes());
+  private final Limiter olderReads = new Limiter("older files of the feed read at once", 1);
   private Optional<Coming> coming = Optional.empty();
   private long last;
   private long advancedNanos;
@@ -59,7 +54,7 @@ final class FeedFiles {
 
   FeedFiles(World world, DecidedExposures decided, ExposureFiles files) {
     loop = world.loop();
-    coders = world.delivery();
+    this.world = world;
     this.decided = decided;
     this.files = files;
     watch = new Watch(loop);
@@ -173,9 +168,7 @@ final class FeedFiles {
         exposure,
         () ->
             cached(
-                key,
-                Feed.rowsBytes(exposure),
-                () -> inTurn(exposure, READING_BYTES_A_ROW, () -> files.rows(exposure))));
+                key, Feed.rowsBytes(exposure), () -> inTurn(exposure, () -> files.rows(exposure))));
   }
 
   private CompletableFuture<Feed.Answer> decision(DecidedExposure entry) {
@@ -186,7 +179,7 @@ final class FeedFiles {
             cached(
                 entry.digest(),
                 Feed.decisionBytes(exposure),
-                () -> inTurn(exposure, CODING_BYTES_A_ROW, () -> codedDecision(entry))));
+                () -> inTurn(exposure, () -> codedDecision(entry))));
   }
 
   void keepDecision(DecidedExposure entry, byte[] coded) {
@@ -199,7 +192,10 @@ final class FeedFiles {
     return held(new RowsKey(exposure.id(), exposure.hash()))
         .filter(CompletableFuture::isDone)
         .orElseGet(() -> files.rows(exposure))
-        .thenCombineAsync(files.decision(entry), FeedFiles::coded, coders);
+        .thenCombineAsync(
+            files.decision(entry),
+            FeedFiles::coded,
+            isLive(exposure) ? world.delivery() : world.queries());
   }
 
   private static Stored coded(Stored rows, Stored decision) {
@@ -219,12 +215,21 @@ final class FeedFiles {
             stored ->
                 switch (stored) {
                   case Stored.Gone(long through) -> new Feed.Answer.Gone(through);
-                  case Stored.Held(byte[] bytes) -> {
-                    FileHead head = FileHead.of(exposure, bytes);
-                    yield new Feed.Answer.Found(
-                        head, () -> file.get().thenCompose(again -> stillIs(head, again)));
-                  }
+                  case Stored.Held(byte[] bytes) ->
+                      found(FileHead.of(exposure, bytes), bytes, file);
                 });
+  }
+
+  /** An answer keeps its file past the cache, but only while the heap has room for it. */
+  private static Feed.Answer found(
+      FileHead head, byte[] bytes, Supplier<CompletableFuture<Stored>> file) {
+    SoftReference<byte[]> kept = new SoftReference<>(bytes);
+    return new Feed.Answer.Found(
+        head,
+        () ->
+            Optional.ofNullable(kept.get())
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> file.get().thenCompose(again -> stillIs(head, again))));
   }
 
   private static CompletableFuture<byte[]> stillIs(FileHead head, Stored file) {
@@ -234,10 +239,14 @@ final class FeedFiles {
         : Futures.unavailable("the file has gone");
   }
 
-  /** The newest exposure goes first, so that mirrors that catch up delay no live one. */
+  /** Older files are read one at a time, so that mirrors that catch up delay nothing live. */
   private CompletableFuture<Stored> inTurn(
-      ExposureRecord exposure, long bytesARow, Supplier<CompletableFuture<Stored>> read) {
-    return reads.run(exposure.detections() * bytesARow, -exposure.id(), loop, read);
+      ExposureRecord exposure, Supplier<CompletableFuture<Stored>> read) {
+    return isLive(exposure) ? read.get() : olderReads.run(1, 0, loop, read);
+  }
+
+  private boolean isLive(ExposureRecord exposure) {
+    return exposure.id() >= decided.last();
   }
 
   /** Any thread may call. */
