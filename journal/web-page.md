@@ -38,7 +38,16 @@ weakness: the list fills slowly, newest night first, and a restart forgets it. K
 
 While 120 exposures were saved and the leader was killed and restarted, all 280 finished rankings from the three nodes equalled those worked out from the stream.
 
+## Keeping it true while the survey moves
+
+Rows of the ranking kept their light curves for as long as their best alert stayed the same, so counts and dates went stale under a new heading. The curves are now
+fetched once for each exposure that the heading names, and cut at it. Each night was also marked as searched only up to the last exposure, so a new one made all
+nights unsearched, at one read of the register each. One read of the new exposures now carries all other nights forward. With an exposure every 2 s, a search
+of 180 nights never went back, and all 225 rows that were compared with look-ups agreed.
+
+Tables hid their columns by the window's width, though a panel may have a third of it. They now do so by their own panel's, in two steps.
+
 ## Wrong guesses
 
-- The page first timed a waiting exposure by its own running clock. With its node dead, that would have declared a breach that nobody saw. It now counts only up to the last status.
+- The page first timed a waiting exposure by its own running clock. With its node dead, that would have declared a breach that nobody saw. Counting only up to the last status still forgot the wait at each reload. The page now has no clock, and takes the oldest wait from the node. Later exposures count only once they are published, so an overdue exposure turns the verdict red by itself.
 - A test with a true breach takes over a minute, so the suite has a proxy lengthen a wait. A true one, made by freezing a tile's only replica, turned the verdict while the exposures still waited.

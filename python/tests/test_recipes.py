@@ -18,6 +18,7 @@ RECIPES = {
     section.split("\n")[0]: re.findall(r"^```\w+\n(.*?)^```", section, re.DOTALL | re.MULTILINE)
     for section in PAGE.split("\n## ")[1:]
 }
+COVERAGE = "chip,limitFlux,ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4"
 
 # What the README of tom-alertstreams says of its base class, and of its command readstreams.
 ALERT_STREAM = """
@@ -87,8 +88,7 @@ def test_the_trigger_takes_what_rises_and_can_be_seen(cluster, client, recipe):
 
 def test_a_shallow_visit_between_two_nights_hides_no_young_transient(cluster, client):
     def chip(limit):
-        corners = "ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4"
-        return f"chip,limitFlux,{corners}\n0,{limit},119,39,121,39,121,41,119,41\n"
+        return f"{COVERAGE}\n0,{limit},119,39,121,39,121,41,119,41\n"
 
     young, unwatched = (120, 40), (122, 40)
     cluster.save([], coverage=chip(600), days=1)
@@ -103,12 +103,16 @@ def test_a_shallow_visit_between_two_nights_hides_no_young_transient(cluster, cl
 def test_the_watchlist_gives_names_to_alerts_and_light_curves(cluster, recipe):
     for flux in (1e4, 1e5, -1e6):
         cluster.save([(86.55475, -0.10136, flux, 50), (86.34317, 9.07008, flux / 10, 50)])
+    cluster.save([], coverage=f"{COVERAGE}\n0,900,86,-1,87,-1,87,1,86,1\n")
     table, listen, code = recipe("A watchlist by name")
     Path("stars.csv").write_text(table)
     lines = subprocess.check_output(["bash", "-c", listen], text=True).splitlines()[1:]
     assert sorted(re.search(r"(\w+) Ori", line)[1] for line in lines) == ["FU"] * 3 + ["V1647"] * 3
-    brightest = subprocess.check_output(["python", "-c", code], text=True)
-    assert brightest.split("\n")[1:3] == ["FU Ori,21.4", "V1647 Ori,18.9"]
+    assert subprocess.check_output(["python", "-c", code], text=True).splitlines() == [
+        "brightest: {'FU Ori': '21.4', 'V1647 Ori': '18.9'}",
+        "visits that missed it: {'FU Ori': 0, 'T Tau': 0, 'V1647 Ori': 1}",
+        "never detected: ['T Tau']",
+    ]
 
 
 def test_the_mirror_puts_each_exposure_into_parquet(cluster, recipe):
