@@ -19,6 +19,15 @@ public final class Extents {
     targets[size++] = target;
   }
 
+  /** The same stretches, so many bytes further on in the file. */
+  public Extents movedBy(long bytes) {
+    Extents moved = new Extents(size);
+    for (int extent = 0; extent < size; extent++) {
+      moved.add(positions[extent] + bytes, lengths[extent], targets[extent]);
+    }
+    return moved;
+  }
+
   public int size() {
     return size;
   }

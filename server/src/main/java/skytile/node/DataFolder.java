@@ -15,7 +15,6 @@ import skytile.cluster.security.PrivateFiles;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.register.RegisterStore;
-import skytile.wire.StoredFormat;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
@@ -26,7 +25,7 @@ import skytile.world.FolderDisk;
  * content, so a torn write or a bad sector cannot change it.
  */
 public final class DataFolder implements AutoCloseable {
-  static final int FORMAT = StoredFormat.CURRENT;
+  static final int FORMAT = 3;
 
   private static final String LOG = "log";
   private static final Pattern LABEL =

@@ -58,7 +58,7 @@ public final class MirrorServer {
 
   private static final Logger LOG = LoggerFactory.getLogger(MirrorServer.class);
   private static final TileSettings TILES =
-      new TileSettings(96L << 20, Duration.ofSeconds(60), 16L << 20);
+      new TileSettings(96L << 20, Duration.ofMinutes(10), 16L << 20);
 
   private MirrorServer() {}
 

@@ -36,9 +36,9 @@ class DataFolderTest {
     Settings node = clusterSharingOneFolder().get(0);
     Files.createFile(
         Files.createDirectories(node.path(Setting.DATA_DIR))
-            .resolve("skytile-format-3-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
+            .resolve("skytile-format-4-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
     assertThatThrownBy(() -> DataFolder.open(node))
-        .hasMessageContaining("format 3, and this release reads formats 1 to 2");
+        .hasMessageContaining("format 4, and this release reads formats 1 to 3");
   }
 
   @Test
@@ -48,7 +48,7 @@ class DataFolderTest {
     String owner = "-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0";
     Files.createFile(root.resolve("skytile-format-1" + owner));
     DataFolder.open(node).close();
-    assertThat(root.resolve("skytile-format-2" + owner)).exists();
+    assertThat(root.resolve("skytile-format-3" + owner)).exists();
   }
 
   private List<Settings> clusterSharingOneFolder() {

@@ -20,7 +20,7 @@ import skytile.exposure.Exposure;
 import skytile.save.access.NodeReport;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
-import skytile.store.shard.Manifests;
+import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.wire.Checksum;
 import skytile.world.BadInput;
@@ -114,6 +114,8 @@ class ShardHistoryTest {
       machine.disk.heal();
       machine.life.kill();
       SimulatedDisk before = earlier.get(machine.member.id());
+      OldLayouts.withoutFlushFiles(before);
+      OldLayouts.withoutFlushFiles(machine.disk);
       before.list().stream()
           .filter(name -> name.startsWith("shard-0000"))
           .forEach(name -> machine.disk.write(name, before.read(name).orElseThrow()));
@@ -152,7 +154,7 @@ class ShardHistoryTest {
     rest(90);
     save(4, 40);
     rest(90);
-    List<String> before = node.disk.list();
+    List<String> before = node.disk.list().stream().filter(it -> it.startsWith("shard-")).toList();
     String run = before.getFirst();
     assertThat(before.get(1)).endsWith(".run");
     node.disk.flipBit(run, 8 * 12);
@@ -223,11 +225,7 @@ class ShardHistoryTest {
 
   /** Takes the digests out of the manifests, since format 1 had none. */
   private static SimulatedDisk unstamp(SimulatedDisk disk) {
-    for (String name : disk.list()) {
-      if (name.endsWith(".manifest")) {
-        rewrite(disk, name, Manifests::unstamped);
-      }
-    }
+    OldLayouts.unstamp(disk);
     return disk;
   }
 

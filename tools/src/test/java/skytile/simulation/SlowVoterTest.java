@@ -77,19 +77,26 @@ class SlowVoterTest {
   void aSlowDiskIsSparedTheFilesThatTheOthersHaveSynced() {
     slow.life.slowDisk(20 * SECOND);
     QuorumWrites writes = new QuorumWrites(sound.life, sound.services.peers());
-    write(writes, 1);
-    site.timeline.runUntil(() -> filesOn(slow) == 1, Duration.ofMinutes(1));
-    rest(1);
+    // Delays are drawn at random, so it may take a few writes until one shows the disk to be slow.
+    int shown = 0;
+    for (long nanos = 0; nanos <= SECOND; ) {
+      int id = ++shown;
+      long start = site.timeline.now();
+      write(writes, id);
+      site.timeline.runUntil(() -> filesOn(slow) == id, Duration.ofMinutes(1));
+      nanos = site.timeline.now() - start;
+      rest(1);
+    }
 
-    for (int id = 2; id <= 13; id++) {
+    for (int id = shown + 1; id <= shown + 12; id++) {
       write(writes, id);
     }
     rest(60);
 
-    assertThat(filesOn(doomed)).isEqualTo(13);
-    assertThat(filesOn(slow))
+    assertThat(filesOn(doomed)).isEqualTo(shown + 12);
+    assertThat(filesOn(slow) - shown)
         .as("those that it began before the rest were called off")
-        .isLessThan(6);
+        .isLessThan(5);
   }
 
   @Test

@@ -57,7 +57,7 @@ public record Setting<T>(
   public static final Setting<Integer> LOG_SLACK_MIB = whole("log-slack-mib", "4096", 0, 1 << 20);
   public static final Setting<Integer> RESERVE_MIB = whole("reserve-mib", "256", 0, 1 << 20);
   public static final Setting<Integer> FLUSH_MIB = whole("flush-mib", "96", 1, 1 << 16);
-  public static final Setting<Integer> FLUSH_SECONDS = whole("flush-seconds", "60", 1, 86_400);
+  public static final Setting<Integer> FLUSH_SECONDS = whole("flush-seconds", "600", 1, 86_400);
   public static final Setting<Integer> SCRUB_MIB_PER_SECOND =
       whole("scrub-mib-per-second", "16", 1, 1 << 16);
   public static final Setting<String> KAFKA =

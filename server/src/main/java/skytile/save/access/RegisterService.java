@@ -137,7 +137,8 @@ public final class RegisterService {
               : detailsOf(head)
                   .thenApply(it -> new RegisterRow(head, isPublished, it.shifts(), it.coverage())));
     }
-    return Futures.all(rows);
+    // The tiles need the rows before a lost decision, since it is worked out again from them.
+    return Futures.untilFailure(rows);
   }
 
   /** Only recipe 1's exposures are past the base without being held, and they have no details. */

@@ -115,7 +115,7 @@ final class Follower {
   private void dropUnflushed(Replica replica) {
     Futures.listen(
         world.loop(),
-        CompletableFuture.supplyAsync(replica.beginDrop()::dropUnflushed, world.workers()),
+        CompletableFuture.supplyAsync(replica.beginDrop()::dropUnflushed, world.readers()),
         rest -> {
           replica.endDrop(Optional.of(rest));
           shards.changed();

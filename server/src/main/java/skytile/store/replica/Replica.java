@@ -105,6 +105,7 @@ final class Replica {
 
   void proved() {
     open = open.map(it -> new Open(it.store(), true));
+    noticeDamage();
   }
 
   void replaced(ShardStore copy) {
@@ -117,9 +118,13 @@ final class Replica {
   void patched(Condition was) {
     if (is(was)) {
       move(Condition.CATCHING_UP);
-      if (store().flatMap(ShardStore::damage).isPresent()) {
-        move(Condition.DAMAGED);
-      }
+      noticeDamage();
+    }
+  }
+
+  private void noticeDamage() {
+    if (!needsCopy() && store().flatMap(ShardStore::damage).isPresent()) {
+      move(Condition.DAMAGED);
     }
   }
 

@@ -1,101 +1,110 @@
 package skytile.store.replica;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import skytile.cluster.Timeouts;
 import skytile.store.shard.ShardStore;
-import skytile.world.Futures;
-import skytile.world.Unavailable;
+import skytile.store.shard.Store;
 import skytile.world.World;
 
 /**
- * Flushes, merges and scrubs this node's replicas in the background, usually one shard at a time
- * each. It rests during an election, and while uploads wait for this disk: on a slow one, a vote's
- * syncs would wait behind its writes until the vote no longer counts. Merges rest a minute longer,
- * while the alerts that waited are read. It also leaves the cores to a new exposure's alerts for a
- * moment, unless flushes are behind.
+ * Flushes, merges and scrubs this node's replicas in the background. It rests during an election,
+ * and while uploads wait for this disk: on a slow one, a vote's syncs would wait behind its writes
+ * until the vote no longer counts. It also leaves the cores to a new exposure's alerts for a
+ * moment, unless flushes are behind. The node is idle once a whole flush period has brought no
+ * exposure, and does most of its merging then.
  */
 final class ShardMaintenance {
-  private static final Logger LOG = LoggerFactory.getLogger(ShardMaintenance.class);
   private static final Duration TICK = Duration.ofMillis(250);
   private static final int MERGE_STEPS_A_TURN = 64;
-  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
+  private static final int MERGES_AT_ONCE = 3;
+
+  /** A flush first syncs this much, which shows how fast the disk is. */
+  private static final long FIRST_FLUSH_STEP_BYTES = 4 << 20;
+
+  private static final long MAX_FLUSH_GROWTH = 64;
+
+  /** A flush commits what it has after this long, so that a slow disk frees memory bit by bit. */
+  private static final long FLUSH_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A scrub rests this many times as long as it read, or it would fill a slow disk's time. */
   private static final int SCRUB_REST_FACTOR = 9;
 
   private static final long MAX_SCRUB_REST_NANOS = Duration.ofMinutes(1).toNanos();
 
-  private static final Duration MERGES_WAIT = Duration.ofMinutes(1);
-
   /** Exposures that follow each other sooner than this are a backlog, and get no rest. */
   private static final Duration BACKLOG_GAP = Duration.ofSeconds(1);
 
   private static final long MAX_REST_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Flushes that are behind mostly wait for their syncs, and can do that together. */
-  private static final int FLUSHES_WHEN_BEHIND = 3;
-
   private final World world;
+  private final Store store;
   private final Shards shards;
   private final TileSettings settings;
   private final LongSupplier syncThrough;
   private final BooleanSupplier isDiskNeeded;
-  private final Chore flush =
-      new Chore("flush", this::toFlush, this::flush, () -> mergeMayBeDue = true);
+  private final Chore flush;
+  private final Chore merge;
+  private final Chore scrub;
+  private boolean isStarted;
   private long flushedNanos;
   private boolean mergeMayBeDue = true;
-  private volatile long neededNanos;
   private long lastDecided;
   private long decidedNanos;
-  private volatile long restEndNanos;
   private int scrubTurn;
+
+  // The background reads these too.
+  private volatile boolean isIdle;
+  private volatile boolean isGivingWay;
+  private volatile long restEndNanos;
   private volatile long scrubDueNanos;
+  private volatile boolean scrubsSharedFiles;
 
   ShardMaintenance(
       World world,
+      Store store,
       Shards shards,
       TileSettings settings,
       LongSupplier syncThrough,
       BooleanSupplier isDiskNeeded) {
     this.world = world;
+    this.store = store;
     this.shards = shards;
     this.settings = settings;
     this.syncThrough = syncThrough;
     this.isDiskNeeded = isDiskNeeded;
     decidedNanos = world.loop().nanoTime();
     restEndNanos = decidedNanos;
+    flush =
+        chore(new Chore.Job("flush", this::toFlush, Integer.MAX_VALUE, this::flush, this::flushed));
+    merge =
+        chore(new Chore.Job("merge", this::toMerge, 1, it -> use(it, this::mergeAWhile), () -> {}));
+    scrub =
+        chore(new Chore.Job("scrub", this::toScrub, 1, it -> use(it, this::scrubAWhile), () -> {}));
+  }
+
+  private Chore chore(Chore.Job job) {
+    return new Chore(world, job, () -> isDiskNeeded.getAsBoolean() || (rests() && !isBehind()));
   }
 
   void start() {
+    isStarted = true;
     flushedNanos = world.loop().nanoTime();
     scrubDueNanos = flushedNanos;
-    neededNanos = flushedNanos - MERGES_WAIT.toNanos();
-    Chore merge = new Chore("merge", this::toMerge, this::mergeAWhile, () -> {});
-    Chore scrub = new Chore("scrub", this::toScrub, this::scrubAWhile, () -> {});
-    world
-        .loop()
-        .every(
-            TICK,
-            () -> {
-              if (isDiskNeeded.getAsBoolean()) {
-                neededNanos = world.loop().nanoTime();
-              }
-              flush.begin(isBehind() ? FLUSHES_WHEN_BEHIND : 1);
-              merge.begin(1);
-              scrub.begin(1);
-            });
+    world.loop().every(TICK, this::tick);
+  }
+
+  private void tick() {
+    boolean wasIdle = isIdle;
+    isIdle = world.loop().hasPassed(settings.flushPeriod(), decidedNanos);
+    mergeMayBeDue |= isIdle && !wasIdle;
+    isGivingWay = isDiskNeeded.getAsBoolean();
+    flush.advance(1);
+    merge.advance(isIdle ? 1 : MERGES_AT_ONCE);
+    scrub.advance(1);
   }
 
   /** A rest is at most half as long as the gap before it, so the chores have half of any time. */
@@ -107,6 +116,8 @@ final class ShardMaintenance {
       }
       lastDecided = exposureId;
       decidedNanos = now;
+      isIdle = false;
+      flushIfFull();
     }
   }
 
@@ -116,6 +127,13 @@ final class ShardMaintenance {
 
   private boolean isBehind() {
     return shards.unflushedBytes() >= 2 * settings.flushBytes();
+  }
+
+  /** A backlog fills the memory too quickly to wait for a tick. */
+  private void flushIfFull() {
+    if (isStarted && shards.unflushedBytes() >= settings.flushBytes()) {
+      flush.advance(1);
+    }
   }
 
   private List<Replica> toFlush() {
@@ -128,146 +146,105 @@ final class ShardMaintenance {
     }
     long wanted = syncThrough.getAsLong();
     return shards.all().stream()
+        .filter(replica -> replica.provedStore().isPresent())
         .filter(replica -> replica.synced() < wanted && replica.applied() >= wanted)
         .toList();
   }
 
-  private boolean needsFlush(ShardStore store) {
-    return !store.isFlushed() || !shards.register().isSynced();
+  private boolean needsFlush(ShardStore open) {
+    return !open.isFlushed() || !shards.register().isSynced();
   }
 
   /**
    * The register is synced before a manifest names its exposures, and for its waits in any case.
    */
-  private void flush(ShardStore store) {
-    store.flush(shards.register()::sync);
-    shards.register().sync();
+  private int flush(List<Replica> replicas) {
+    List<Optional<ShardStore>> stores = replicas.stream().map(Replica::provedStore).toList();
+    long startNanos = world.loop().nanoTime();
+    int left =
+        store.flush(
+            stores.stream().flatMap(Optional::stream).toList(),
+            shards.register()::sync,
+            bytes -> nextFlushStep(bytes, world.loop().nanoTime() - startNanos));
+    int done = 0;
+    while (done < stores.size() && (stores.get(done).isEmpty() || left-- > 0)) {
+      done++;
+    }
+    return done;
+  }
+
+  /** What the rest of the flush's time allows, at its speed so far. */
+  private long nextFlushStep(long syncedBytes, long nanos) {
+    if (syncedBytes == 0) {
+      return FIRST_FLUSH_STEP_BYTES;
+    }
+    double growth = (double) (FLUSH_NANOS - nanos) / Math.max(1, nanos);
+    return isGivingWay ? 0 : (long) (syncedBytes * Math.clamp(growth, 0, MAX_FLUSH_GROWTH));
+  }
+
+  private void flushed() {
+    mergeMayBeDue = true;
+    shards.changed();
+    flushIfFull();
   }
 
   private List<Replica> toMerge() {
-    if (!mayMerge()) {
-      return List.of();
-    }
-    List<Replica> due =
-        mergeMayBeDue
-            ? shards.all().stream().filter(replica -> !replica.needsCopy()).toList()
-            : List.of();
+    List<Replica> due = mergeMayBeDue ? whole() : List.of();
     mergeMayBeDue = false;
     return due;
   }
 
-  private boolean mayMerge() {
-    return world.loop().hasPassed(MERGES_WAIT, neededNanos);
-  }
-
-  private List<Replica> toScrub() {
-    List<Replica> whole = shards.all().stream().filter(replica -> !replica.needsCopy()).toList();
-    return whole.isEmpty() || world.loop().nanoTime() - scrubDueNanos < 0
-        ? List.of()
-        : List.of(whole.get(Math.floorMod(scrubTurn++, whole.size())));
-  }
-
-  private void scrubAWhile(ShardStore store) {
-    long startNanos = world.loop().nanoTime();
-    long bytes = settings.scrubBytesPerSecond() * TICK.toMillis() / 1000;
-    store.scrub(bytes);
-    shards.register().scrub(bytes / 4);
-    long endNanos = world.loop().nanoTime();
-    scrubDueNanos =
-        endNanos + Math.min(SCRUB_REST_FACTOR * (endNanos - startNanos), MAX_SCRUB_REST_NANOS);
-  }
-
   /** A large merge takes long, so it goes on in the next round, after the other shards' turns. */
-  private void mergeAWhile(ShardStore store) {
-    for (int step = 0; step < MERGE_STEPS_A_TURN && mayMerge() && !rests(); step++) {
-      if (!store.merge()) {
+  private void mergeAWhile(ShardStore open) {
+    for (int step = 0; step < MERGE_STEPS_A_TURN && !isGivingWay && !rests(); step++) {
+      if (!open.merge(isIdle)) {
         return;
       }
     }
     world.loop().execute(() -> mergeMayBeDue = true);
   }
 
-  /** One kind of work, done in rounds over the replicas that are due. */
-  private final class Chore {
-    private final String name;
-    private final Supplier<List<Replica>> due;
-    private final Consumer<ShardStore> work;
-    private final Runnable afterEach;
-    private final Deque<Replica> queue = new ArrayDeque<>();
-
-    /** They wait for the next round, so that a shard which always fails keeps no other from it. */
-    private final Set<Replica> failed = new LinkedHashSet<>();
-
-    /** On a slow disk one step runs at a time, since a vote would wait behind all of them. */
-    private boolean isSlow;
-
-    private int running;
-
-    Chore(String name, Supplier<List<Replica>> due, Consumer<ShardStore> work, Runnable afterEach) {
-      this.name = name;
-      this.due = due;
-      this.work = work;
-      this.afterEach = afterEach;
+  private List<Replica> toScrub() {
+    List<Replica> whole = whole();
+    if (whole.isEmpty() || world.loop().nanoTime() - scrubDueNanos < 0) {
+      return List.of();
     }
+    int turn = Math.floorMod(scrubTurn++, whole.size());
+    scrubsSharedFiles = turn == 0;
+    return List.of(whole.get(turn));
+  }
 
-    void begin(int atOnce) {
-      if (running == 0) {
-        failed.addAll(due.get());
-        queue.addAll(failed);
-        failed.clear();
-      }
-      while (running < (isSlow ? 1 : atOnce) && !queue.isEmpty()) {
-        running++;
-        next();
-      }
+  private void scrubAWhile(ShardStore open) {
+    long startNanos = world.loop().nanoTime();
+    long bytes = settings.scrubBytesPerSecond() * TICK.toMillis() / 1000;
+    open.scrub(bytes);
+    shards.register().scrub(bytes / 4);
+    if (scrubsSharedFiles) {
+      scrubsSharedFiles = false;
+      store.scrub();
     }
+    long endNanos = world.loop().nanoTime();
+    scrubDueNanos =
+        endNanos + Math.min(SCRUB_REST_FACTOR * (endNanos - startNanos), MAX_SCRUB_REST_NANOS);
+  }
 
-    private void next() {
-      if (isDiskNeeded.getAsBoolean() || (rests() && !isBehind())) {
-        world.loop().schedule(TICK, this::next);
-        return;
-      }
-      Replica replica = isSlow && running > 1 ? null : queue.poll();
-      if (replica == null) {
-        running--;
-        return;
-      }
-      long startNanos = world.loop().nanoTime();
-      Futures.listen(
-          world.loop(),
-          CompletableFuture.runAsync(
-              () -> replica.provedStore().ifPresent(store -> run(replica, store)),
-              world.background()),
-          _ -> {
-            isSlow = world.loop().hasPassed(Timeouts.LATE, startNanos);
-            afterEach.run();
-            shards.changed();
-            next();
-          },
-          failure -> {
-            if (failure instanceof Unavailable) {
-              next();
-            } else {
-              LOG.warn(
-                  "the {} of shard {} failed, and will be tried again: {}",
-                  name,
-                  replica.shard,
-                  failure.toString());
+  private List<Replica> whole() {
+    return shards.all().stream().filter(replica -> !replica.needsCopy()).toList();
+  }
 
-              failed.add(replica);
-              world.loop().schedule(PAUSE_AFTER_FAILURE, this::next);
-            }
-          });
-    }
-
-    private void run(Replica replica, ShardStore store) {
-      shards.checked(
-          replica,
-          store,
-          _ -> {
-            work.accept(store);
-            return true;
-          });
-    }
+  private int use(List<Replica> one, Consumer<ShardStore> work) {
+    Replica replica = one.getFirst();
+    replica
+        .provedStore()
+        .ifPresent(
+            open ->
+                shards.checked(
+                    replica,
+                    open,
+                    _ -> {
+                      work.accept(open);
+                      return true;
+                    }));
+    return 1;
   }
 }

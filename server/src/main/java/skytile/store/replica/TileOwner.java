@@ -42,7 +42,7 @@ public final class TileOwner implements LocalTiles {
     assignments = new Assignments(peers.self(), world, ledger, store, shards, repairs);
     maintenance =
         new ShardMaintenance(
-            world, shards, settings, heartbeat::syncThrough, heartbeat::isDiskNeeded);
+            world, store, shards, settings, heartbeat::syncThrough, heartbeat::isDiskNeeded);
     onDisk = store.shards();
     SliceSource source = new SliceSource(peers, replicas, ownLogWasLedWithin);
     Follower follower =

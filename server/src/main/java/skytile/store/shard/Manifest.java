@@ -14,15 +14,27 @@ import skytile.wire.Wire;
  *
  * <pre>
  * format 4, shard 4
- * in format 2: this record, in the wire format
+ * in formats 2 and 3: this record, in the wire format
  * in format 1: position 8, and for each run its number 8, bytes 8 and footer's CRC-32C 4
  * CRC-32C of all the above 4                                              (all big-endian)
  * </pre>
+ *
+ * @param sequence the number of the last {@link FlushList} when it was written. With none it is 0,
+ *     and the manifest is of format 2, as in a backup
  */
-record Manifest(Lineage position, List<Run.Label> runs) {
+record Manifest(Lineage position, List<Run.Label> runs, long sequence) {
+  static final int FORMAT = 3;
   static final Manifest EMPTY = new Manifest(Lineage.NONE, List.of());
 
   private static final int HEADER_BYTES = 8;
+
+  Manifest(Lineage position, List<Run.Label> runs) {
+    this(position, runs, 0);
+  }
+
+  Manifest numbered(long list) {
+    return new Manifest(position, runs, list);
+  }
 
   static Manifest of(Lineage position, List<Run> runs) {
     return new Manifest(position, runs.stream().map(Run::label).toList());
@@ -30,7 +42,10 @@ record Manifest(Lineage position, List<Run.Label> runs) {
 
   byte[] encode(int shard) {
     byte[] header =
-        ByteBuffer.allocate(HEADER_BYTES).putInt(PackedRun.FORMAT).putInt(shard).array();
+        ByteBuffer.allocate(HEADER_BYTES)
+            .putInt(sequence == 0 ? PackedRun.FORMAT : FORMAT)
+            .putInt(shard)
+            .array();
     byte[] body = Wire.encode(header, Manifest.class, this);
     return ByteBuffer.allocate(body.length + 4)
         .put(body)
@@ -45,11 +60,11 @@ record Manifest(Lineage position, List<Run.Label> runs) {
       throw new CorruptData("the manifest of shard " + shard + " fails its checksum");
     }
     int format = in.getInt();
-    if (format != PlainRun.FORMAT && format != PackedRun.FORMAT) {
+    if (format < PlainRun.FORMAT || format > FORMAT) {
       // Not CorruptData, which would have good data replaced.
       throw new IllegalStateException(
           "shard %s is stored in format %s, and this release reads up to %s: run a newer release"
-              .formatted(shard, format, PackedRun.FORMAT));
+              .formatted(shard, format, FORMAT));
     }
     if (in.getInt() != shard) {
       throw new CorruptData("the manifest of shard " + shard + " is another shard's");

@@ -50,7 +50,7 @@ final class MemoryLayer implements Layer {
     return new MemoryLayer(List.of(new HeldSlice(slice)), ids, new long[0]);
   }
 
-  private MemoryLayer join(MemoryLayer later) {
+  MemoryLayer join(MemoryLayer later) {
     long[] allIds = new long[ids.length + later.ids.length];
     long[] allRows = new long[allIds.length];
     long past = (long) slices.size() << Integer.SIZE;

@@ -1,19 +1,18 @@
 package skytile.store.shard;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
  * Rewrites layers of consecutive exposures as packed runs, a step at a time, so that it can give
- * way to others. A flush is a merge of the layers in memory.
+ * way to others. A flush into a shard's own run is a merge of the layers in memory.
  */
 final class Merge implements AutoCloseable {
-  /**
-   * A level is merged with all newer ones once it is no more than this many times their size. Sizes
-   * then fall geometrically, so both the number of levels and the rewriting of a byte are
-   * logarithmic.
-   */
-  private static final int RATIO = 3;
-
   private final Layers inputs;
   private final Region region;
   private final RegionWriter writer;
@@ -35,27 +34,41 @@ final class Merge implements AutoCloseable {
     promise(inputBytes);
   }
 
-  /**
-   * The newest of these runs, as many as are due for a merge and have room; or none. A level is the
-   * runs of one range of exposures. That of format 1 is always due, which migrates it.
-   */
-  static List<Run> due(List<Run> runs, MergeSpace room) {
-    int first = runs.size();
-    long newerBytes = 0;
-    long bytes = 0;
-    for (int at = runs.size() - 1; at >= 0; at--) {
-      Run run = runs.get(at);
-      bytes += run.bytes();
-      if (at == 0 || runs.get(at - 1).region().through() != run.region().through()) {
-        if ((bytes <= RATIO * newerBytes || run instanceof PlainRun)
-            && room.fits(bytes + newerBytes)) {
-          first = at;
-        }
-        newerBytes += bytes;
-        bytes = 0;
-      }
+  /** The newest of these runs, as many as are due for a merge and have room; or none. */
+  static List<Run> due(List<Run> runs, boolean isIdle, ShardFiles files) {
+    List<List<Run>> levels =
+        List.copyOf(
+            runs.stream()
+                .collect(groupingBy(run -> run.region().through(), LinkedHashMap::new, toList()))
+                .values());
+    int maxDepth = files.tuning().maxDepth();
+    int first =
+        MergePolicy.firstDue(
+            levels.stream().map(Merge::describe).toList(),
+            isIdle,
+            !isIdle && levels.size() > maxDepth && depth(levels) > maxDepth,
+            files.room()::fits);
+    return levels.stream().skip(first).flatMap(List::stream).toList();
+  }
+
+  private static MergePolicy.Level describe(List<Run> level) {
+    return new MergePolicy.Level(
+        level.stream().mapToLong(Run::bytes).sum(),
+        level.getFirst().label().isSection(),
+        level.getFirst() instanceof PlainRun);
+  }
+
+  /** The most levels that a read of one place must open. */
+  private static int depth(List<List<Run>> levels) {
+    int[] depths = new int[SkyCells.CELLS];
+    for (List<Run> level : levels) {
+      BitSet cells = new BitSet();
+      level.forEach(
+          run ->
+              run.sky().cellsIn(run.region().fromKey(), run.region().toKey()).forEach(cells::set));
+      cells.stream().forEach(cell -> depths[cell]++);
     }
-    return List.copyOf(runs.subList(first, runs.size()));
+    return Arrays.stream(depths).max().orElseThrow();
   }
 
   List<Run> inputs() {

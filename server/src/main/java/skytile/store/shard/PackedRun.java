@@ -17,17 +17,34 @@ final class PackedRun extends Run {
   static final int FORMAT = 2;
 
   /** The root lies just before the footer. */
-  record Footer(int rootBytes, int rootChecksum, List<CurveBlock.Column> columns) {}
+  record Footer(
+      int rootBytes, int rootChecksum, List<CurveBlock.Column> columns, Optional<SkyCells> sky) {}
 
-  private final Block root;
-  private final int maskBytes;
+  private record Top(Block root, int maskBytes, SkyCells sky) {}
 
-  PackedRun(Label label, RunFile file, byte[] footerBytes) {
+  private volatile @Nullable Top top;
+
+  PackedRun(Label label, RunFile file) {
     super(label, file);
-    Footer footer = Wire.decode(Footer.class, footerBytes);
-    maskBytes = CurveBlock.maskBytes(footer.columns(), file.name());
-    long position = label.bytes() - footerBytes.length - footer.rootBytes();
-    root = new Block(file.readChecked(position, footer.rootBytes(), footer.rootChecksum()));
+  }
+
+  /** Read at its first use. Two threads may both do so, and get the same. */
+  private Top top() {
+    Top known = top;
+    if (known == null) {
+      Footer footer = Wire.decode(Footer.class, footer(file, label()));
+      int maskBytes = CurveBlock.maskBytes(footer.columns(), file.name());
+      long position = bytes() - label().footerBytes() - footer.rootBytes();
+      Block root = new Block(file.readChecked(position, footer.rootBytes(), footer.rootChecksum()));
+      known = new Top(root, maskBytes, footer.sky().orElse(SkyCells.UNKNOWN));
+      top = known;
+    }
+    return known;
+  }
+
+  @Override
+  SkyCells sky() {
+    return top().sky();
   }
 
   @Override
@@ -41,11 +58,11 @@ final class PackedRun extends Run {
   }
 
   int maskBytes() {
-    return maskBytes;
+    return top().maskBytes();
   }
 
   TableCursor<Leaf> index(SeekHints wanted) {
-    return new TableCursor<>(file, root, wanted, Leaf::new);
+    return new TableCursor<>(file, top().root(), wanted, Leaf::new);
   }
 
   @Override
@@ -106,6 +123,7 @@ final class PackedRun extends Run {
   private final class Blocks implements Cursor {
     private final TableCursor<Leaf> table;
     private final ReadBatch batch = new ReadBatch(file);
+    private final int maskBytes = maskBytes();
     private @Nullable Times pending;
 
     Blocks(TableCursor<Leaf> table) {

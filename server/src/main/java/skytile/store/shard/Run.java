@@ -3,20 +3,38 @@ package skytile.store.shard;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
-import skytile.world.Disk;
 
 /**
- * A layer on disk, which is one immutable file. Each checksum lies in the block above what it
- * covers, and the topmost in the manifest, so a byte is trusted only as part of the very file that
- * the manifest names.
+ * A layer on disk, which is one immutable file or a section of one. Each checksum lies in the block
+ * above what it covers, and the topmost in the manifest, so a byte is trusted only as part of the
+ * very file that the manifest names.
  */
 abstract sealed class Run implements Layer permits PlainRun, PackedRun {
-  /** How the manifest names a run. */
+  /**
+   * How the manifest names a run.
+   *
+   * @param number of its own file, or of the flush file in which it starts at {@code offset}
+   */
   record Label(
-      long number, int format, long bytes, int footerBytes, int footerChecksum, Region region) {
+      long number,
+      int format,
+      long bytes,
+      int footerBytes,
+      int footerChecksum,
+      Region region,
+      boolean isSection,
+      long offset) {
+    Label(long number, int format, long bytes, int footerBytes, int footerChecksum, Region region) {
+      this(number, format, bytes, footerBytes, footerChecksum, region, false, 0);
+    }
+
     Label through(long exposureId) {
       Region covered = new Region(region.fromKey(), region.toKey(), region.after(), exposureId);
       return new Label(number, format, bytes, footerBytes, footerChecksum, covered);
+    }
+
+    Label asSectionAt(long position) {
+      return new Label(number, format, bytes, footerBytes, footerChecksum, region, true, position);
     }
   }
 
@@ -33,28 +51,50 @@ abstract sealed class Run implements Layer permits PlainRun, PackedRun {
     return ("skyrun" + format + "\n").getBytes(StandardCharsets.US_ASCII);
   }
 
-  /** The caller holds the run, and must {@link #release} it. */
-  static Run open(Disk disk, String name, Label label) {
-    RunFile file = new RunFile(disk, name);
+  /**
+   * The caller holds the run, and must {@link #release} it. A section is not read yet: a node has
+   * thousands, and one that is damaged must not keep its shard shut.
+   */
+  static Run open(RunFile file, Label label) {
     try {
-      if (file.size() != label.bytes()) {
-        throw new CorruptData(
-            "%s has %s bytes, not %s".formatted(name, file.size(), label.bytes()));
+      if (label.isSection()) {
+        if (file.size() != label.bytes()) {
+          file.markDamaged();
+        }
+        return new PackedRun(label, file);
       }
-      byte[] header = header(label.format());
-      if (!Arrays.equals(file.read(0, header.length), header)) {
-        throw new CorruptData(name + " has a damaged header");
+      if (label.format() == PlainRun.FORMAT) {
+        return new PlainRun(label, file, footer(file, label));
       }
-      byte[] footer =
-          file.readChecked(
-              label.bytes() - label.footerBytes(), label.footerBytes(), label.footerChecksum());
-      return label.format() == PlainRun.FORMAT
-          ? new PlainRun(label, file, footer)
-          : new PackedRun(label, file, footer);
+      PackedRun run = new PackedRun(label, file);
+      run.sky();
+      return run;
     } catch (RuntimeException e) {
       file.close();
       throw e;
     }
+  }
+
+  /** Checks the run's length and its header too. */
+  static byte[] footer(RunFile file, Label label) {
+    if (file.size() != label.bytes()) {
+      throw file.damage("has %s bytes, not %s".formatted(file.size(), label.bytes()));
+    }
+    byte[] header = header(label.format());
+    if (!Arrays.equals(file.read(0, header.length), header)) {
+      throw file.damage("has a damaged header");
+    }
+    return file.readChecked(
+        label.bytes() - label.footerBytes(), label.footerBytes(), label.footerChecksum());
+  }
+
+  SkyCells sky() {
+    return SkyCells.UNKNOWN;
+  }
+
+  @Override
+  public boolean mayHold(long fromKey, long toKey) {
+    return sky().meets(fromKey, toKey);
   }
 
   Label label() {

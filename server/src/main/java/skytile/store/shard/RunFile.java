@@ -2,7 +2,10 @@ package skytile.store.shard;
 
 import java.io.EOFException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.wire.Checksum;
 import skytile.world.Disk;
@@ -15,19 +18,25 @@ import skytile.world.Extents;
 final class RunFile {
   private record Directory(long position, Block block) {}
 
-  private final Disk disk;
+  private final Supplier<Optional<Disk.Input>> opener;
   private final String name;
   private final Disk.Input input;
   private volatile boolean closed;
-  private volatile boolean damaged;
+  private final AtomicBoolean damaged;
 
   /** A stream reads a shard a tile at a time, and a field's tiles lie under one or two of these. */
   private volatile @Nullable Directory lastDirectory;
 
-  RunFile(Disk disk, String name) {
-    this.disk = disk;
+  /** Notes any damage in the flag, which two openings of one run share. */
+  RunFile(String name, Supplier<Optional<Disk.Input>> opener, AtomicBoolean damaged) {
     this.name = name;
-    input = disk.open(name).orElseThrow(() -> new CorruptData(name + " is missing"));
+    this.opener = opener;
+    this.damaged = damaged;
+    input = opener.get().orElseThrow(() -> damage("is missing"));
+  }
+
+  RunFile reopened(Supplier<Optional<Disk.Input>> anew) {
+    return new RunFile(name, anew, damaged);
   }
 
   String name() {
@@ -36,7 +45,7 @@ final class RunFile {
 
   /** Whether some of its bytes were wrong, or could not be read a second time. */
   boolean isDamaged() {
-    return damaged;
+    return damaged.get();
   }
 
   boolean isCached(long position, int length) {
@@ -96,9 +105,16 @@ final class RunFile {
 
   /** Notes that some bytes fail their checksum. */
   CorruptData damage(int length, long position) {
-    damaged = true;
-    return new CorruptData(
-        "%s: the %s bytes at %s fail their checksum".formatted(name, length, position));
+    return damage("fails the checksum of the %s bytes at %s".formatted(length, position));
+  }
+
+  CorruptData damage(String what) {
+    markDamaged();
+    return new CorruptData(name + " " + what);
+  }
+
+  void markDamaged() {
+    damaged.set(true);
   }
 
   void close() {
@@ -108,12 +124,8 @@ final class RunFile {
 
   /** The end of a file is an answer from the disk, and not a failure to answer. */
   private RuntimeException unreadable(UncheckedIOException error, Consumer<Disk.Input> read) {
-    boolean isShort = error.getCause() instanceof EOFException;
-    if (isShort) {
-      damaged = true;
-    }
-    return isShort
-        ? new CorruptData(name + " is cut short")
+    return error.getCause() instanceof EOFException
+        ? damage("is cut short")
         : new UnreadableData(name, error, () -> readAgain(read));
   }
 
@@ -123,12 +135,13 @@ final class RunFile {
       try {
         read.accept(input);
       } catch (UncheckedIOException e) {
-        damaged = true;
+        damaged.set(true);
         throw e;
       }
       return;
     }
-    disk.open(name)
+    opener
+        .get()
         .ifPresent(
             reopened -> {
               try (reopened) {

@@ -1,7 +1,9 @@
 package skytile.store.shard;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
@@ -28,6 +30,7 @@ final class RunWriter implements AutoCloseable {
   private final Leaf.Builder leaf;
   private final Tier leaves = new Tier();
   private final Tier directories = new Tier();
+  private final BitSet cells = new BitSet();
   private byte[] packed = {};
 
   /** All of the present block so far. If nothing joins it, most of its bytes are only copied. */
@@ -107,6 +110,7 @@ final class RunWriter implements AutoCloseable {
   private void addSums(long objectId, long east, long north) {
     if (objectId != key) {
       startKey(objectId);
+      cells.set(SkyCells.cellOf(objectId));
     }
     eastSum += east;
     northSum += north;
@@ -197,7 +201,10 @@ final class RunWriter implements AutoCloseable {
         Wire.encode(
             PackedRun.Footer.class,
             new PackedRun.Footer(
-                root.length, Checksum.of(root, 0, root.length), CurveBlock.COLUMNS));
+                root.length,
+                Checksum.of(root, 0, root.length),
+                CurveBlock.COLUMNS,
+                Optional.of(SkyCells.of(cells))));
     output.write(footer);
     output.finish();
     int checksum = Checksum.of(footer, 0, footer.length);

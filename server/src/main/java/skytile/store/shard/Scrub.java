@@ -2,6 +2,7 @@ package skytile.store.shard;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import skytile.exposure.Visit;
 
 /**
@@ -18,8 +19,11 @@ final class Scrub {
   private CurvePosition nextCurve = CurvePosition.at(0);
   private long nextVisit;
 
-  /** Checks about this many bytes, and stops early at the end of a round. */
-  synchronized void advance(List<Run> runs, long bytes) {
+  /**
+   * Checks about this many bytes, and stops early at the end of a round. It shows each run to
+   * {@code onEntry} first.
+   */
+  synchronized void advance(List<Run> runs, long bytes, Consumer<Run> onEntry) {
     List<Run> sorted = runs.stream().sorted(Comparator.comparingLong(Run::number)).toList();
     if (runNumber == 0 && !sorted.isEmpty()) {
       lastOfRound = sorted.getLast().number();
@@ -35,6 +39,9 @@ final class Scrub {
       while (run.number() == runNumber) {
         if (left <= 0) {
           return;
+        }
+        if (nextCurve.equals(CurvePosition.at(0))) {
+          onEntry.accept(run);
         }
         left -= check(run, (int) Math.min(left, Layers.PAGE_BYTES));
       }

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.CurveSource;
@@ -18,11 +19,23 @@ import skytile.world.Invariants;
 import skytile.world.Unavailable;
 
 /**
- * One shard: runs on disk, then batches in memory. Locks are taken in the order {@code merges},
+ * One shard: runs on disk, then batches in memory. Locks are taken in the order {@code merges}, *
  * {@code manifestLock}, {@code this}. Reads and appends take only the last, which is never held
  * over a disk call.
  */
 final class SegmentShard implements ShardStore {
+  /** What a flush takes: the layers that lead from the one position to the other. */
+  record Unflushed(SegmentShard shard, Lineage from, Lineage to, List<MemoryLayer> layers) {
+    long bytes() {
+      return layers.stream().mapToLong(MemoryLayer::memoryBytes).sum();
+    }
+
+    /** So that a flush under way keeps no memory that its shard has dropped. */
+    Unflushed withoutLayers() {
+      return new Unflushed(shard, from, to, List.of());
+    }
+  }
+
   private final ShardFiles files;
   private final Scrub scrub = new Scrub();
   private final BoundedCache<Record, Object> summaries = LongCurve.newCache();
@@ -30,7 +43,8 @@ final class SegmentShard implements ShardStore {
   /** Merges under way, the newest first. Each covers runs that are newer than the next one's. */
   private final Deque<Merge> merges = new ArrayDeque<>();
 
-  private final Object manifestLock = new Object();
+  /** All of a store's shards share it. */
+  private final Object manifestLock;
 
   // Guarded by this. The runs and the synced position also change only under manifestLock.
   private List<MemoryLayer> batches = new ArrayList<>();
@@ -44,6 +58,7 @@ final class SegmentShard implements ShardStore {
   /** Takes over the runs, which the manifest names with this position. */
   SegmentShard(ShardFiles files, List<Run> runs, Lineage position, boolean justWritten) {
     this.files = files;
+    manifestLock = files.manifests();
     this.runs = runs;
     applied = position;
     synced = position;
@@ -105,37 +120,69 @@ final class SegmentShard implements ShardStore {
     applied = through;
   }
 
+  /** Nothing if it is flushed or closed. */
+  synchronized Optional<Unflushed> unflushed() {
+    if (closed || isFlushed()) {
+      return Optional.empty();
+    }
+    flushingThrough = applied.exposureId();
+    return Optional.of(new Unflushed(this, synced, applied, List.copyOf(batches)));
+  }
+
+  /** Whether it is open, and no other flush or patch has come since. Holds manifestLock. */
+  synchronized boolean isAt(Lineage position) {
+    return !closed && synced.equals(position);
+  }
+
   @Override
   public void flush(Runnable first) {
-    synchronized (manifestLock) {
-      List<MemoryLayer> flushing;
-      Lineage position;
-      synchronized (this) {
-        if (isFlushed()) {
-          return;
-        }
-        flushing = List.copyOf(batches);
-        flushingThrough = applied.exposureId();
-        position = applied;
-      }
-      first.run();
-      if (flushing.isEmpty()) {
-        commit(runs(), position, 0);
-        return;
-      }
-      try (Merge merge = new Merge(flushing, files)) {
-        merge.step(Long.MAX_VALUE);
-        install(merge.finish(), List.of(), position, flushing.size());
+    synchronized (merges) {
+      // It goes round again only if a flush of the node's has overtaken it.
+      for (boolean isDone = false; !isDone && !isFlushed(); ) {
+        isDone = unflushed().filter(part -> flushAlone(part, first)).isPresent();
       }
     }
   }
 
+  private boolean flushAlone(Unflushed part, Runnable first) {
+    first.run();
+    if (part.layers().isEmpty()) {
+      return installFlushed(part, List.of());
+    }
+    try (Merge merge = new Merge(part.layers(), files)) {
+      merge.step(Long.MAX_VALUE);
+      return installFlushed(part, merge.finish());
+    }
+  }
+
+  private boolean installFlushed(Unflushed part, List<Run> written) {
+    synchronized (manifestLock) {
+      if (!isAt(part.from())) {
+        written.forEach(Run::release);
+        return false;
+      }
+      install(written, List.of(), part.to());
+      return true;
+    }
+  }
+
+  /** Its runs and then this section, which the caller must release or {@link #adopt}. */
+  List<Run> runsWith(Optional<Run.Label> section) {
+    synchronized (manifestLock) {
+      return Stream.concat(runs.stream(), section.map(files::open).stream()).toList();
+    }
+  }
+
+  int shard() {
+    return files.shard();
+  }
+
   @Override
-  public boolean merge() {
+  public boolean merge(boolean isIdle) {
     synchronized (merges) {
       List<Run> all = runs();
       int busy = merges.isEmpty() ? 0 : all.indexOf(merges.getFirst().inputs().getLast()) + 1;
-      List<Run> due = Merge.due(all.subList(busy, all.size()), files.room());
+      List<Run> due = Merge.due(all.subList(busy, all.size()), isIdle, files);
       if (!due.isEmpty()) {
         merges.push(new Merge(due, files));
       }
@@ -149,7 +196,7 @@ final class SegmentShard implements ShardStore {
         if (!goesOn) {
           List<Run> merged = merge.finish();
           synchronized (manifestLock) {
-            install(merged, merge.inputs(), position(), 0);
+            install(merged, merge.inputs(), position());
           }
         }
       } finally {
@@ -204,16 +251,17 @@ final class SegmentShard implements ShardStore {
       written.forEach(Run::release);
       throw e;
     }
-    install(written, replaced, position, 0);
+    install(written, replaced, position);
   }
 
   /** Puts new runs in the place of their inputs, or last if there are none. Holds manifestLock. */
-  private void install(List<Run> written, List<Run> inputs, Lineage position, int flushed) {
+  private void install(List<Run> written, List<Run> inputs, Lineage position) {
     try {
       List<Run> next = new ArrayList<>(runs());
       next.addAll(inputs.isEmpty() ? next.size() : next.indexOf(inputs.getFirst()), written);
       next.removeAll(inputs);
-      commit(List.copyOf(next), position, flushed);
+      files.commit(Manifest.of(position, next));
+      adopt(List.copyOf(next), position);
     } catch (RuntimeException e) {
       written.forEach(Run::release);
       throw e;
@@ -221,31 +269,37 @@ final class SegmentShard implements ShardStore {
     inputs.forEach(Run::release);
   }
 
-  private void commit(List<Run> next, Lineage position, int flushed) {
-    Manifest manifest = Manifest.of(position, next);
-    files.commit(manifest);
+  /** Takes over the runs of a manifest that is durable. Holds manifestLock. */
+  void adopt(List<Run> next, Lineage position) {
     synchronized (this) {
       runs = next;
       synced = position;
       applied = position.exposureId() > applied.exposureId() ? position : applied;
       hasWrittenManifest = true;
-      batches.subList(0, flushed).clear();
+      batches.removeIf(batch -> batch.region().through() <= position.exposureId());
     }
-    files.sweep(manifest);
+    files.sweep(Manifest.of(position, next));
   }
 
   @Override
   public void scrub(long bytes) {
-    synchronized (manifestLock) {
-      // What is held open or in memory would hide damage until the next start.
-      List<Run> current = runs();
-      if (files.readManifest().isEmpty() && position().exposureId() > 0) {
-        throw new CorruptData("the manifest of shard " + files.shard() + " is missing");
-      }
-      current.forEach(run -> files.open(run.label()).release());
-    }
+    files.readOwnManifest();
     try (Layers layers = snapshot()) {
-      scrub.advance(layers.runs(), bytes);
+      layers.runs().stream().filter(run -> !run.label().isSection()).forEach(this::reopen);
+      scrub.advance(layers.runs(), bytes, this::reopen);
+    }
+  }
+
+  /** The file of a run that was merged away meanwhile may be gone. */
+  private void reopen(Run run) {
+    try {
+      files.reopen(run);
+    } catch (CorruptData e) {
+      synchronized (manifestLock) {
+        if (runs().contains(run)) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -1,10 +1,16 @@
 package skytile.store.shard;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongUnaryOperator;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
 import skytile.wire.Envelope;
@@ -17,6 +23,8 @@ public final class SegmentStore implements Store {
   private final Disk disk;
   private final Tuning tuning;
   private final MergeSpace room;
+  private final Manifests manifests;
+  private final Sections sections;
   private final Map<Integer, ShardFiles> shards = new ConcurrentHashMap<>();
 
   public SegmentStore(Disk disk) {
@@ -27,11 +35,15 @@ public final class SegmentStore implements Store {
     this.disk = disk;
     this.tuning = tuning;
     this.room = new MergeSpace(disk);
+    this.manifests = new Manifests(disk);
+    this.sections = new Sections(disk);
   }
 
   @Override
   public List<Integer> shards() {
-    return ShardFiles.shardsOn(disk);
+    Set<Integer> all = new TreeSet<>(ShardFiles.shardsAmong(disk.list()));
+    manifests.shards().ifPresent(all::addAll);
+    return List.copyOf(all);
   }
 
   @Override
@@ -46,6 +58,72 @@ public final class SegmentStore implements Store {
       throw e;
     }
     return new SegmentShard(files, runs, manifest.position(), false);
+  }
+
+  @Override
+  public int flush(List<ShardStore> open, Runnable first, LongUnaryOperator pace) {
+    Optional<Long> number = manifests.beginFlush();
+    List<SegmentShard> alone = new ArrayList<>();
+    int taken = 0;
+    try (FlushFile file = new FlushFile(disk, tuning, number.orElse(0L))) {
+      long bytes = 0;
+      for (long step = Math.max(1, pace.applyAsLong(0)); step > 0 && taken < open.size(); ) {
+        SegmentShard shard = (SegmentShard) open.get(taken++);
+        for (SegmentShard.Unflushed part : shard.unflushed().stream().toList()) {
+          // A large part would take too much memory to pack, and is worth its own syncs.
+          if (number.isEmpty() || part.bytes() > FlushFile.GROUP_BYTES) {
+            alone.add(shard);
+            step = 0;
+          } else {
+            file.add(part);
+            bytes += part.bytes();
+            step -= part.bytes();
+          }
+        }
+        if (step <= 0 && alone.isEmpty()) {
+          file.sync();
+          step = pace.applyAsLong(bytes);
+        }
+      }
+      Map<SegmentShard.Unflushed, Optional<Run.Label>> written = file.finish();
+      first.run();
+      commit(written);
+    } finally {
+      number.ifPresent(manifests::doneWriting);
+    }
+    alone.forEach(shard -> shard.flush(first));
+    return taken;
+  }
+
+  private void commit(Map<SegmentShard.Unflushed, Optional<Run.Label>> written) {
+    synchronized (manifests) {
+      Map<SegmentShard.Unflushed, List<Run>> next = new LinkedHashMap<>();
+      Map<Integer, Manifest> flushed = new TreeMap<>();
+      List<Run> opened = new ArrayList<>();
+      try {
+        written.forEach(
+            (part, section) -> {
+              if (part.shard().isAt(part.from())) {
+                List<Run> runs = part.shard().runsWith(section);
+                section.ifPresent(_ -> opened.add(runs.getLast()));
+                next.put(part, runs);
+                flushed.put(part.shard().shard(), Manifest.of(part.to(), runs));
+              }
+            });
+        if (!flushed.isEmpty()) {
+          manifests.commit(flushed);
+        }
+      } catch (RuntimeException e) {
+        opened.forEach(Run::release);
+        throw e;
+      }
+      next.forEach((part, runs) -> part.shard().adopt(runs, part.to()));
+    }
+  }
+
+  @Override
+  public void scrub() {
+    manifests.scrub();
   }
 
   @Override
@@ -92,13 +170,14 @@ public final class SegmentStore implements Store {
 
   @Override
   public StoredHistory history() {
+    boolean hasList = manifests.shards().isPresent();
     List<Optional<Lineage>> positions = shards().stream().map(this::readPosition).toList();
     boolean allStamped =
         positions.stream().allMatch(it -> it.filter(Lineage::isStamped).isPresent());
     return new StoredHistory(
         positions.stream().flatMap(Optional::stream).distinct().toList(),
         allStamped ? Optional.empty() : format1Lineage(),
-        positions.contains(Optional.<Lineage>empty()));
+        positions.contains(Optional.<Lineage>empty()) || !hasList);
   }
 
   private Optional<Lineage> readPosition(int shard) {
@@ -118,6 +197,7 @@ public final class SegmentStore implements Store {
   }
 
   private ShardFiles files(int shard) {
-    return shards.computeIfAbsent(shard, _ -> new ShardFiles(disk, shard, tuning, room));
+    return shards.computeIfAbsent(
+        shard, _ -> new ShardFiles(disk, shard, tuning, room, manifests, sections));
   }
 }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import skytile.save.ledger.Lineage;
@@ -28,18 +30,32 @@ final class ShardFiles {
   private final int shard;
   private final Tuning tuning;
   private final MergeSpace room;
+  private final Manifests manifests;
+  private final Sections sections;
   private final String manifestName;
   private final String progressName;
 
   // Guarded by this.
   private final Set<Long> onDisk = new HashSet<>();
   private final Set<Long> writing = new HashSet<>();
-  private long nextNumber = 1;
+
   private boolean hasManifest;
+
+  /** Its own manifest, while a power cut could still take that away. */
+  private Optional<Manifest> unproven = Optional.empty();
+
   private boolean surveyed;
   private Optional<Manifest> progress = Optional.empty();
 
-  ShardFiles(Disk disk, int shard, Tuning tuning, MergeSpace room) {
+  ShardFiles(
+      Disk disk,
+      int shard,
+      Tuning tuning,
+      MergeSpace room,
+      Manifests manifests,
+      Sections sections) {
+    this.manifests = manifests;
+    this.sections = sections;
     this.room = room;
     this.disk = disk;
     this.shard = shard;
@@ -48,12 +64,12 @@ final class ShardFiles {
     progressName = String.format(Locale.ROOT, "shard-%04d.copy", shard);
   }
 
-  static List<Integer> shardsOn(Disk disk) {
-    return parse(disk).stream().map(ShardFiles::shardOf).distinct().sorted().toList();
+  static List<Integer> shardsAmong(List<String> names) {
+    return parse(names).stream().map(ShardFiles::shardOf).distinct().sorted().toList();
   }
 
-  private static List<MatchResult> parse(Disk disk) {
-    return disk.list().stream()
+  private static List<MatchResult> parse(List<String> names) {
+    return names.stream()
         .map(NAME::matcher)
         .filter(name -> name.matches())
         .map(name -> name.toMatchResult())
@@ -76,19 +92,24 @@ final class ShardFiles {
     return room;
   }
 
+  /** Its monitor guards the shard's runs and its synced position. */
+  Manifests manifests() {
+    return manifests;
+  }
+
   /** Learns which files are there. */
   synchronized void survey() {
     // A crash may have come between renaming a manifest and syncing the folder.
     disk.syncFolder();
     onDisk.clear();
     hasManifest = false;
-    for (MatchResult name : parse(disk)) {
+    for (MatchResult name : parse(disk.list())) {
       if (shardOf(name) == shard && name.group(2) == null) {
         hasManifest = true;
       } else if (shardOf(name) == shard) {
         long number = Long.parseLong(name.group(2));
         onDisk.add(number);
-        nextNumber = Math.max(nextNumber, number + 1);
+        manifests.noteNumber(number);
       }
     }
     if (!surveyed) {
@@ -154,21 +175,37 @@ final class ShardFiles {
         .anyMatch(it -> it.number() == number);
   }
 
-  synchronized Manifest recover() {
-    survey();
-    Optional<Manifest> manifest = readManifest();
-    if (manifest.isEmpty() && !onDisk.isEmpty()) {
+  Manifest recover() {
+    Optional<Manifest> own;
+    synchronized (this) {
+      survey();
+      own = readOwnManifest();
+      unproven = own;
+    }
+    return manifests.newest(shard, own).orElse(Manifest.EMPTY);
+  }
+
+  /** The one that counts. */
+  Optional<Manifest> readManifest() {
+    return manifests.newest(shard, readOwnManifest());
+  }
+
+  synchronized Optional<Manifest> readOwnManifest() {
+    Optional<Manifest> own = disk.read(manifestName).map(bytes -> Manifest.decode(shard, bytes));
+    if (own.isEmpty() && (hasManifest || !onDisk.isEmpty())) {
       throw new CorruptData(manifestName + " is missing");
     }
-    return manifest.orElse(Manifest.EMPTY);
+    return own;
   }
 
-  Optional<Manifest> readManifest() {
-    return disk.read(manifestName).map(bytes -> Manifest.decode(shard, bytes));
+  void commit(Manifest manifest) {
+    manifests.commit(this, manifest);
   }
 
-  synchronized void commit(Manifest manifest) {
+  synchronized void writeManifest(Manifest manifest) {
+    unproven = Optional.of(manifest);
     disk.write(manifestName, manifest.encode(shard));
+    unproven = Optional.empty();
     hasManifest = true;
   }
 
@@ -218,13 +255,15 @@ final class ShardFiles {
 
   /** A number for a run, whose file no sweep deletes until {@link #doneWriting}. */
   synchronized long reserveNumber() {
-    if (!hasManifest && onDisk.isEmpty()) {
-      // So that runs without a manifest always mean that it was lost.
-      commit(Manifest.EMPTY);
+    if (onDisk.isEmpty()) {
+      // So that runs without a manifest always mean that it was lost. Any entry outranks an empty
+      // one.
+      (hasManifest ? unproven : Optional.of(Manifest.EMPTY)).ifPresent(this::writeManifest);
     }
-    onDisk.add(nextNumber);
-    writing.add(nextNumber);
-    return nextNumber++;
+    long number = manifests.nextNumber();
+    onDisk.add(number);
+    writing.add(number);
+    return number;
   }
 
   Disk.Output create(long number) {
@@ -260,17 +299,42 @@ final class ShardFiles {
   }
 
   Run open(Run.Label label) {
-    return Run.open(disk, runName(label.number()), label);
+    String name =
+        label.isSection()
+            ? "the section of shard " + shard + " in " + FlushFile.name(label.number())
+            : runName(label.number());
+    return Run.open(new RunFile(name, opener(label, sections), new AtomicBoolean()), label);
   }
 
-  /** Needs no free space. A power cut on the way leaves the shard whole, corrupt or gone. */
-  synchronized void deleteAll() {
-    survey();
-    dropProgress();
-    onDisk.stream().sorted().forEach(number -> disk.delete(runName(number)));
-    disk.syncFolder();
-    disk.delete(manifestName);
-    survey();
+  /** Opens a run a second time, since what is held open would hide damage until the next start. */
+  void reopen(Run run) {
+    Run again = Run.open(run.file.reopened(opener(run.label(), new Sections(disk))), run.label());
+    try {
+      again.sky();
+    } finally {
+      again.release();
+    }
+  }
+
+  private Supplier<Optional<Disk.Input>> opener(Run.Label label, Sections among) {
+    return () ->
+        label.isSection() ? Optional.of(among.open(label)) : disk.open(runName(label.number()));
+  }
+
+  /** Its runs go first, to make room. A power cut on the way leaves it whole, corrupt or gone. */
+  void deleteAll() {
+    synchronized (manifests) {
+      synchronized (this) {
+        survey();
+        dropProgress();
+        onDisk.stream().sorted().forEach(number -> disk.delete(runName(number)));
+        disk.syncFolder();
+        manifests.forget(shard);
+        disk.delete(manifestName);
+        survey();
+        manifests.deleted(shard);
+      }
+    }
   }
 
   private String runName(long number) {

@@ -63,7 +63,7 @@ public interface ShardStore extends AutoCloseable {
   /** The memory that {@link #flush} would free. */
   long unflushedBytes();
 
-  /** Syncs all that was appended, atomically with its position. */
+  /** Syncs all that was appended as a run of its own. {@link Store#flush} needs far fewer syncs. */
   default void flush() {
     flush(() -> {});
   }
@@ -71,8 +71,16 @@ public interface ShardStore extends AutoCloseable {
   /** The same, but runs a step once the position to flush is fixed, and before it is written. */
   void flush(Runnable first);
 
-  /** Does a bounded step of merging if any is due, and says whether it did. */
-  boolean merge();
+  /**
+   * Does a bounded step of merging if any is due, and says whether it did.
+   *
+   * @param isIdle whether no exposures are coming. Otherwise only what reads need is due
+   */
+  boolean merge(boolean isIdle);
+
+  default boolean merge() {
+    return merge(true);
+  }
 
   /** Checks about this many stored bytes, going on from the last call, round and round. */
   void scrub(long bytes);

@@ -2,6 +2,7 @@ package skytile.store.shard;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
@@ -19,6 +20,26 @@ public interface Store {
    * @throws java.io.UncheckedIOException if the disk fails, which says nothing about the files
    */
   ShardStore open(int shard);
+
+  /**
+   * Syncs what these shards have appended, each atomically with its position, in one file. Those
+   * that are closed are passed over.
+   *
+   * @param first runs once the positions are fixed, and before any is written
+   * @param pace is told how many bytes of memory are synced so far, and says how many more to sync
+   *     in the next step. At 0 the flush ends early
+   * @return how many of the shards, from the first on, it has dealt with: at least one of any
+   */
+  int flush(List<ShardStore> shards, Runnable first, LongUnaryOperator pace);
+
+  default void flush(List<ShardStore> shards) {
+    for (int done = 0; done < shards.size(); ) {
+      done += flush(shards.subList(done, shards.size()), () -> {}, _ -> Long.MAX_VALUE);
+    }
+  }
+
+  /** Checks the files that the shards share, and mends them from memory. */
+  void scrub();
 
   /** Starts to write a whole new state for a shard, beside any that is open. */
   Replacement replace(int shard);

@@ -8,12 +8,14 @@ package skytile.store.shard;
  * @param mergeStepBytes what one call of {@link ShardStore#merge} writes before it returns
  * @param blockDetections the most in one block, the unit of a light curve's read
  * @param runBytes a run ends with the light curve or the visit that takes it past this
+ * @param maxDepth while exposures come, a shard is merged only if one place lies in more levels
  */
 record Tuning(
     int leafEntries,
     int directoryEntries,
     long mergeStepBytes,
     int blockDetections,
-    long runBytes) {
-  static final Tuning DEFAULT = new Tuning(256, 128, 8 << 20, 512, 256 << 20);
+    long runBytes,
+    int maxDepth) {
+  static final Tuning DEFAULT = new Tuning(256, 128, 8 << 20, 512, 256 << 20, 10);
 }

@@ -2,6 +2,8 @@ package skytile.store.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,43 +24,38 @@ import skytile.save.ledger.Lineage;
 import skytile.save.register.Registers;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
+import skytile.store.shard.Store;
 import skytile.world.ManualClock;
 import skytile.world.SimulatedDisk;
 import skytile.world.World;
 
 class ShardMaintenanceTest {
   @Test
-  void aShardThatCannotBeFlushedKeepsNoOtherFromIt() throws InterruptedException {
-    SimulatedDisk full = new SimulatedDisk(1);
-    ShardStore failing = new SegmentStore(full).open(0);
-    ShardStore sound = new SegmentStore(new SimulatedDisk(2)).open(1);
-    failing.append(List.of(), Lineage.unstamped(1));
-    full.fillUp(0);
-    List<Throwable> bugs = new CopyOnWriteArrayList<>();
-    try (RealWorld threads = new RealWorld("", bugs::add)) {
-      World world = threads.world();
-      Shards shards = new Shards(world.loop(), Registers.empty(world.loop()));
-      serve(shards.add(0), failing);
-      serve(shards.add(1), sound);
-      TileSettings settings = new TileSettings(1 << 20, Duration.ZERO, 1 << 20);
-      world
-          .loop()
-          .execute(new ShardMaintenance(world, shards, settings, () -> 0, () -> false)::start);
+  void aShardThatCannotBeMergedKeepsNoOtherFromItAndAFailedFlushIsTriedAgain() {
+    Watched upkeep = new Watched(Duration.ZERO);
+    upkeep.add(
+        1,
+        (_, method, _) -> {
+          if (method.getName().equals("merge")) {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+          }
+          return method.getReturnType() == boolean.class
+              ? true
+              : method.getName().equals("damage") ? Optional.empty() : (Object) 0L;
+        });
+    upkeep.hasMoreToMerge = true;
+    upkeep.unflushedBytes = 1;
+    upkeep.failsToFlush = true;
 
-      for (long id = 1; id <= 2; id++) {
-        sound.append(List.of(), Lineage.unstamped(id));
-        awaitSynced(sound, id);
-      }
-      assertThat(failing.synced()).isZero();
-      full.heal();
-      awaitSynced(failing, 1);
+    for (int round = 0; round < 3; round++) {
+      assertThat(upkeep.callsIn(Duration.ofSeconds(5))).contains("merge", "flush");
     }
-    assertThat(bugs).isEmpty();
   }
 
   @Test
   void theDiskIsLeftToTheLogUntilAnElectionIsOver() throws InterruptedException {
-    ShardStore store = new SegmentStore(new SimulatedDisk(1)).open(0);
+    Store all = new SegmentStore(new SimulatedDisk(1));
+    ShardStore store = all.open(0);
     store.append(List.of(), Lineage.unstamped(1));
     AtomicBoolean isElection = new AtomicBoolean(true);
     List<Throwable> bugs = new CopyOnWriteArrayList<>();
@@ -68,7 +66,8 @@ class ShardMaintenanceTest {
       TileSettings settings = new TileSettings(1 << 20, Duration.ZERO, 1 << 20);
       world
           .loop()
-          .execute(new ShardMaintenance(world, shards, settings, () -> 0, isElection::get)::start);
+          .execute(
+              new ShardMaintenance(world, all, shards, settings, () -> 0, isElection::get)::start);
 
       Thread.sleep(1000);
       assertThat(store.synced()).isZero();
@@ -88,16 +87,29 @@ class ShardMaintenanceTest {
   }
 
   @Test
-  void mergesRestUntilAMinuteAfterAnElection() {
-    Watched upkeep = new Watched(Duration.ZERO);
-    upkeep.hasMoreToMerge = true;
-    assertThat(upkeep.callsIn(Duration.ofSeconds(1))).contains("merge");
+  void mergesAreToldOfIdleTimeOnceAFlushPeriodHasBroughtNoExposure() {
+    Watched upkeep = new Watched(Duration.ZERO, Duration.ofSeconds(60));
+    for (long id = 1; id <= 4; id++) {
+      upkeep.maintenance.onDecided(id);
+      assertThat(upkeep.callsIn(Duration.ofSeconds(59))).doesNotContain("idle merge");
+    }
 
-    upkeep.isElection = true;
+    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("idle merge");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250, 256", "10, 16", "2, 0"})
+  void aFlushTakesStepsThatItsDiskCanSyncInTwoSeconds(int mibASecond, int secondMib) {
+    Watched upkeep = new Watched(Duration.ZERO);
+    upkeep.unflushedBytes = 1;
     upkeep.callsIn(Duration.ofSeconds(1));
-    upkeep.isElection = false;
-    assertThat(upkeep.callsIn(Duration.ofSeconds(59))).contains("scrub").doesNotContain("merge");
-    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("merge");
+    LongUnaryOperator pace = upkeep.paceFromNow();
+
+    long first = pace.applyAsLong(0);
+    upkeep.clock.advance(Duration.ofSeconds(first).dividedBy((long) mibASecond << 20));
+
+    assertThat(first).isEqualTo(4 << 20);
+    assertThat(pace.applyAsLong(first) >> 20).isEqualTo(secondMib);
   }
 
   @Test
@@ -132,10 +144,24 @@ class ShardMaintenanceTest {
     boolean isElection;
     boolean hasMoreToMerge;
 
+    boolean failsToFlush;
+    private final Shards shards = new Shards(clock, Registers.empty(clock));
+    private Optional<LongUnaryOperator> pace = Optional.empty();
+
     Watched(Duration scrubTakes) {
+      this(scrubTakes, Duration.ZERO);
+    }
+
+    Watched(Duration scrubTakes, Duration flushPeriod) {
       InvocationHandler store =
-          (_, method, _) -> {
+          (_, method, arguments) -> {
             calls.add(method.getName());
+            if (method.getName().equals("merge") && arguments[0].equals(true)) {
+              calls.add("idle merge");
+            }
+            if (method.getName().equals("damage")) {
+              return Optional.empty();
+            }
             if (method.getName().equals("scrub")) {
               clock.advance(scrubTakes);
             }
@@ -149,12 +175,19 @@ class ShardMaintenanceTest {
                 ? !method.getName().equals("merge") || hasMoreToMerge
                 : (Object) 0L;
           };
-      Shards shards = new Shards(clock, Registers.empty(clock));
-      serve(
-          shards.add(0),
-          (ShardStore)
-              Proxy.newProxyInstance(
-                  getClass().getClassLoader(), new Class<?>[] {ShardStore.class}, store));
+      add(0, store);
+      InvocationHandler all =
+          (_, method, arguments) -> {
+            if (method.getName().equals("scrub")) {
+              return null;
+            }
+            calls.add(method.getName());
+            pace = Optional.of((LongUnaryOperator) arguments[2]);
+            if (failsToFlush) {
+              throw new UncheckedIOException(new IOException("No space left on device"));
+            }
+            return ((List<?>) arguments[0]).size();
+          };
       World world =
           new World(
               clock,
@@ -166,9 +199,29 @@ class ShardMaintenanceTest {
               clock::execute,
               clock::execute,
               new SplittableRandom(1));
-      TileSettings settings = new TileSettings(1 << 20, Duration.ZERO, 1 << 20);
-      maintenance = new ShardMaintenance(world, shards, settings, () -> 0, () -> isElection);
+      TileSettings settings = new TileSettings(1 << 20, flushPeriod, 1 << 20);
+      maintenance =
+          new ShardMaintenance(
+              world, fake(Store.class, all), shards, settings, () -> 0, () -> isElection);
       maintenance.start();
+    }
+
+    void add(int shard, InvocationHandler store) {
+      serve(shards.add(shard), fake(ShardStore.class, store));
+    }
+
+    private static <T> T fake(Class<T> type, InvocationHandler calls) {
+      return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, calls));
+    }
+
+    /** That of a flush which begins at this moment. */
+    LongUnaryOperator paceFromNow() {
+      pace = Optional.empty();
+      while (pace.isEmpty()) {
+        clock.advance(Duration.ofMillis(50));
+        Optional.ofNullable(chores.poll()).ifPresent(Runnable::run);
+      }
+      return pace.get();
     }
 
     List<String> callsIn(Duration time) {

@@ -50,7 +50,7 @@ class LongCurveTest {
   @ValueSource(ints = {0, 1, 2, 3})
   void itsAlertsAreThoseOfTheWholeCurve(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    ShardStore store = new SegmentStore(disk, new Tuning(4, 8, 1 << 20, 100, 1 << 30)).open(0);
+    ShardStore store = new SegmentStore(disk, new Tuning(4, 8, 1 << 20, 100, 1 << 30, 3)).open(0);
     List<Long> alertIds = new ArrayList<>();
     for (int exposure = 1; exposure <= EXPOSURES; exposure++) {
       boolean isLate = seed % 2 == 1 && random.nextInt(4) == 0;
@@ -127,7 +127,7 @@ class LongCurveTest {
   @Test
   void aPageCostsTheSameAnywhereInTheCurveAndTwinsShareTheirSummary() {
     SplittableRandom random = new SplittableRandom(1);
-    ShardStore store = new SegmentStore(disk, new Tuning(16, 128, 1 << 20, 16, 1 << 30)).open(0);
+    ShardStore store = new SegmentStore(disk, new Tuning(16, 128, 1 << 20, 16, 1 << 30, 3)).open(0);
     for (int exposure = 1; exposure <= 100; exposure++) {
       store.append(List.of(slice(exposure, exposure, 3000, random)), ModelShard.at(exposure));
     }

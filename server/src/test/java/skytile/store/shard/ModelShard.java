@@ -52,7 +52,9 @@ final class ModelShard {
   private final SplittableRandom random;
   private final int objects;
   private final List<Slice> slices = new ArrayList<>();
+  private final List<Slice> ahead = new ArrayList<>();
   private long position;
+  private long end;
 
   ModelShard(SplittableRandom random, int objects) {
     this.random = random;
@@ -129,12 +131,37 @@ final class ModelShard {
 
   /** Appends up to three slices, and sometimes passes exposures that miss the shard. */
   void appendTo(ShardStore store, int maxDetections) {
-    List<Slice> batch = new ArrayList<>();
+    List<Slice> batch = new ArrayList<>(ahead);
+    slices.addAll(ahead);
+    ahead.clear();
+    position = end();
     for (int count = random.nextInt(4); count > 0; count--) {
       batch.add(next(1 + random.nextInt(maxDetections)));
     }
     position += random.nextInt(2);
     store.append(batch, lineage());
+  }
+
+  /** Goes back or forth within its history. As in a log, what was appended once comes again. */
+  void rewindTo(long exposureId) {
+    end = end();
+    List<Slice> known = Stream.concat(slices.stream(), ahead.stream()).toList();
+    slices.clear();
+    ahead.clear();
+    known.forEach(it -> (it.visit().exposureId() <= exposureId ? slices : ahead).add(it));
+    position = exposureId;
+  }
+
+  /** The furthest that it has been. */
+  long end() {
+    return Math.max(end, position);
+  }
+
+  void forget() {
+    rewindTo(0);
+    ahead.clear();
+    sums.clear();
+    end = 0;
   }
 
   void rollBackTo(long exposureId) {

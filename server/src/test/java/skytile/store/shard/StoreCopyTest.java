@@ -16,7 +16,7 @@ import skytile.world.SimulatedDisk;
 
 /** Copying one run, the missing exposures, or a whole shard, from a replica with other files. */
 class StoreCopyTest {
-  private static final Tuning SMALL = new Tuning(4, 2, 2000, 3, 3000);
+  private static final Tuning SMALL = new Tuning(4, 2, 2000, 3, 3000, 3);
 
   private final SimulatedDisk disk = new SimulatedDisk(1);
   private final ShardStore peer = new SegmentStore(new SimulatedDisk(2)).open(0);

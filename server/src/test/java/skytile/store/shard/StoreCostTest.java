@@ -110,7 +110,7 @@ class StoreCostTest {
 
   @Test
   void largeMergesOfManyShardsTakeTurnsRatherThanFillTheDisk() {
-    Store store = new SegmentStore(disk, new Tuning(16, 4, 500, 8, 1 << 20));
+    Store store = new SegmentStore(disk, new Tuning(16, 4, 500, 8, 1 << 20, 3));
     List<ShardStore> shards = IntStream.rangeClosed(1, 12).mapToObj(store::open).toList();
     for (ShardStore each : shards) {
       AgedField field = new AgedField(0, 30_000);

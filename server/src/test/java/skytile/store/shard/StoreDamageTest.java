@@ -18,7 +18,7 @@ import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 
 class StoreDamageTest {
-  private static final Tuning TINY = new Tuning(3, 2, 1000, 2, 1 << 20);
+  private static final Tuning TINY = new Tuning(3, 2, 1000, 2, 1 << 20, 3);
   private static final String MANIFEST = "shard-0001.manifest";
 
   private final SimulatedDisk good = new SimulatedDisk(1);
@@ -182,12 +182,12 @@ class StoreDamageTest {
 
   @Test
   void aNewerFormatIsRefusedWithoutBeingTakenForDamage() {
-    ByteBuffer manifest = ByteBuffer.wrap(good.read(MANIFEST).orElseThrow()).putInt(0, 3);
+    ByteBuffer manifest = ByteBuffer.wrap(good.read(MANIFEST).orElseThrow()).putInt(0, 4);
     int end = manifest.limit() - 4;
     good.write(MANIFEST, manifest.putInt(end, Checksum.of(manifest.array(), 0, end)).array());
     assertThatThrownBy(() -> open(good))
         .isInstanceOf(IllegalStateException.class)
-        .hasMessageContaining("format 3");
+        .hasMessageContaining("format 4");
   }
 
   @Test

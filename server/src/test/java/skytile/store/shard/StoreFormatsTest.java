@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import skytile.world.SimulatedDisk;
 
 class StoreFormatsTest {
-  private static final Tuning TINY = new Tuning(4, 2, 600, 3, 1500);
+  private static final Tuning TINY = new Tuning(4, 2, 600, 3, 1500, 3);
 
   /** Each trial lets one more step reach the disk, until the migration gets through. */
   @Test

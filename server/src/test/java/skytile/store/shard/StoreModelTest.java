@@ -73,7 +73,8 @@ class StoreModelTest {
               random.nextInt(1, 5),
               random.nextInt(100, 9000),
               random.nextInt(1, 20),
-              random.nextInt(500, 40_000));
+              random.nextInt(500, 40_000),
+              3);
       model = new ModelShard(random, random.nextInt(1, 150));
       store = new SegmentStore(disk, tuning);
       shard = store.open(SHARD);

@@ -33,7 +33,7 @@ class StoreOnFilesTest {
     ModelShard model = new ModelShard(new SplittableRandom(2), 60);
     List<Slice> slices = Stream.generate(() -> model.next(20)).limit(300).toList();
     LightCurves whole = model.lightCurves(model.allIds());
-    Store store = new SegmentStore(new FolderDisk(folder), new Tuning(8, 3, 4000, 5, 9000));
+    Store store = new SegmentStore(new FolderDisk(folder), new Tuning(8, 3, 4000, 5, 9000, 3));
     AtomicBoolean done = new AtomicBoolean();
     try (ShardStore shard = store.open(0);
         var threads = Executors.newCachedThreadPool()) {

@@ -1,0 +1,127 @@
+package skytile.store.shard;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skytile.world.Disk;
+
+/**
+ * Writes what several shards have in memory as one file. Each has a <em>section</em>, which is a
+ * whole run, and the sections lie end to end. After a failure it can only be closed.
+ */
+final class FlushFile implements AutoCloseable {
+  /** This much is packed at once, on all cores. */
+  static final long GROUP_BYTES = 16 << 20;
+
+  private record Packed(Run.Label label, byte[] bytes) {}
+
+  private final Disk disk;
+  private final Tuning tuning;
+  private final long number;
+  private final Map<SegmentShard.Unflushed, Optional<Run.Label>> sections = new LinkedHashMap<>();
+  private final List<SegmentShard.Unflushed> group = new ArrayList<>();
+  private long groupBytes;
+
+  /** None until some shard has a slice. */
+  private Disk.@Nullable Output output;
+
+  private long position;
+  private long syncedPosition;
+
+  FlushFile(Disk disk, Tuning tuning, long number) {
+    this.disk = disk;
+    this.tuning = tuning;
+    this.number = number;
+  }
+
+  static String name(long number) {
+    return String.format(Locale.ROOT, "flush-%08d.runs", number);
+  }
+
+  void add(SegmentShard.Unflushed part) {
+    group.add(part);
+    groupBytes += part.bytes();
+    if (groupBytes >= GROUP_BYTES) {
+      writeGroup();
+    }
+  }
+
+  private void writeGroup() {
+    List<Optional<Packed>> packed =
+        (groupBytes < GROUP_BYTES / 16 ? group.stream() : group.parallelStream())
+            .map(part -> part.layers().stream().reduce(MemoryLayer::join).map(this::pack))
+            .toList();
+    for (int at = 0; at < group.size(); at++) {
+      sections.put(group.get(at).withoutLayers(), packed.get(at).map(this::write));
+    }
+    group.clear();
+    groupBytes = 0;
+  }
+
+  private Packed pack(MemoryLayer layer) {
+    Memory bytes = new Memory((int) layer.memoryBytes());
+    try (RunWriter writer = new RunWriter(number, tuning, bytes)) {
+      for (MergeInput input = layer.mergeInput(); input.key() != Region.END; ) {
+        input.copyTo(writer);
+      }
+      return new Packed(writer.finish(layer.region()), bytes.toByteArray());
+    }
+  }
+
+  private Run.Label write(Packed section) {
+    if (output == null) {
+      output = disk.create(name(number));
+    }
+    output.append(section.bytes(), 0, section.bytes().length);
+    Run.Label label = section.label().asSectionAt(position);
+    position += label.bytes();
+    return label;
+  }
+
+  /** Writes all that was added, and syncs it. */
+  void sync() {
+    writeGroup();
+    if (output != null && position > syncedPosition) {
+      output.sync();
+      syncedPosition = position;
+    }
+  }
+
+  /** Makes the file and its name durable, and gives each part's section, if it has one. */
+  Map<SegmentShard.Unflushed, Optional<Run.Label>> finish() {
+    sync();
+    if (output != null) {
+      disk.syncFolder();
+    }
+    return sections;
+  }
+
+  @Override
+  public void close() {
+    if (output != null) {
+      output.close();
+    }
+  }
+
+  private static final class Memory extends ByteArrayOutputStream implements Disk.Output {
+    Memory(int capacity) {
+      super(capacity);
+    }
+
+    @Override
+    public void append(byte[] bytes, int offset, int length) {
+      write(bytes, offset, length);
+    }
+
+    @Override
+    public void sync() {}
+
+    @Override
+    public void close() {}
+  }
+}

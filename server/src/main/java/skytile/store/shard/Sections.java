@@ -1,0 +1,82 @@
+package skytile.store.shard;
+
+import java.io.EOFException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import skytile.world.Disk;
+import skytile.world.Extents;
+
+/** Opens sections of flush files as if each were a file. Those of one file share a descriptor. */
+final class Sections {
+  private final Disk disk;
+  private final Map<Long, Shared> open = new HashMap<>();
+
+  Sections(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** One whose file is missing or short is short too. */
+  synchronized Disk.Input open(Run.Label label) {
+    Shared file =
+        open.computeIfAbsent(
+            label.number(), number -> new Shared(disk.open(FlushFile.name(number))));
+    file.users++;
+    return new Section(file, label);
+  }
+
+  private synchronized void release(Section section) {
+    if (!section.isClosed) {
+      section.isClosed = true;
+      if (--section.file.users == 0) {
+        open.remove(section.label.number());
+        section.file.input.ifPresent(Disk.Input::close);
+      }
+    }
+  }
+
+  private static final class Shared {
+    final Optional<Disk.Input> input;
+    int users;
+
+    Shared(Optional<Disk.Input> input) {
+      this.input = input;
+    }
+  }
+
+  private final class Section implements Disk.Input {
+    final Shared file;
+    final Run.Label label;
+    boolean isClosed;
+
+    Section(Shared file, Run.Label label) {
+      this.file = file;
+      this.label = label;
+    }
+
+    @Override
+    public long size() {
+      return Math.clamp(
+          file.input.map(Disk.Input::size).orElse(0L) - label.offset(), 0, label.bytes());
+    }
+
+    @Override
+    public void read(Extents extents, byte[] into) {
+      file.input
+          .orElseThrow(() -> new UncheckedIOException(new EOFException("the file is missing")))
+          .read(extents.movedBy(label.offset()), into);
+    }
+
+    @Override
+    public boolean isCached(long position, int length) {
+      return position + length <= size()
+          && file.input.orElseThrow().isCached(label.offset() + position, length);
+    }
+
+    @Override
+    public void close() {
+      release(this);
+    }
+  }
+}
