@@ -1,6 +1,6 @@
 # Example Prometheus rules. They expect every node to be scraped under the job name "skytile",
 # every mirror under "skytile-mirror", and the telescope's watcher under "skytile-watcher".
-# docs/operations.md says what to do about each.
+# docs/operators/runbook.md says what to do about each.
 groups:
   - name: skytile
     rules:

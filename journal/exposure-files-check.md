@@ -1,7 +1,7 @@
 # An independent check of exposure files
 
 The check looked for a way to lose an acknowledged exposure, or to stall, now that rows and decisions are
-[files](../docs/exposure-files.md). Its author wrote none of that design. It read the code against the eight rules, and against what
+[files](../docs/internals/exposure-files.md). Its author wrote none of that design. It read the code against the eight rules, and against what
 their model leaves out: Raft, compaction, shards, `go-on` and a log of format 1. It found no way to acknowledge without a majority, and none
 to delete a last copy within the fault assumption. It found five faults at the edges, and two were mended at once, the others later.
 

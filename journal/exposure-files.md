@@ -11,14 +11,14 @@ exposures took 789 to 1,230 s behind one slow follower: the whole cluster went a
 | option | verdict |
 | --- | --- |
 | Keep the brake, and tune it | No. The slow node sets the pace by design |
-| **Files on a majority, and their names and receipts in the log** | Built, by the [eight rules](../docs/exposure-files.md#the-rules) of a model whose every state was searched |
+| **Files on a majority, and their names and receipts in the log** | Built, by the [eight rules](../docs/internals/exposure-files.md#the-rules) of a model whose every state was searched |
 | Send every file to every voter | Not built. A slow voter would again have a queue ahead of the file that it is needed for |
 | Cancel the other calls at the majority | Not built. A healthy third voter, a moment late, would fetch every file again |
 | No inline entries | Not built. A tiny exposure would wait for two more syncs, and its decision for two more |
 | Snapshots of an older state, as before | Dropped. They could hold a saved exposure without its rows. A snapshot is now the whole ledger |
 | Hold saves back while the voters change | Not built: it is a brake. Counting the receipts that files were logged with is enough to replace one voter. A larger change may wait for a lull |
 
-Where the code departs from the model, [the manual](../docs/exposure-files.md#why-it-is-safe) gives the argument. The model was not run
+Where the code departs from the model, [the manual](../docs/internals/exposure-files.md#why-it-is-safe) gives the argument. The model was not run
 again for those departures.
 
 ## What it gained

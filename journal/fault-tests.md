@@ -481,7 +481,7 @@ node spares its link. It has not run on separate machines. On one, the model tha
 ## Run 13: exposure files, format 2, mirrors and every kind of client
 
 Saving, the store, the register, the rule, the recipe and Kafka's delivery had all been rebuilt. A model that wrote none of the product extended
-`Soak`, wrote [`scripts/fault`](../docs/testing.md#faults-on-real-processes), and ran five clusters at `42000fb`, once each, on 32 machines.
+`Soak`, wrote [`scripts/fault`](../docs/internals/testing.md#faults-on-real-processes), and ran five clusters at `42000fb`, once each, on 32 machines.
 
 **The four clusters with mixed faults kept every promise. Five voters with two dead and a slow disk missed the minute again, and by more.** No answer
 was wrong and nothing acknowledged was lost, under 236 faults. No time was excused as an outage, and no node or mirror stopped by itself.
@@ -645,7 +645,7 @@ Four other changes to tests were read by someone who had not made them.
 | `TopicReader` reads to each partition's very end | Stricter. It used to stop at the stable offset, and could miss a late repeat as well as a late alert |
 | `SameStreamEndToEndTest` compares whole responses | Stricter: headers and block bounds too, in four variants |
 | `TestCluster.pause` waits until every thread has stopped | As strict, since no assertion, seed or load changed. It needs Linux's `/proc`, and has no deadline of its own |
-| The outburst example lists from 0.15, where it had 0.5 | **Weaker.** Its test passes by the lower default: the clean riser scores 0.19 at most, and the flare and the steady star 0.04. That is a miss of the score, and [the manual](../docs/alerts.md#what-it-misses) now names it. `RecipeTest` still demands 0.5 of a rise after a long past |
+| The outburst example lists from 0.15, where it had 0.5 | **Weaker.** Its test passes by the lower default: the clean riser scores 0.19 at most, and the flare and the steady star 0.04. That is a miss of the score, and [the manual](../docs/reference/alerts.md#what-it-misses) now names it. `RecipeTest` still demands 0.5 of a rise after a long past |
 
 ## Tests changed after `a072551`
 

@@ -4,7 +4,7 @@ This was the manual's page of figures at 32173e9, before packed light curves, re
 the cases that have not been timed since, and as the baseline for them.
 
 A *wait* runs from an exposure's acknowledgment until the slowest subscriber holds 99% of its alerts. The promise is
-60 s. The targets below are the project's own, and far tighter. [Tools](../docs/tools.md#bench) describes the cases, and how
+60 s. The targets below are the project's own, and far tighter. [Tools](../docs/reference/tools.md#bench) describes the cases, and how
 each run checks what its subscribers got.
 
 There are two 32-core AMD EPYC virtual machines, each with one virtual disk. One runs three nodes with three synced

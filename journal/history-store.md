@@ -12,7 +12,7 @@ was whose.
 ## What was built
 
 - **Runs.** For each shard, immutable files sorted by object id, with a checksum for each object's
-  piece, so that a read takes only the bytes that it wants. `docs/storage.md` has the format.
+  piece, so that a read takes only the bytes that it wants. `docs/internals/storage.md` has the format.
 - **RocksDB 11.8.1**, in commit `3273c61` (its benchmark as run is in `e4b8f1b`, with
   `-Drocks=true`). Each tile is a base blob and a few deltas, merged by the same rule as runs, with
   its index under keys apart from its history. No compression, a 256 MB block cache, 128 MB write

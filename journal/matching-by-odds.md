@@ -4,7 +4,7 @@
 
 [The first rule](association-rule.md) took the nearest free anchor within 2 arcsec. In a globular cluster a sixth of the detections went to a
 neighbour's object, and one exposure that was 1.9 arcsec off split 114 of 400 histories for good. No one radius suited both a cluster
-and ZTF's long tail. [The new rule](../docs/association.md) measures each chip's scatter and offset, and weighs each object against a new source.
+and ZTF's long tail. [The new rule](../docs/reference/association.md) measures each chip's scatter and offset, and weighs each object against a new source.
 
 [A later check](matching-check.md) changed five details of it. The figures below are from before that.
 

@@ -10,7 +10,7 @@ the lead went round every 5 s, and each leader restarted the 30 minutes after wh
 
 | option | verdict |
 | --- | --- |
-| **One table on each node, and a few named times** | Built. [The manual](../docs/health.md) has both |
+| **One table on each node, and a few named times** | Built. [The manual](../docs/internals/health.md) has both |
 | The log's rules in that table too | Not built. They judge replies on the log's own connections, on its own threads, and must work while the control thread is busy |
 | Absence recorded in the log | Not built. The leader's answer to a voter's heartbeat carries it, with no entry and no clock |
 | A rest after each hand-over | Dropped. The lead now goes only to a voter that has what the leader lacks, so it cannot go round |

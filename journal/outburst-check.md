@@ -37,7 +37,7 @@ is the mean of six earlier images. A detection is a difference of 5 sigma, of ei
 
 ## What it showed
 
-The goal is missed by a wide margin, on every reading. [The curve](../docs/alerts.md#how-well-it-does) pools these:
+The goal is missed by a wide margin, on every reading. [The curve](../docs/reference/alerts.md#how-well-it-does) pools these:
 
 | | seed 1 | seed 2 |
 | --- | --- | --- |

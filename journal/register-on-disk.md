@@ -11,10 +11,10 @@ estimated at 540 MB and 250 MB. With each chip's shift and coverage it is 55 GB,
 | --- | --- |
 | More heap for the voters | No. Coverage does not fit, and a snapshot is one message |
 | On the voters' disks alone | No. Every replica would ask a voter for coverage, and the register would need receipts of its own |
-| **Immutable pages on every node, as a part of each replica** | Built. A receipt for a shard then covers the register, so [the rules](../docs/exposure-files.md#the-rules) that keep shards keep it too |
+| **Immutable pages on every node, as a part of each replica** | Built. A receipt for a shard then covers the register, so [the rules](../docs/internals/exposure-files.md#the-rules) that keep shards keep it too |
 | An embedded database | Not built. Rows only append, and are read by id or by time, so the pages' names are index enough. The simulated disk could not hold it |
 
-[The manual](../docs/register.md) has the files and the argument.
+[The manual](../docs/internals/register.md) has the files and the argument.
 
 ## What it gave
 

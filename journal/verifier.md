@@ -32,7 +32,7 @@ of them. Neighbours are found in a hash of cubes around unit vectors, which has 
 ## Recipe 2: a second rule from one page
 
 Recipe 2 rounds offsets from the anchor to whole micro-arcseconds and sums them, so the last bit of an anchor can change a later
-decision. The allowance above could not survive that. [The rule's page](../docs/association.md) now fixes the order of every operation,
+decision. The allowance above could not survive that. [The rule's page](../docs/reference/association.md) now fixes the order of every operation,
 cells included, and the verifier follows it exactly. A mistake in the page's cells would be shared, so `CellsTest` holds them against healpy.
 
 A model that had not seen the server's version wrote the verifier's from that page alone. The two agreed at the first try on the objects,

@@ -12,7 +12,7 @@ classes and four semaphores each did their own counting.
   hosts fill a node. Not built.
 - **Cutting readers that stall** breaks the promise that a reader may pause for any time, also on an empty node. And an unread stream
   with a quiet filter never looks stalled, since the kernel holds its few bytes. Not built.
-- **Evicting only when full**, from whoever holds the most, was chosen. [The manual](../docs/http.md#who-gives-way) has the rule.
+- **Evicting only when full**, from whoever holds the most, was chosen. [The manual](../docs/reference/http.md#who-gives-way) has the rule.
 
 ## What shaped the rule
 

@@ -1,4 +1,4 @@
-"""Works out the table of purity and completeness in docs/recipes.md from a simulation's truth."""
+"""Works out the recipes' table of purity and completeness from a simulation's truth."""
 
 import re
 import subprocess
@@ -10,7 +10,7 @@ import pytest
 import skytile
 from cluster import ROOT, Cluster, conditions
 
-PAGE = (ROOT / "docs" / "recipes.md").read_text(encoding="utf-8").split("## How well they do")[1]
+PAGE = (ROOT / "docs/subscribers/recipes.md").read_text(encoding="utf-8").split("## How well they do")[1]
 SIMULATE = [ROOT / "skytile", *re.search(r"`(simulate .*?)`", PAGE)[1].split()]
 TABLE = re.findall(r"\| ([\d,]+) \| (\d+)% \| (\d+)% \|$", PAGE, re.MULTILINE)
 
@@ -57,8 +57,8 @@ def test_the_recipes_find_what_the_manual_says(survey, truth, tmp_path):
     supernovae = sources[sources["truthKind"] == "supernova"]
     later = supernovae[supernovae["mjd"] >= truth["mjd"].min() + 30]
     outbursts = sources[sources["truthKind"] == "outburst"]
-    _, slow = conditions("recipes.md")
-    (limited,) = conditions("coverage.md")
+    _, slow = conditions("subscribers/recipes.md")
+    (limited,) = conditions("reference/coverage.md")
     measured = [
         figures(queued("anywhere.db"), later),
         figures(queued("site.db", "--site", "149.06", "-31.27"), later),

@@ -1,4 +1,4 @@
-"""Runs docs/recipes.md from its own text, with this cluster's addresses put in."""
+"""Runs docs/subscribers/recipes.md from its own text, with this cluster's addresses put in."""
 
 import os
 import re
@@ -13,7 +13,7 @@ import pytest
 
 from cluster import ROOT, conditions, field, free_ports
 
-PAGE = (ROOT / "docs" / "recipes.md").read_text(encoding="utf-8")
+PAGE = (ROOT / "docs/subscribers/recipes.md").read_text(encoding="utf-8")
 RECIPES = {
     section.split("\n")[0]: re.findall(r"^```\w+\n(.*?)^```", section, re.DOTALL | re.MULTILINE)
     for section in PAGE.split("\n## ")[1:]
@@ -95,7 +95,7 @@ def test_a_shallow_visit_between_two_nights_hides_no_young_transient(cluster, cl
     cluster.save([(*young, 1500, 90), (*unwatched, 1500, 90)], coverage=chip(600), days=1)
     cluster.save([], coverage=chip(8000), days=1)
     ids = cluster.save([(*young, 3000, 90), (*unwatched, 3000, 90)], coverage=chip(600), days=1)
-    (where,) = conditions("coverage.md")
+    (where,) = conditions("reference/coverage.md")
     bounds = {"from_exposure": cluster.last, "until_exposure": cluster.last}
     assert [alert["alertId"] for alert in client.alerts(where=where, **bounds)] == ids[:1]
 

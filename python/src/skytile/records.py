@@ -1,4 +1,4 @@
-"""What the cluster sends, as plain dictionaries. docs/alerts.md defines each field."""
+"""What the cluster sends, as plain dictionaries. docs/reference/alerts.md defines each field."""
 
 from typing import Literal, NotRequired, TypeAlias, TypedDict
 
