@@ -79,8 +79,26 @@ public final class DecisionOffsets {
             : Zstd.compress(Arrays.copyOfRange(confidences, stripe.from(), stripe.to()), LEVEL));
   }
 
+  /** Each row's own cell. That is most of the work of decoding, and needs only the rows. */
+  public static long[] ownCells(Exposure rows) {
+    long[] cells = new long[rows.size()];
+    Stripe.of(rows.size())
+        .forEach(
+            stripe -> {
+              for (int row = stripe.from(); row < stripe.to(); row++) {
+                cells[row] = ownCell(rows, row);
+              }
+            });
+    return cells;
+  }
+
   /** Throws {@link Wire.Malformed} if the bytes are damaged, or cannot be of these rows. */
   public static Decision decode(Exposure rows, byte[] bytes) {
+    return decode(rows, ownCells(rows), bytes);
+  }
+
+  /** The same, with the rows' {@link #ownCells}. */
+  public static Decision decode(Exposure rows, long[] ownCells, byte[] bytes) {
     CodedDecision coded =
         Envelope.decode(CodedDecision.class, bytes, "a decision of the feed")
             .filter(it -> it.stripes().size() == Stripe.of(rows.size()).count())
@@ -91,21 +109,22 @@ public final class DecisionOffsets {
             new long[rows.size()], new byte[hasConfidences ? rows.size() : 0], coded.shifts());
     try {
       Stripe.of(rows.size())
-          .forEach(stripe -> decode(rows, coded.stripes().get(stripe.number()), stripe, decision));
+          .forEach(
+              stripe -> decode(ownCells, coded.stripes().get(stripe.number()), stripe, decision));
     } catch (BufferUnderflowException | ZstdException e) {
       throw misfit(rows);
     }
     return decision;
   }
 
-  private static void decode(Exposure rows, CodedStripe coded, Stripe stripe, Decision into) {
+  private static void decode(long[] ownCells, CodedStripe coded, Stripe stripe, Decision into) {
     int count = stripe.to() - stripe.from();
     ByteBuffer highX = ByteBuffer.wrap(Zstd.decompress(coded.highX(), count));
     ByteBuffer highY = ByteBuffer.wrap(Zstd.decompress(coded.highY(), count));
     ByteBuffer rest = ByteBuffer.wrap(coded.rest());
     for (int row = stripe.from(); row < stripe.to(); row++) {
       int high = Byte.toUnsignedInt(highX.get());
-      long own = ownCell(rows, row);
+      long own = ownCells[row];
       into.objectIds()[row] =
           switch (high) {
             case OWN -> own;

@@ -30,7 +30,12 @@ import skytile.world.World;
  * may be right when it is sent again.
  */
 final class Intake {
-  private record CheckedRows(ContentHash hash, Exposure rows, CompletableFuture<Void> written) {}
+  /** Rows, and the work on them that goes on while their decision is on its way. */
+  private record CheckedRows(
+      ContentHash hash,
+      Exposure rows,
+      CompletableFuture<Void> written,
+      CompletableFuture<long[]> ownCells) {}
 
   private final World world;
   private final MirrorRegister register;
@@ -73,7 +78,12 @@ final class Intake {
             rows ->
                 undecided =
                     Optional.of(
-                        new CheckedRows(exposure.hash(), rows, files.putRows(exposure, file))),
+                        new CheckedRows(
+                            exposure.hash(),
+                            rows,
+                            files.putRows(exposure, file),
+                            CompletableFuture.supplyAsync(
+                                () -> DecisionOffsets.ownCells(rows), world.workers()))),
             world.loop());
   }
 
@@ -93,12 +103,14 @@ final class Intake {
                     it.rows().id() == exposure.id() && it.hash().equals(exposure.exposure().hash()))
             .orElseThrow(
                 () -> new Wire.Malformed("exposure " + exposure.id() + " came without its rows"));
-    return CompletableFuture.supplyAsync(
-            () ->
+    return checked
+        .ownCells()
+        .thenApplyAsync(
+            cells ->
                 MirrorFiles.checked(
                     exposure.exposure(),
                     checked.rows(),
-                    DecisionOffsets.decode(checked.rows(), offsets)),
+                    DecisionOffsets.decode(checked.rows(), cells, offsets)),
             world.workers())
         .thenComposeAsync(
             decision -> {
