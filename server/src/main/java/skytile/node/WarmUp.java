@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,8 @@ import skytile.cluster.Member;
 import skytile.cluster.NoNetwork;
 import skytile.cluster.Placement;
 import skytile.control.Controller;
+import skytile.exposure.Decision;
+import skytile.exposure.DecisionOffsets;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
 import skytile.filter.Filter;
@@ -102,6 +105,7 @@ final class WarmUp {
       Exposure read =
           UploadReader.read(new Heading(id, made.mjd(), made.band()), List.of(body)).whole();
       await(node.survey().save(read.with(made.coverage()), id - 1, false));
+      codeForTheFeed(made);
       List<CompletableFuture<Void>> ends = new ArrayList<>();
       ends.add(listen(node, id, Optional.empty(), new Drain(stream)));
       if (id % 2 == 0) {
@@ -112,6 +116,14 @@ final class WarmUp {
       }
       await(Futures.all(ends));
     }
+  }
+
+  /** Any objects near the rows will do, as in a real decision. */
+  private static void codeForTheFeed(Exposure rows) {
+    long[] objects = DecisionOffsets.ownCells(rows);
+    Arrays.setAll(objects, row -> objects[row] ^ (row % 1000));
+    Decision decision = new Decision(objects, new byte[rows.size()], new int[0]);
+    var _ = DecisionOffsets.decode(rows, DecisionOffsets.encode(rows, decision));
   }
 
   private CompletableFuture<Void> listen(
