@@ -17,7 +17,7 @@ class PromisesPageTest {
   void everyTestThatItNamesExists() throws IOException {
     List<String> named =
         Pattern.compile("`(\\w+Test)`")
-            .matcher(Files.readString(Path.of("docs/promises.md")))
+            .matcher(Files.readString(Path.of("docs/reference/promises.md")))
             .results()
             .map(match -> match.group(1) + ".java")
             .toList();

@@ -2,8 +2,8 @@ package skytile.alert;
 
 /**
  * How much an object looks like a star in a slow outburst: long calm, now brighter than ever for
- * several nights, and still rising. The formula is in docs/alerts.md. One instance serves object
- * after object on one thread, so that scoring allocates nothing.
+ * several nights, and still rising. The formula is in docs/reference/alerts.md. One instance serves
+ * object after object on one thread, so that scoring allocates nothing.
  */
 final class Outburst {
   private static final double NONE = Double.NEGATIVE_INFINITY;

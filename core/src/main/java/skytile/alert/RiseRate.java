@@ -3,7 +3,7 @@ package skytile.alert;
 /**
  * How fast an object has brightened, in magnitudes a day, since a detection of an earlier night.
  * That is one in the same band if there is any, so that colour plays no part. The formula is in
- * docs/alerts.md.
+ * docs/reference/alerts.md.
  *
  * @param sinceFlux NaN if there is no such detection
  */

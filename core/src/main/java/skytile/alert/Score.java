@@ -2,7 +2,7 @@ package skytile.alert;
 
 /**
  * Tells a real source (1) from an artefact (0), by one recipe's weights. The formula is in
- * docs/alerts.md.
+ * docs/reference/alerts.md.
  */
 record Score(
     double perSigma, double perNight, double flagged, double flaggedPast, double offAnchor) {

@@ -2,7 +2,7 @@ package skytile.alert;
 
 /**
  * What an object's history says at the time and in the band of one exposure. Twins share it. A
- * value that the history cannot give is NaN. The formulas are in docs/alerts.md.
+ * value that the history cannot give is NaN. The formulas are in docs/reference/alerts.md.
  *
  * @param highestFlux in the history alone
  * @param flux30DaysAgo the first flux in the last 30 days

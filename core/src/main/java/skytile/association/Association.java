@@ -11,7 +11,7 @@ import skytile.world.Invariants;
 /**
  * The association rule for one exposure, as a function of values: find each detection's {@link
  * Candidates}, fit each chip's {@link Calibration}, weigh the {@link Odds}, and then do the {@link
- * Joining} and the {@link Founding}. docs/association.md states it in full.
+ * Joining} and the {@link Founding}. docs/reference/association.md states it in full.
  *
  * <p>Immutable. Time and memory follow the detections and the objects near them.
  */

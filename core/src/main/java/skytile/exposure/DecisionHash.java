@@ -5,8 +5,8 @@ import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 import java.nio.ByteBuffer;
 
 /**
- * Names an exposure's {@link Decision}, so that a copy can be checked against it. docs/storage.md
- * has the layout.
+ * Names an exposure's {@link Decision}, so that a copy can be checked against it.
+ * docs/internals/storage.md has the layout.
  *
  * @param sum of {@link #term} over the detections, in any order, so shards' sums add up to it
  * @param shifts the first 64 bits of the SHA-256 of the shifts

@@ -7,7 +7,9 @@ import skytile.alert.AlertColumns;
 import skytile.filter.Term.Condition;
 import skytile.sky.Cone;
 
-/** Passes alerts for which an SQL condition is true. The language is in docs/filters.md. */
+/**
+ * Passes alerts for which an SQL condition is true. The language is in docs/reference/filters.md.
+ */
 public final class Where implements Filter {
   /** A generous bound: a term takes a few small objects, and at least two characters. */
   private static final int BYTES_PER_CHARACTER = 64;

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import skytile.alert.Campaign.Point;
 
-/** The outburst score of recipe 2 as docs/alerts.md gives it, with no thought for speed. */
+/**
+ * The outburst score of recipe 2 as docs/reference/alerts.md gives it, with no thought for speed.
+ */
 record PlainOutburst(List<Point> past, List<Point> curve) {
   /** Of the curve's last point. All its points must be measured. */
   static double of(List<Point> curve) {

@@ -1,6 +1,6 @@
 package skytile.verify;
 
-/** Nested HEALPix cells of order 29, by the formulas of docs/association.md. */
+/** Nested HEALPix cells of order 29, by the formulas of docs/reference/association.md. */
 final class Cells {
   private static final int ORDER = 29;
   private static final long SIDE = 1L << ORDER;

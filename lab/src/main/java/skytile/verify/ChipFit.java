@@ -8,7 +8,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A chip's shift and variance in one exposure: step 2 of docs/association.md. */
+/** A chip's shift and variance in one exposure: step 2 of docs/reference/association.md. */
 record ChipFit(Point shift, double variance) {
   private static final int CHIPS = 256;
   private static final int MIN_SAMPLE = 30;

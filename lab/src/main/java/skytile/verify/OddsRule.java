@@ -11,8 +11,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 
 /**
- * Recipe 2's rule for one exposure. It is written from docs/association.md alone, step by step, and
- * the order of each floating-point operation is part of the rule.
+ * Recipe 2's rule for one exposure. It is written from docs/reference/association.md alone, step by
+ * step, and the order of each floating-point operation is part of the rule.
  */
 final class OddsRule {
   private static final int MAX_CANDIDATES = 8;

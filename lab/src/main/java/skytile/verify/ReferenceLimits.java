@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 import skytile.verify.Note.LookedUp.Limit;
 import skytile.verify.ReceivedAlert.LastLimit;
 
-/** Upper limits as docs/coverage.md defines them, by trying earlier exposures chip by chip. */
+/**
+ * Upper limits as docs/reference/coverage.md defines them, by trying earlier exposures chip by
+ * chip.
+ */
 final class ReferenceLimits {
   private static final double EDGE_RADIANS = 1e-11;
 

@@ -13,6 +13,6 @@ final class SetOption {
       showDefaultValue = Visibility.NEVER,
       description =
           "A setting for every node, such as tile-order, match-radius-arcsec, replicas,"
-              + " max-backlog-exposures or kafka. All are in docs/settings.md.")
+              + " max-backlog-exposures or kafka. All are in docs/reference/settings.md.")
   Map<String, String> values = new LinkedHashMap<>();
 }

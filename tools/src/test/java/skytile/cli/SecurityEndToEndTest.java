@@ -137,7 +137,7 @@ class SecurityEndToEndTest {
   void everyMetricThatAnAlarmOrTheManualNamesIsServed() throws Exception {
     String named =
         Files.readString(Path.of("deploy/alarms.yml"))
-            + Files.readString(Path.of("docs/monitoring.md"));
+            + Files.readString(Path.of("docs/reference/monitoring.md"));
     List<String> names =
         Pattern.compile("skytile_(?!watcher_)\\w+") // WatchEndToEndTest has the watcher's.
             .matcher(named)

@@ -29,7 +29,8 @@ import skytile.telescope.Uploads;
  * the cluster publishes to any. It ends once the record's folder has a file named {@code stop}.
  * While it has one named {@code hold}, the telescope queues its exposures.
  *
- * <p>The system properties that add further clients are listed in {@code docs/testing.md}.
+ * <p>The system properties that add further clients are listed in {@code
+ * docs/internals/testing.md}.
  */
 public final class Soak {
   private static final int PAST = Integer.getInteger("skytile.past", 0);

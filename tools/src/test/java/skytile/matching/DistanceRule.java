@@ -43,7 +43,7 @@ final class DistanceRule implements MatchRule {
     this.followsMean = followsMean;
   }
 
-  /** As docs/association.md gives it. */
+  /** As docs/reference/association.md gives it. */
   static MatchRule recipe1() {
     return new DistanceRule(2, 0.5, false);
   }

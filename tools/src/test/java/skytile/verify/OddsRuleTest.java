@@ -8,7 +8,9 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Cases worked out from docs/association.md, on the equator, with a radius of 2 arcsec. */
+/**
+ * Cases worked out from docs/reference/association.md, on the equator, with a radius of 2 arcsec.
+ */
 class OddsRuleTest {
   private final ReferenceCatalog catalog = new ReferenceCatalog(2);
   private long exposureId;

@@ -27,7 +27,8 @@ import skytile.save.files.Receipt;
  * against the floors, map and mark of that moment, and with too few the command has no effect. A
  * node's floor rises when it starts or finds damage, which voids what it had vouched for.
  *
- * <p>docs/exposure-files.md has the rules, and the argument for Raft, compaction, shards and go-on.
+ * <p>docs/internals/exposure-files.md has the rules, and the argument for Raft, compaction, shards
+ * and go-on.
  */
 public final class Custody {
   /**

@@ -22,7 +22,8 @@ import skytile.world.Unavailable;
 
 /**
  * One copy of the register: full pages that never change, and then the <em>tail</em>, which is in
- * memory and in one file that each sync replaces. docs/register.md has the files and the argument.
+ * memory and in one file that each sync replaces. docs/internals/register.md has the files and the
+ * argument.
  *
  * <p>Any thread may call. Reads block unless the tail answers them, and fail as {@code
  * Unavailable}. Locks are taken in the order {@code writing}, {@code this}, and the second is never

@@ -18,8 +18,8 @@ import skytile.world.Disk;
 /**
  * Decides which manifest is a shard's, and which flush files are still needed. A shard has up to
  * two manifests, its own file and its entry in the {@link FlushList}. Each is a whole state, and
- * the one with the higher {@link Manifest#sequence} counts; its own wins a tie. docs/storage.md
- * says why that is safe.
+ * the one with the higher {@link Manifest#sequence} counts; its own wins a tie.
+ * docs/internals/storage.md says why that is safe.
  *
  * <p>Its monitor is held over every write of a manifest, so sequences rise in the order of the
  * writes. It is taken before that of any {@link ShardFiles}.

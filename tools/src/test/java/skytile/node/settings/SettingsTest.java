@@ -125,7 +125,7 @@ class SettingsTest {
 
   @Test
   void everySettingIsInTheManual() throws IOException {
-    assertThat(Files.readString(Path.of("docs/settings.md")))
+    assertThat(Files.readString(Path.of("docs/reference/settings.md")))
         .contains(Setting.all().stream().map(each -> "`" + each.key() + "`").toList());
   }
 

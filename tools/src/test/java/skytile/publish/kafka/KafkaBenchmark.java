@@ -26,7 +26,7 @@ import skytile.telescope.Uploads;
 
 /**
  * Times exposures from their acknowledgment until a consumer has 99% of the alerts, and holds what
- * it got against the stream. docs/kafka.md has the commands.
+ * it got against the stream. docs/reference/kafka.md has the commands.
  */
 final class KafkaBenchmark {
   private static final int EXPOSURES = 6;
