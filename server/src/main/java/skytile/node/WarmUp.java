@@ -131,8 +131,12 @@ final class WarmUp {
       throws InterruptedException, ExecutionException, TimeoutException {
     Selection selection =
         new Selection(Selection.Bounds.between(id, id), StreamPart.WHOLE, filter, true);
+    boolean hasCheckpoints = id % 4 < 2;
     BlockWriter.connect(
-        await(node.streams().open(selection)), _ -> AvroContainer.PLAIN, Framing.PLAIN, drain);
+        await(node.streams().open(selection)),
+        _ -> new AvroContainer("null", hasCheckpoints, false),
+        new Framing(hasCheckpoints, 0, 1),
+        drain);
     return drain.closed();
   }
 

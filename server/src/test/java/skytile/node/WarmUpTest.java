@@ -11,24 +11,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.StreamSupport;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skytile.alert.Recipe;
-import skytile.publish.stream.AvroContainer;
 
 class WarmUpTest {
   @Test
   void everyMadeUpDetectionBecomesAnAlertAndNothingIsLeftBehind(@TempDir Path dir)
       throws Exception {
     List<ByteArrayOutputStream> streams = new ArrayList<>();
-    byte[] header = AvroContainer.PLAIN.header(Recipe.CURRENT);
+    byte[] magic = DataFileConstants.MAGIC;
     WarmUp.play(
         dir,
         buffer -> {
           byte[] bytes = ByteBufUtil.getBytes(buffer);
-          if (Arrays.equals(bytes, header)) {
+          if (Arrays.equals(Arrays.copyOf(bytes, magic.length), magic)) {
             streams.add(new ByteArrayOutputStream());
           }
           streams.getLast().writeBytes(bytes);
@@ -36,9 +36,13 @@ class WarmUpTest {
     assertThat(streams).hasSize(24);
     for (ByteArrayOutputStream stream : streams) {
       try (var alerts =
-          new DataFileStream<>(
+          new DataFileStream<GenericRecord>(
               new ByteArrayInputStream(stream.toByteArray()), new GenericDatumReader<>())) {
-        assertThat(StreamSupport.stream(alerts.spliterator(), false).count()).isEqualTo(10_000);
+        assertThat(
+                StreamSupport.stream(alerts.spliterator(), false)
+                    .filter(it -> it.hasField("alertId"))
+                    .count())
+            .isEqualTo(10_000);
       }
     }
     assertThat(dir).isEmptyDirectory();

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.filter.Watchlist;
 import skytile.filter.Where;
@@ -48,11 +49,14 @@ class StreamCostTest {
   private static final Framing CHECKPOINTS = new Framing(true, 0, 1);
   private static final int PADDING_BYTES = 8192;
 
-  private final Site site = Site.where(each -> each.machines.size() == 1);
+  private final Site site =
+      Site.where(each -> each.machines.size() == 1 && each.streams.chunkBytes() == 8192);
   private final Site.Machine machine = site.machines.getFirst();
   private long last;
   private int listed;
   private int built;
+  private int builds;
+  private CompletableFuture<?> gate = CompletableFuture.completedFuture(true);
 
   /** A connection that takes everything at once. */
   private record Reader(ByteArrayOutputStream bytes, CompletableFuture<Void> closed)
@@ -110,7 +114,8 @@ class StreamCostTest {
         BuildAlerts.class,
         request -> {
           request.orders().forEach(order -> built += order.rows().alertIds().length);
-          return owner.call(owner.self(), request);
+          builds++;
+          return gate.thenCompose(_ -> owner.call(owner.self(), request));
         });
   }
 
@@ -163,14 +168,36 @@ class StreamCostTest {
   }
 
   @Test
-  void oneStarsConeHasOnlyItsNeighboursListedAndBuilt() throws IOException {
+  void aReplayOfOneStarsConeHasOnlyItsNeighboursListedAndBuilt() throws IOException {
     IntStream.range(0, 5).forEach(_ -> expose(1200, row -> 10 + row * 0.01));
+    site.timeline.rest(Duration.ofMinutes(1));
 
     Reader reader = read(Where.parse("cone(15, 0, 2)"), CHECKPOINTS, "null");
 
     assertThat(reader.alerts()).hasSize(5);
     assertThat(listed).isLessThan(5 * 12);
     assertThat(built).isLessThan(5 * 12);
+  }
+
+  @Test
+  void aCrowdThatWaitsForRowsOfOneChunkHasItBuiltOnce() {
+    expose(20, row -> 10 + row);
+    take("flux > 1e9");
+    site.timeline.rest(Duration.ofSeconds(1));
+    CompletableFuture<Boolean> unstuck = new CompletableFuture<>();
+    gate = unstuck;
+    builds = 0;
+
+    List<List<Long>> crowd =
+        IntStream.range(0, 20).mapToObj(row -> take("ra = " + (10 + row))).toList();
+    site.timeline.rest(Duration.ofSeconds(1));
+    unstuck.complete(true);
+    site.timeline.rest(Duration.ofSeconds(1));
+
+    for (int row = 0; row < 20; row++) {
+      assertThat(crowd.get(row)).containsExactly(Ids.alertId(1, row));
+    }
+    assertThat(builds).as("the whole, and those that found a turn free").isBetween(1, 5);
   }
 
   @Test
@@ -204,6 +231,19 @@ class StreamCostTest {
     }
     site.insist(node -> node.survey().save(exposure, exposure.id() - 1, false), _ -> {});
     site.timeline.rest(Duration.ofSeconds(last == 1 ? 30 : 1));
+  }
+
+  /** The ids of the first exposure's alerts that pass, as they come. */
+  private List<Long> take(String condition) {
+    Selection selection =
+        new Selection(
+            Selection.Bounds.between(1, 1),
+            StreamPart.WHOLE,
+            Optional.of(Where.parse(condition)),
+            true);
+    Taker taker = new Taker(new ArrayList<>());
+    site.insist(node -> node.streams().open(selection), it -> it.deliverTo(taker, machine.life));
+    return taker.alertIds();
   }
 
   private Reader read(Filter filter, Framing framing, String codec) {

@@ -98,7 +98,7 @@ public final class Publisher {
         topicIds = Map.of();
       }
       long end = System.nanoTime() + (isHalted() ? RETRY_WHEN_HALTED : TICK).toNanos();
-      // The last steps of a closed subscription give back the windows that it held.
+      // The last steps of a closed subscription give back the chunks that it held.
       while (!isStopping && System.nanoTime() - end < 0) {
         runStep();
       }

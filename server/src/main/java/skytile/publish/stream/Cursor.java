@@ -44,7 +44,7 @@ final class Cursor {
     this.stream = stream;
     this.subscriber = subscriber;
     steps = new SerialSteps(stream, subscriber, executor);
-    spans = new SpanPlanner(stream.start(), stream.selection().filter(), stream.hasPatch());
+    spans = new SpanPlanner(stream.start(), stream.selection().filter());
     ahead = new Lookahead(stream, spans);
   }
 
@@ -196,7 +196,7 @@ final class Cursor {
           ledger.awaitDecided(spans.nextId()),
           decided -> {
             subscriber.expect(decided);
-            spans.add(decided.stream().map(DecidedExposure::exposure).toList());
+            spans.add(decided.stream().map(DecidedExposure::exposure).toList(), stream.patch());
             step();
           });
     }

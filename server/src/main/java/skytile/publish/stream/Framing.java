@@ -10,7 +10,6 @@ import skytile.world.BadInput;
  */
 public record Framing(boolean hasCheckpoints, int stripe, int stripes) {
   public static final int MAX_STRIPES = 32;
-  public static final Framing PLAIN = new Framing(false, 0, 1);
 
   public Framing {
     BadInput.require(

@@ -26,7 +26,7 @@ public final class OpenStream {
 
   private final Streams streams;
   private final Selection selection;
-  private final ListScope ownScope;
+  private final List<Long> patch;
   private final StreamRange start;
   private final StreamSlots.Slot slot;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -45,13 +45,13 @@ public final class OpenStream {
   OpenStream(
       Streams streams,
       Selection selection,
-      ListScope ownScope,
+      List<Long> patch,
       StreamRange start,
       List<Long> ahead,
       Holder client) {
     this.streams = streams;
     this.selection = selection;
-    this.ownScope = ownScope;
+    this.patch = patch;
     this.start = start;
     openedNanos = nanoTime();
     completeThrough = start.from() - 1;
@@ -107,13 +107,12 @@ public final class OpenStream {
     return form;
   }
 
-  /** What would be listed for it alone. */
-  ListScope ownScope() {
-    return ownScope;
-  }
-
-  boolean hasPatch() {
-    return !ownScope.patch().isEmpty();
+  /**
+   * Its filter's {@linkplain ListScope#patchOf patch}, while it is behind. Live streams are many,
+   * and all at the same exposure, so they do better to share its listing.
+   */
+  List<Long> patch() {
+    return isLive() ? List.of() : patch;
   }
 
   /** Stops the stream. Any thread may call it, and more than once. */

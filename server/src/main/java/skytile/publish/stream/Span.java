@@ -8,15 +8,18 @@ import skytile.exposure.ExposureRecord;
  * they do not each cost a round of messages. Nothing is sent until {@code last} is published.
  *
  * @param first the first exposure whose alerts are listed; past {@code last} if none are
+ * @param patch the {@linkplain ListScope#patch ids} to list, if not the whole sky
  */
-record Span(List<Long> exposureIds, long first, long last, int recipe, long detections) {
-  static Span of(List<ExposureRecord> exposures) {
+record Span(
+    List<Long> exposureIds, long first, long last, int recipe, long detections, List<Long> patch) {
+  static Span of(List<ExposureRecord> exposures, List<Long> patch) {
     return new Span(
         exposures.stream().map(ExposureRecord::id).toList(),
         exposures.getFirst().id(),
         exposures.getLast().id(),
         exposures.getLast().recipe(),
-        detections(exposures));
+        detections(exposures),
+        patch);
   }
 
   /**
@@ -25,12 +28,17 @@ record Span(List<Long> exposureIds, long first, long last, int recipe, long dete
   static Span passingOver(List<ExposureRecord> exposures) {
     ExposureRecord last = exposures.getLast();
     return new Span(
-        List.of(last.id()), last.id() + 1, last.id(), last.recipe(), detections(exposures));
+        List.of(last.id()),
+        last.id() + 1,
+        last.id(),
+        last.recipe(),
+        detections(exposures),
+        List.of());
   }
 
   /** Sends nothing, and only waits for an exposure to be published. */
   static Span awaiting(long exposureId, int recipe) {
-    return new Span(List.of(), exposureId + 1, exposureId, recipe, 0);
+    return new Span(List.of(), exposureId + 1, exposureId, recipe, 0, List.of());
   }
 
   private static long detections(List<ExposureRecord> exposures) {

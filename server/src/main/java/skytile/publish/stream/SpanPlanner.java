@@ -20,19 +20,18 @@ final class SpanPlanner {
 
   private final StreamRange start;
   private final Optional<Filter> filter;
-  private final boolean hasPatch;
   private final Deque<Span> spans = new ArrayDeque<>();
   private final List<ExposureRecord> small = new ArrayList<>();
   private final List<ExposureRecord> elsewhere = new ArrayList<>();
+  private List<Long> patch = List.of();
   private int smallDetections;
   private long nextId;
   private boolean atEndTime;
   private boolean closed;
 
-  SpanPlanner(StreamRange start, Optional<Filter> filter, boolean hasPatch) {
+  SpanPlanner(StreamRange start, Optional<Filter> filter) {
     this.start = start;
     this.filter = filter;
-    this.hasPatch = hasPatch;
     nextId = Math.min(start.from(), start.until());
     closed = start.from() > start.until() && start.until() <= start.lastPublished();
   }
@@ -43,7 +42,8 @@ final class SpanPlanner {
   }
 
   /** Takes the exposures from {@link #nextId} on, but none after one that is past an end. */
-  void add(List<ExposureRecord> decided) {
+  void add(List<ExposureRecord> decided, List<Long> patchToList) {
+    patch = patchToList;
     for (ExposureRecord exposure : decided) {
       nextId = exposure.id() + 1;
       closed = exposure.id() >= start.until();
@@ -97,7 +97,7 @@ final class SpanPlanner {
   private void send(ExposureRecord exposure) {
     // Whatever its size, an exposure has few alerts for a stream of a small patch.
     int detections =
-        Math.min(exposure.detections(), hasPatch ? SMALL_DETECTIONS : Integer.MAX_VALUE);
+        Math.min(exposure.detections(), patch.isEmpty() ? Integer.MAX_VALUE : SMALL_DETECTIONS);
     boolean isLarge = detections > SMALL_DETECTIONS;
     if (isLarge || (!small.isEmpty() && small.getFirst().recipe() != exposure.recipe())) {
       cut();
@@ -112,7 +112,7 @@ final class SpanPlanner {
   private void cut() {
     if (small.stream().anyMatch(this::isReached)) {
       passOver();
-      spans.add(Span.of(small));
+      spans.add(Span.of(small, patch));
     } else {
       elsewhere.addAll(small);
     }

@@ -148,12 +148,12 @@ final class StreamLane {
 
   /** What is listed of a span for a stream. */
   ListScope scope(OpenStream stream, Span span) {
-    ListScope own = stream.ownScope();
+    ListScope own = new ListScope(stream.selection().share(), span.patch(), List.of());
     if (span.isBlank()) {
       return ListScope.ALL;
     }
     if (!own.equals(ListScope.ALL)) {
-      return stream.hasPatch() || slots.demand(isLive) < MOST ? own : ListScope.ALL;
+      return !span.patch().isEmpty() || slots.demand(isLive) < MOST ? own : ListScope.ALL;
     }
     return ListScope.conditionOf(stream.selection())
         .filter(_ -> isLive)

@@ -63,7 +63,6 @@ public final class Streams implements AutoCloseable {
    */
   public CompletableFuture<OpenStream> open(Selection selection, Holder client) {
     List<Long> patch = selection.filter().map(ListScope::patchOf).orElse(List.of());
-    ListScope own = new ListScope(selection.share(), patch, List.of());
     return StreamRange.resolve(selection.bounds(), ledger, owners)
         .thenCompose(
             start ->
@@ -71,7 +70,7 @@ public final class Streams implements AutoCloseable {
                     .thenApply(
                         ahead -> {
                           ledger.requireFitToStream(start.until());
-                          return new OpenStream(this, selection, own, start, ahead, client);
+                          return new OpenStream(this, selection, patch, start, ahead, client);
                         }));
   }
 

@@ -19,10 +19,8 @@ class SpanPlannerTest {
   void anEmptyExposureIsPassedOverThoughTheFilterHoldsItsFootprint() {
     SpanPlanner planner =
         new SpanPlanner(
-            range(1, 0, 1, Double.POSITIVE_INFINITY),
-            Optional.of(Where.parse("cone(0, 0, 60)")),
-            true);
-    planner.add(List.of(blank(1, 61_000)));
+            range(1, 0, 1, Double.POSITIVE_INFINITY), Optional.of(Where.parse("cone(0, 0, 60)")));
+    planner.add(List.of(blank(1, 61_000)), List.of());
 
     Span span = planner.take().orElseThrow();
     assertThat(span.isBlank()).isTrue();
@@ -42,10 +40,11 @@ class SpanPlannerTest {
       double fromMjd = 61_000 + random.nextInt(5);
       double untilMjd = fromMjd + random.nextInt(6);
       SpanPlanner planner =
-          new SpanPlanner(range(from, fromMjd, until, untilMjd), Optional.empty(), false);
+          new SpanPlanner(range(from, fromMjd, until, untilMjd), Optional.empty());
       while (!planner.isClosed()) {
         int next = (int) planner.nextId() - 1;
-        planner.add(saved.subList(next, Math.min(saved.size(), next + random.nextInt(1, 9))));
+        planner.add(
+            saved.subList(next, Math.min(saved.size(), next + random.nextInt(1, 9))), List.of());
       }
 
       List<Long> listed = new ArrayList<>();
