@@ -1,7 +1,7 @@
 package skytile.cluster;
 
 import static skytile.cluster.Timeouts.ANSWER;
-import static skytile.cluster.Timeouts.BEAT;
+import static skytile.cluster.Timeouts.HEARTBEAT;
 import static skytile.cluster.Timeouts.LATE;
 import static skytile.cluster.Timeouts.SLOW;
 
@@ -34,7 +34,7 @@ public final class PeerHealth {
   public record Absence(int node, long millis) {}
 
   /** Two of these make a node silent, which is just after it would have sent a heartbeat. */
-  private static final Duration PROBE = BEAT.multipliedBy(3).dividedBy(5);
+  private static final Duration PROBE = HEARTBEAT.multipliedBy(3).dividedBy(5);
 
   private final Scheduler loop;
   private final Peers peers;

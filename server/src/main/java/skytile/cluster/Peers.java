@@ -29,19 +29,20 @@ import skytile.world.Unavailable;
  * Typed calls between nodes. A call to this node itself passes the objects as they are. Any thread
  * may use it, and futures complete on any thread.
  *
- * <p>A request is a version byte, the length and letters of its tag, its sender's era, and its wire
- * form. A reply is an outcome byte and the wire form of the answer, or of the reason for refusing.
+ * <p>A request is a version byte, the length and letters of its tag, its sender's epoch, and its
+ * wire form. A reply is an outcome byte and the wire form of the answer, or of the reason for
+ * refusing.
  */
 public final class Peers {
   /** Asks for a sign of life. */
   public record Ping() implements Request<Boolean> {
     @Override
-    public boolean crossesEras() {
+    public boolean crossesEpochs() {
       return true;
     }
   }
 
-  /** The era of a node that has not yet checked its stored history against the leader's log. */
+  /** The epoch of a node that has not yet checked its stored history against the leader's log. */
   public static final int UNSURE = -1;
 
   private record Handler(
@@ -49,7 +50,7 @@ public final class Peers {
 
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   static final Duration DEFAULT_LIMIT = Timeouts.LOST.multipliedBy(2);
-  private static final int ANY_ERA = -2;
+  private static final int ANY_EPOCH = -2;
   private static final byte ANSWERED = 0;
   private static final byte UNAVAILABLE = 1;
   private static final byte BAD_INPUT = 2;
@@ -77,7 +78,7 @@ public final class Peers {
   private final PeerHealth health;
   private final Protocol protocol;
 
-  private volatile IntSupplier era = () -> 0;
+  private volatile IntSupplier epoch = () -> 0;
 
   public Peers(int self, List<Member> seeds, Scheduler loop, Network network) {
     this.self = self;
@@ -94,9 +95,9 @@ public final class Peers {
     return self;
   }
 
-  /** Fences requests: from now on they pass only between nodes of the same, known era. */
-  public void keepWithin(IntSupplier ownEra) {
-    era = ownEra;
+  /** Fences requests: from now on they pass only between nodes of the same, known epoch. */
+  public void keepWithin(IntSupplier ownEpoch) {
+    epoch = ownEpoch;
   }
 
   /** Adds or updates addresses. */
@@ -168,9 +169,9 @@ public final class Peers {
    */
   @SuppressWarnings("unchecked") // A handler's reply has the type that its request declares.
   public <R> CompletableFuture<R> call(int node, Request<R> request, Duration limit) {
-    int from = request.crossesEras() ? ANY_ERA : era.getAsInt();
+    int from = request.crossesEpochs() ? ANY_EPOCH : epoch.getAsInt();
     if (from == UNSURE) {
-      return CompletableFuture.failedFuture(outOfEra());
+      return CompletableFuture.failedFuture(outOfEpoch());
     }
     CompletableFuture<R> result = new CompletableFuture<>();
     CompletableFuture<?> reply =
@@ -234,8 +235,8 @@ public final class Peers {
       return CompletableFuture.completedFuture(refusal(starting()));
     }
     int from = ByteBuffer.wrap(request).getInt(2 + name.length());
-    if (from != ANY_ERA && from != era.getAsInt()) {
-      return CompletableFuture.completedFuture(refusal(outOfEra()));
+    if (from != ANY_EPOCH && from != epoch.getAsInt()) {
+      return CompletableFuture.completedFuture(refusal(outOfEpoch()));
     }
     Type replyType = REPLY_TYPES.get(handler.type());
     CompletableFuture<byte[]> wanted = new CompletableFuture<>();
@@ -276,7 +277,7 @@ public final class Peers {
     return 2 + nameLength + Integer.BYTES;
   }
 
-  private Unavailable outOfEra() {
+  private Unavailable outOfEpoch() {
     return new Unavailable("node " + self + " has yet to hear from the log's present leader");
   }
 

@@ -8,7 +8,7 @@ import skytile.world.Network.Lane;
  */
 public interface Request<R> {
   /** Whether it may pass between nodes that are not known to share one history. */
-  default boolean crossesEras() {
+  default boolean crossesEpochs() {
     return false;
   }
 

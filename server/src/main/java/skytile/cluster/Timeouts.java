@@ -8,10 +8,10 @@ import java.time.Duration;
  */
 public final class Timeouts {
   /** Between heartbeats, and between the rounds of any standing duty. */
-  public static final Duration BEAT = Duration.ofMillis(200);
+  public static final Duration HEARTBEAT = Duration.ofMillis(200);
 
   /** Before a call that failed is made again. */
-  public static final Duration RETRY = BEAT.dividedBy(4);
+  public static final Duration RETRY = HEARTBEAT.dividedBy(4);
 
   /** A healthy node has been heard from by now, even through a pause to collect garbage. */
   public static final Duration LATE = Duration.ofSeconds(1);

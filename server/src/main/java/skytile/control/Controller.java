@@ -29,8 +29,8 @@ import skytile.save.files.FileName;
 import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Command;
 import skytile.save.ledger.LedgerStateMachine;
-import skytile.save.ledger.Marks;
 import skytile.save.ledger.Payload;
+import skytile.save.ledger.Watermarks;
 import skytile.save.log.ReplicatedLog;
 import skytile.wire.Wire;
 import skytile.world.Futures;
@@ -137,7 +137,7 @@ public final class Controller {
     world
         .loop()
         .every(
-            Timeouts.BEAT,
+            Timeouts.HEARTBEAT,
             () -> {
               found();
               duties.ifPresent(LeaderDuties::tick);
@@ -229,10 +229,10 @@ public final class Controller {
                 new NodeReport.Bulletin(
                     historyCheck.announcedTerm(),
                     newer,
-                    stateMachine.ledger().marks(),
+                    stateMachine.ledger().watermarks(),
                     current.syncThrough(),
-                    stateMachine.ledger().custody().mark(),
-                    stateMachine.ledger().custody().floor(report.node()),
+                    stateMachine.ledger().custody().deleteWatermark(),
+                    stateMachine.ledger().custody().incarnation(report.node()),
                     current.timeliness(),
                     current.absencesFor(report.node()),
                     clock.now(),
@@ -240,7 +240,16 @@ public final class Controller {
         .orElseGet(
             () ->
                 new NodeReport.Bulletin(
-                    0, newer, Marks.NONE, 0, 0, 0, Timeliness.NONE, List.of(), clock.now(), 0));
+                    0,
+                    newer,
+                    Watermarks.NONE,
+                    0,
+                    0,
+                    0,
+                    Timeliness.NONE,
+                    List.of(),
+                    clock.now(),
+                    0));
   }
 
   private CompletableFuture<ClusterStatus> status(Function<LeaderDuties, ClusterStatus> part) {

@@ -30,15 +30,15 @@ import skytile.world.Futures;
 import skytile.world.World;
 
 /**
- * What the leader does in one term: it records the published mark, raises the delete mark, moves
- * shards and votes, and hands over to a voter that has what it lacks. Each duty is derived from the
- * ledger and the nodes' reports, so a new leader takes over unfinished work with no hand-off. The
- * control thread owns it.
+ * What the leader does in one term: it records the published watermark, raises the delete
+ * watermark, moves shards and votes, and hands over to a voter that has what it lacks. Each duty is
+ * derived from the ledger and the nodes' reports, so a new leader takes over unfinished work with
+ * no hand-off. The control thread owns it.
  */
 final class LeaderDuties {
   private enum Duty {
     PUBLISH,
-    RAISE_MARK,
+    RAISE_WATERMARK,
     REMAP,
     CHANGE_VOTERS,
     SET_VOTERS,
@@ -97,12 +97,13 @@ final class LeaderDuties {
 
   long syncThrough() {
     Ledger ledger = stateMachine.ledger();
-    long forMark =
+    long forWatermark =
         reports.isShortOfSpace(map())
             ? ledger.lastPublished()
             : Math.max(
-                ledger.custody().mark(), reports.lastWithoutFiles(map(), ledger.lastPublished()));
-    return Math.max(forMark, Math.max(rebalancer.syncThrough(), lostFiles.syncThrough()));
+                ledger.custody().deleteWatermark(),
+                reports.lastWithoutFiles(map(), ledger.lastPublished()));
+    return Math.max(forWatermark, Math.max(rebalancer.syncThrough(), lostFiles.syncThrough()));
   }
 
   CompletableFuture<String> giveUpLostFiles() {
@@ -134,10 +135,13 @@ final class LeaderDuties {
     Ledger ledger = stateMachine.ledger();
     double forAlerts = reports.alertWaitSeconds(members);
     return new ClusterStatus(
-        ledger.marks(),
+        ledger.watermarks(),
         self,
         members.stream()
-            .map(it -> reports.node(map(), it, ledger.custody().mark(), ledger.lastDecided()))
+            .map(
+                it ->
+                    reports.node(
+                        map(), it, ledger.custody().deleteWatermark(), ledger.lastDecided()))
             .toList(),
         tiles,
         new ClusterStatus.Flow(
@@ -157,7 +161,7 @@ final class LeaderDuties {
     absences = reports.noteAbsences(map);
     leastMemoryMib = reports.leastMemoryMib(map);
     alertWaitSeconds = reports.alertWaitSeconds(map.members());
-    raiseMark(map);
+    raiseWatermark(map);
     // The map says who should vote, so a change that a deposed leader began is finished here.
     List<Member> voters = votersOfMap();
     if (!voters.equals(votersOfLog)) {
@@ -181,22 +185,24 @@ final class LeaderDuties {
   }
 
   /**
-   * The mark waits for all replicas, so that what is below it survives the loss of any two. On a
-   * nearly full disk a majority will do and no slack is kept, since ingest would otherwise stop.
+   * The watermark waits for all replicas, so that what is below it survives the loss of any two. On
+   * a nearly full disk a majority will do and no slack is kept, since ingest would otherwise stop.
    * Nor is the slack kept up to a file that no voter has, which the voters would wait for in vain.
    */
-  private void raiseMark(ClusterMap map) {
+  private void raiseWatermark(ClusterMap map) {
     Ledger ledger = stateMachine.ledger();
     boolean isShort = reports.isShortOfSpace(map);
     long synced = reports.synced(map, replicas -> isShort ? replicas / 2 + 1 : replicas);
     long lost = reports.lastWithoutFiles(map, ledger.lastPublished());
-    (lost > ledger.custody().mark() && !isShort
-            ? ledger.dueMark(Math.min(synced, lost), 0)
-            : ledger.dueMark(synced, isShort ? 0 : slackBytes))
+    (lost > ledger.custody().deleteWatermark() && !isShort
+            ? ledger.dueWatermark(Math.min(synced, lost), 0)
+            : ledger.dueWatermark(synced, isShort ? 0 : slackBytes))
         .stream()
-            .mapToObj(mark -> new Command.RaiseMark(reports.receipts(map, mark), isShort))
+            .mapToObj(
+                deleteWatermark ->
+                    new Command.RaiseWatermark(reports.receipts(map, deleteWatermark), isShort))
             .filter(ledger::allows)
-            .forEach(raise -> start(Duty.RAISE_MARK, () -> stateMachine.record(raise)));
+            .forEach(raise -> start(Duty.RAISE_WATERMARK, () -> stateMachine.record(raise)));
   }
 
   private Optional<Command> nextMap(ClusterMap map) {
@@ -206,7 +212,7 @@ final class LeaderDuties {
         .map(
             next ->
                 new Command.Move(
-                    next, reports.receipts(map, ledger.custody().mark()), 0, List.of()))
+                    next, reports.receipts(map, ledger.custody().deleteWatermark()), 0, List.of()))
         .filter(ledger::allows)
         .map(Command.class::cast)
         .or(() -> withRaisedFeatureLevel(map).map(Command.Remap::new));

@@ -29,10 +29,10 @@ import skytile.world.Scheduler;
 
 /**
  * The operator's go-on, when the log has a leader but names files that no node has. Where every
- * shard has an exposure on some replica, the delete mark just moves past its lost files, and the
- * other replicas copy it. The first exposure that is not in the tiles either is cut off, with all
- * after it. A file that a node has and fails to read is no reason for a cut, since the error may
- * pass.
+ * shard has an exposure on some replica, the delete watermark just moves past its lost files, and
+ * the other replicas copy it. The first exposure that is not in the tiles either is cut off, with
+ * all after it. A file that a node has and fails to read is no reason for a cut, since the error
+ * may pass.
  */
 final class LostFiles {
   private final Scheduler loop;
@@ -106,7 +106,8 @@ final class LostFiles {
       return Futures.unavailable("some shards have no replica that answers, so nothing was done");
     }
     long inTiles = reports.appliedSomewhere(map, 0);
-    long mark = damaged.stream().filter(id -> id <= inTiles).max(Long::compare).orElse(0L);
+    long deleteWatermark =
+        damaged.stream().filter(id -> id <= inTiles).max(Long::compare).orElse(0L);
     Optional<Long> firstLost = damaged.stream().filter(id -> id > inTiles).findFirst();
     firstLost.ifPresent(id -> requireNoneUnreadable(ledger.held(id - 1, id, 1, 0), unreadableAt));
     if (firstLost.filter(id -> mayBeRedone(map, ledger.held(id - 1, id, 1, 0), lost)).isPresent()) {
@@ -120,9 +121,9 @@ final class LostFiles {
              + " done. Send it again if you can. Otherwise move those nodes' 'shards' folders away,"
              + " or restore a backup.")
             .formatted(firstLost.orElse(0L)));
-    syncThrough = mark;
-    if (reports.synced(map, _ -> 1) < mark) {
-      return Futures.unavailable("the tiles are still syncing exposure " + mark);
+    syncThrough = deleteWatermark;
+    if (reports.synced(map, _ -> 1) < deleteWatermark) {
+      return Futures.unavailable("the tiles are still syncing exposure " + deleteWatermark);
     }
     String outcome =
         firstLost
@@ -132,8 +133,13 @@ final class LostFiles {
                         + id
                         + " and all later ones are given up: send them again, from the telescope or"
                         + " with `skytile resend`")
-            .orElse("no exposure is lost. Replicas that lack those up to " + mark + " copy them");
-    return stateMachine.record(new Command.Cut(cuts, mark, lastKept)).thenApply(_ -> outcome);
+            .orElse(
+                "no exposure is lost. Replicas that lack those up to "
+                    + deleteWatermark
+                    + " copy them");
+    return stateMachine
+        .record(new Command.Cut(cuts, deleteWatermark, lastKept))
+        .thenApply(_ -> outcome);
   }
 
   /** Whether only a decision is lost, and no voter has yet failed for long to work it out. */

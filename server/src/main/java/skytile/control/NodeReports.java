@@ -126,7 +126,7 @@ final class NodeReports {
             .map(
                 report ->
                     new TileReceipts.Holder(
-                        new Receipt(report.node(), report.floor()),
+                        new Receipt(report.node(), report.incarnation()),
                         report.replicas().stream()
                             .filter(replica -> replica.synced() >= through)
                             .map(NodeReport.Replica::shard)
@@ -170,17 +170,18 @@ final class NodeReports {
   }
 
   /**
-   * The last exposure that every shard has applied on some replica, or the floor if that is higher.
-   * The search stops at the first shard that is still at the floor, and the next search starts
-   * there. So most calls read one shard, and all the calls for an exposure read each about twice.
+   * The last exposure that every shard has applied on some replica, or the published one if that is
+   * later. The search stops at the first shard that has no more than that, and the next search
+   * starts there. So most calls read one shard, and all the calls for an exposure read each about
+   * twice.
    */
-  long appliedSomewhere(ClusterMap map, long floor) {
+  long appliedSomewhere(ClusterMap map, long published) {
     int shards = map.replicas().size();
     long least = Long.MAX_VALUE;
     for (int left = shards; left > 0; left--, laggard = (laggard + 1) % shards) {
       least = Math.min(least, positions(map, laggard, NodeReport.Replica::applied).max().orElse(0));
-      if (least <= floor) {
-        return floor;
+      if (least <= published) {
+        return published;
       }
     }
     return least;
@@ -214,7 +215,7 @@ final class NodeReports {
     return replica(node, shard).filter(NodeReport.Replica::current).isPresent();
   }
 
-  ClusterStatus.Node node(ClusterMap map, Member member, long deleteMark, long lastDecided) {
+  ClusterStatus.Node node(ClusterMap map, Member member, long deleteWatermark, long lastDecided) {
     if (indexedVersion != map.version()) {
       indexedVersion = map.version();
       shardsByNode = map.shardsByNode();
@@ -226,7 +227,7 @@ final class NodeReports {
             .filter(
                 shard ->
                     replica(id, shard)
-                        .filter(it -> it.current() && it.synced() >= deleteMark)
+                        .filter(it -> it.current() && it.synced() >= deleteWatermark)
                         .isEmpty())
             .toList();
     String absence =

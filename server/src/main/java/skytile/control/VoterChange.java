@@ -17,9 +17,9 @@ import skytile.world.Scheduler;
 
 /**
  * Changes the ledger's voters, once a majority of the new ones vouches for every file above the
- * mark. The receipts that the files were logged with often suffice. Otherwise the new voters are
- * asked to fetch the files. One that is logged meanwhile may then lack its majority, so in a burst
- * this can take until a lull. The control thread owns it.
+ * watermark. The receipts that the files were logged with often suffice. Otherwise the new voters
+ * are asked to fetch the files. One that is logged meanwhile may then lack its majority, so in a
+ * burst this can take until a lull. The control thread owns it.
  */
 final class VoterChange {
   private final Scheduler loop;

@@ -20,9 +20,9 @@ import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Marks;
 import skytile.save.ledger.RegisterView;
 import skytile.save.ledger.RowQuery;
+import skytile.save.ledger.Watermarks;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
@@ -152,16 +152,16 @@ final class MirrorLedger implements LedgerClient {
 
   @Override
   public CompletableFuture<ClusterStatus> ownStatus() {
-    return freshDecided().thenApply(held -> status(new Marks(held, held, held, 0)));
+    return freshDecided().thenApply(held -> status(new Watermarks(held, held, held, 0)));
   }
 
   @Override
   public ClusterStatus lastStatus() {
-    return status(lastMarks());
+    return status(lastWatermarks());
   }
 
   /** The mirror is its own leader for as long as it may stream, and so publish to Kafka. */
-  private ClusterStatus status(Marks marks) {
+  private ClusterStatus status(Watermarks watermarks) {
     ClusterStatus.Node self =
         new ClusterStatus.Node(
             new Member(
@@ -179,7 +179,7 @@ final class MirrorLedger implements LedgerClient {
     double waitSeconds = liveWait.get().toMillis() / 1e3;
     int leader = freshness.isFit() ? MirrorRegister.SELF.id() : -1;
     return new ClusterStatus(
-        marks,
+        watermarks,
         leader,
         List.of(self),
         new ClusterStatus.Tiles(current, 0, self.shards() - current),
@@ -187,10 +187,10 @@ final class MirrorLedger implements LedgerClient {
   }
 
   @Override
-  public Marks lastMarks() {
+  public Watermarks lastWatermarks() {
     long published = freshness.published();
     long last = register.end().exposureId();
-    return new Marks(last, last, published, backlog);
+    return new Watermarks(last, last, published, backlog);
   }
 
   @Override

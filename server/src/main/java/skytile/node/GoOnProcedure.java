@@ -30,7 +30,7 @@ public final class GoOnProcedure {
   /** Asks which of these nodes hold exposures that the answering node's stored log lacks. */
   public record FindAhead(List<Survivor> survivors) implements Request<List<Survivor>> {
     @Override
-    public boolean crossesEras() {
+    public boolean crossesEpochs() {
       return true;
     }
   }

@@ -142,6 +142,6 @@ public final class MirrorServer {
     metrics.gauge(
         "mirror.last.published",
         "The last exposure that all of this mirror's shards have",
-        () -> mirror.ledger().lastMarks().lastPublished());
+        () -> mirror.ledger().lastWatermarks().lastPublished());
   }
 }

@@ -74,7 +74,7 @@ final class Node {
             new FolderDisk(data.exposures()),
             _ -> log,
             Wiring.services(settings, shards));
-    services.start(LoadCheck.start(world, services.survey(), shards));
+    services.start(LoadCheck.start(world, services.ledger(), shards));
     frontend = new Frontend(world, services.follower(), data, kafka, settings.get(Setting.WARM_UP));
     new NodeMetrics(frontend.metrics(), settings, world.loop(), services);
     world.loop().execute(this::checkCharter);
@@ -90,7 +90,7 @@ final class Node {
   void standDown() {
     LOG.info("stopping");
     frontend.standDown();
-    ClusterStatus status = services.survey().lastStatus();
+    ClusterStatus status = services.ledger().lastStatus();
     if (status.leader() == settings.nodeId()) {
       status.nodes().stream()
           .filter(node -> node.voter() && node.reachable() && node.member().id() != status.leader())
@@ -105,13 +105,13 @@ final class Node {
   }
 
   private List<Route> routes() {
-    ClusterLedger survey = services.survey();
-    List<Route> own = new ArrayList<>(new MemberRoutes(survey).routes());
-    own.add(PublicApi.ingest(survey, services.heartbeat()::leastMemoryMib));
+    ClusterLedger ledger = services.ledger();
+    List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
+    own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
     own.add(PointingRoute.of(services.pointings()::announce));
     own.add(
         RejoinRoute.of(
-            new GoOnProcedure(world, services.peers(), log, survey, services.registers())::run));
+            new GoOnProcedure(world, services.peers(), log, ledger, services.registers())::run));
     return frontend.routes(own, Wiring.topics(settings), UnaryOperator.identity());
   }
 
@@ -120,7 +120,7 @@ final class Node {
    * ones in force.
    */
   private void checkCharter() {
-    Optional<Charter> founded = services.survey().map().map(ClusterMap::charter);
+    Optional<Charter> founded = services.ledger().map().map(ClusterMap::charter);
     if (founded.isEmpty()) {
       world.loop().schedule(CHARTER_POLL, this::checkCharter);
     } else if (!founded.get().equals(settings.charter())) {

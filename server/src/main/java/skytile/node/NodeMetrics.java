@@ -33,20 +33,20 @@ final class NodeMetrics {
     this.promise = new PromiseMetrics(metrics.registry());
     this.self = settings.nodeId();
     this.loop = loop;
-    this.ledger = services.survey();
+    this.ledger = services.ledger();
     this.heartbeat = services.heartbeat();
     this.status = ledger.lastStatus();
 
     int maxBacklog = settings.get(Setting.MAX_BACKLOG_EXPOSURES);
-    gauge("last.saved", "The id of the last saved exposure", () -> status.marks().lastSaved());
+    gauge("last.saved", "The id of the last saved exposure", () -> status.watermarks().lastSaved());
     gauge(
         "last.published",
         "The id of the last published exposure",
-        () -> status.marks().lastPublished());
+        () -> status.watermarks().lastPublished());
     gauge(
         "backlog.exposures",
         "Exposures that are saved and not published",
-        () -> status.marks().backlog());
+        () -> status.watermarks().backlog());
     gauge("backlog.max.exposures", "The backlog at which exposures are refused", () -> maxBacklog);
     gauge(
         "last.decision.seconds",
@@ -85,7 +85,7 @@ final class NodeMetrics {
     status = heard;
     heartbeat.timeliness().ifPresent(promise::hear);
     if (heard.leader() == self) {
-      leaps.follow(ledger, heard.marks().lastPublished(), Thread::startVirtualThread);
+      leaps.follow(ledger, heard.watermarks().lastPublished(), Thread::startVirtualThread);
       Futures.listen(
           loop,
           ledger.status(),

@@ -74,7 +74,7 @@ public final class Services {
   private final StoredRegisters registers;
   private final RegisterFollower registerFollower;
   private final Heartbeat heartbeat;
-  private final ClusterLedger survey;
+  private final ClusterLedger ledger;
   private final ReplicaCalls replicas;
   private final SurveyFollower follower;
   private final LocalFiles files;
@@ -104,15 +104,15 @@ public final class Services {
         new LedgerStateMachine(
             world, log, file -> reads.read(file.name(), file.bytes()), registers);
     StoredHistory history = store.history();
-    survey = new ClusterLedger(world, peers, heartbeat, writes, config.files().inlineBytes());
+    ledger = new ClusterLedger(world, peers, heartbeat, writes, config.files().inlineBytes());
     replicas = new ReplicaCalls(world.loop(), peers, heartbeat::map);
     new RegisterService(world, stateMachine, peers, registers);
     RegisterSource rows = RegisterSource.from(replicas);
     RegisterKeeper registerKeeper = new RegisterKeeper(world, register, rows);
-    registerFollower = new RegisterFollower(peers.self(), world, survey, registerKeeper, rows);
+    registerFollower = new RegisterFollower(peers.self(), world, ledger, registerKeeper, rows);
     HistoryCheck historyCheck =
         new HistoryCheck(
-            world, peers, heartbeat, stateMachine, survey.decided(), history, registerFollower);
+            world, peers, heartbeat, stateMachine, ledger.decided(), history, registerFollower);
     PayloadWrites payloads =
         new PayloadWrites(world, stateMachine, files, writes, config.files().inlineBytes());
     FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
@@ -128,13 +128,13 @@ public final class Services {
             peers,
             replicas,
             new SurveyFollower.Source(
-                survey,
+                ledger,
                 heartbeat,
                 logged,
                 log::wasLedWithin,
                 new LogFiles(stateMachine, peers, replicas),
                 ShardCopy.from(replicas),
-                () -> survey.status().thenApply(status -> status.marks().lastSaved())),
+                () -> ledger.status().thenApply(status -> status.watermarks().lastSaved())),
             new SurveyFollower.Disks(registerKeeper, store, history),
             config.tiles(),
             config.streams());
@@ -144,7 +144,7 @@ public final class Services {
             world.loop(),
             peers,
             heartbeat,
-            survey,
+            ledger,
             stateMachine,
             files,
             reads,
@@ -213,8 +213,8 @@ public final class Services {
     return peers;
   }
 
-  public ClusterLedger survey() {
-    return survey;
+  public ClusterLedger ledger() {
+    return ledger;
   }
 
   public ReplicaCalls replicas() {

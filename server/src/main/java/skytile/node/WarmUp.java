@@ -104,7 +104,7 @@ final class WarmUp {
           UploadReader.Part.whole(format, ByteBuffer.wrap(ExposureWriter.write(format, made)));
       Exposure read =
           UploadReader.read(new Heading(id, made.mjd(), made.band()), List.of(body)).whole();
-      await(node.survey().save(read.with(made.coverage()), id - 1, false));
+      await(node.ledger().save(read.with(made.coverage()), id - 1, false));
       codeForTheFeed(made);
       List<CompletableFuture<Void>> ends = new ArrayList<>();
       ends.add(listen(node, id, Optional.empty(), new Drain(stream)));

@@ -53,7 +53,7 @@ class NodeReportsTest {
   private final Random random = new Random(1);
 
   @Test
-  void theMarkIsThatOfAFullScanAfterEveryReport() {
+  void theWatermarkIsThatOfAFullScanAfterEveryReport() {
     ClusterMap map = map(7, 12);
     long published = 0;
     for (int step = 0; step < 20_000; step++) {
@@ -61,9 +61,9 @@ class NodeReportsTest {
       report(map, random.nextInt(7), published + random.nextInt(4));
       long scanned =
           map.allShards().stream().mapToLong(shard -> best(map, shard)).min().orElseThrow();
-      long mark = nodeReports.appliedSomewhere(map, published);
-      assertThat(mark).isEqualTo(Math.max(published, scanned));
-      published = mark;
+      long deleteWatermark = nodeReports.appliedSomewhere(map, published);
+      assertThat(deleteWatermark).isEqualTo(Math.max(published, scanned));
+      published = deleteWatermark;
     }
     assertThat(published).isGreaterThan(1000);
   }

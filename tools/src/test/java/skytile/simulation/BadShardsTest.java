@@ -22,7 +22,7 @@ class BadShardsTest {
                 it.machines.size() == 3
                     && it.first.members().size() == 3
                     && it.first.charter().shards() > 2);
-    site.insist(node -> node.survey().save(exposure(1), 0, false), _ -> {});
+    site.insist(node -> node.ledger().save(exposure(1), 0, false), _ -> {});
     site.timeline.rest(Duration.ofMinutes(1));
     site.machines.get(2).life.kill();
     for (int id = 0; id < 2; id++) {
@@ -37,7 +37,7 @@ class BadShardsTest {
     Taker taker = new Taker(new ArrayList<>());
     Selection both =
         new Selection(Selection.Bounds.between(1, 2), StreamPart.WHOLE, Optional.empty(), true);
-    site.ask(machine, node -> node.survey().save(exposure(2), 1, false), _ -> {}, taker::failed);
+    site.ask(machine, node -> node.ledger().save(exposure(2), 1, false), _ -> {}, taker::failed);
     site.ask(
         machine,
         node -> node.streams().open(both),

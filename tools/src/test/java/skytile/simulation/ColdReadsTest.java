@@ -38,7 +38,7 @@ class ColdReadsTest {
   void saveAndFlush() {
     IntStream.range(0, 100).forEach(row -> exposure.keys()[row] = row);
     IntStream.range(0, 100).forEach(row -> exposure.ra()[row] = row * 3.0);
-    site.insist(node -> node.survey().save(exposure, 0, false), _ -> {});
+    site.insist(node -> node.ledger().save(exposure, 0, false), _ -> {});
     site.timeline.rest(Duration.ofMinutes(1));
     for (Site.Machine machine : site.machines) {
       Peers peers = machine.services.peers();

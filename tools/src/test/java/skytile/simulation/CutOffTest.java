@@ -30,14 +30,14 @@ class CutOffTest {
     }
 
     assertThat(anyIsCutOffWithin(site, others, Duration.ofMillis(1010))).isFalse();
-    assertThat(site.machines.get(lost).services.survey().isCutOff()).isTrue();
-    assertThat(site.machines.get(lost).services.survey().lastWord()).isEmpty();
+    assertThat(site.machines.get(lost).services.ledger().isCutOff()).isTrue();
+    assertThat(site.machines.get(lost).services.ledger().lastWord()).isEmpty();
     assertThat(anyIsCutOffWithin(site, others, Duration.ofSeconds(20))).isFalse();
     site.close();
   }
 
   private static boolean anyIsCutOffWithin(Site site, List<Machine> nodes, Duration time) {
     return site.timeline.runUntil(
-        () -> nodes.stream().anyMatch(it -> it.services.survey().isCutOff()), time);
+        () -> nodes.stream().anyMatch(it -> it.services.ledger().isCutOff()), time);
   }
 }

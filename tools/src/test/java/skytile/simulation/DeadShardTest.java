@@ -42,7 +42,7 @@ class DeadShardTest {
         .as("one hand-over at most, if the votes move")
         .isLessThanOrEqualTo(term + 1);
     ClusterMap map =
-        site.machines.get(site.log.leader().orElseThrow()).services.survey().map().orElseThrow();
+        site.machines.get(site.log.leader().orElseThrow()).services.ledger().map().orElseThrow();
     assertThat(map.replicas())
         .as("every shard is given to living nodes")
         .allMatch(nodes -> nodes.stream().filter(node -> !replicas.contains(node)).count() == 3);
@@ -71,7 +71,7 @@ class DeadShardTest {
   }
 
   private static List<Integer> replicasOn(Site site, int node) {
-    return site.machines.getFirst().services.survey().map().orElseThrow().shardsOf(node);
+    return site.machines.getFirst().services.ledger().map().orElseThrow().shardsOf(node);
   }
 
   @Test

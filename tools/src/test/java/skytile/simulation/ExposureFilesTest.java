@@ -36,9 +36,9 @@ import skytile.save.files.FileName;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.Receipt;
 import skytile.save.ledger.Admission;
-import skytile.save.ledger.Marks;
 import skytile.save.ledger.SaveRequests;
 import skytile.save.ledger.Stored;
+import skytile.save.ledger.Watermarks;
 import skytile.simulation.Site.Machine;
 import skytile.wire.Checksum;
 import skytile.world.BadInput;
@@ -87,7 +87,7 @@ class ExposureFilesTest {
       rest(1);
     }
 
-    assertThat(status().marks().lastPublished()).isEqualTo(8);
+    assertThat(status().watermarks().lastPublished()).isEqualTo(8);
     assertThat(sent.get())
         .as("of 16 files, all go to the second voter")
         .isLessThanOrEqualTo(16 + 2);
@@ -130,7 +130,7 @@ class ExposureFilesTest {
     List.of(second, third).forEach(it -> it.exposures.failSome(Set.of(SimulatedDisk.Call.SYNC), 1));
 
     assertThat(save(small(1))).isInstanceOf(Unavailable.class);
-    assertThat(status().marks().lastSaved()).isZero();
+    assertThat(status().watermarks().lastSaved()).isZero();
   }
 
   @Test
@@ -150,7 +150,7 @@ class ExposureFilesTest {
 
     assertThat(askLeader(new SaveRequests.SaveExposure(record, 0, false, stored)))
         .isEqualTo(Optional.empty());
-    assertThat(status().marks().lastSaved()).isZero();
+    assertThat(status().watermarks().lastSaved()).isZero();
   }
 
   @Test
@@ -212,14 +212,14 @@ class ExposureFilesTest {
         () ->
             site.machines.forEach(it -> it.exposures.failSome(Set.of(SimulatedDisk.Call.READ), 1)));
 
-    assertThat(ask(node -> node.survey().giveUpLostFiles()))
+    assertThat(ask(node -> node.ledger().giveUpLostFiles()))
         .isInstanceOf(BadInput.class)
         .asString()
         .contains("has the file rows-2-", "cannot read it");
     site.machines.forEach(it -> it.exposures.heal());
     rest(5);
 
-    assertThat(status().marks()).isEqualTo(new Marks(2, 2, 2, 0));
+    assertThat(status().watermarks()).isEqualTo(new Watermarks(2, 2, 2, 0));
   }
 
   @Test
@@ -242,7 +242,7 @@ class ExposureFilesTest {
     for (long id = 30; id >= 1; id--) {
       Exposure exposure = Telescope.oneMebibyte(id);
       site.timeline.rest(Duration.ofMillis(id == 1 ? 200 : 0));
-      site.insist(node -> node.survey().save(exposure, exposure.id() - 1, false), answers::add);
+      site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), answers::add);
     }
     site.timeline.runUntil(() -> answers.size() == 30, Duration.ofSeconds(4));
 
@@ -256,26 +256,26 @@ class ExposureFilesTest {
     assertThat(save(small(2))).isEqualTo(new Admission.AlreadySaved());
     rest(5);
 
-    assertThat(status().marks().lastPublished()).isEqualTo(3);
+    assertThat(status().watermarks().lastPublished()).isEqualTo(3);
     assertThat(status().nodes()).allMatch(ClusterStatus.Node::reachable);
   }
 
   @Test
   void goOnCutsTheLedgerBackAndSetsTheIntactFilesAside() {
-    assertThat(ask(node -> node.survey().giveUpLostFiles())).isInstanceOf(BadInput.class);
+    assertThat(ask(node -> node.ledger().giveUpLostFiles())).isInstanceOf(BadInput.class);
     loseTheRowsOfExposure2();
 
-    assertThat(ask(node -> node.survey().giveUpLostFiles()))
+    assertThat(ask(node -> node.ledger().giveUpLostFiles()))
         .asString()
         .startsWith("exposure 2 and all later");
     restartAll(() -> {});
-    assertThat(status().marks()).isEqualTo(new Marks(1, 1, 1, 0));
+    assertThat(status().watermarks()).isEqualTo(new Watermarks(1, 1, 1, 0));
     for (long id = 2; id <= 5; id++) {
       assertThat(save(Telescope.oneMebibyte(id))).isEqualTo(new Admission.Saved());
     }
     rest(20);
 
-    assertThat(status().marks().lastPublished()).isEqualTo(5);
+    assertThat(status().watermarks().lastPublished()).isEqualTo(5);
     assertThat(status().nodes()).allMatch(ClusterStatus.Node::reachable);
     assertThat(names(leader))
         .anyMatch(name -> name.startsWith("set-aside-rows-3-"))
@@ -290,12 +290,12 @@ class ExposureFilesTest {
     site.links.narrow(third.member.id());
     save(Telescope.oneMebibyte(2));
     rest(3);
-    assertThat(status().marks().lastPublished()).isEqualTo(2);
+    assertThat(status().watermarks().lastPublished()).isEqualTo(2);
     restartAll(() -> List.of(leader, second).forEach(it -> it.eachFolder(SimulatedDisk::wipe)));
     site.links.widen();
     rest(20);
 
-    assertThat(ask(node -> node.survey().giveUpLostFiles()))
+    assertThat(ask(node -> node.ledger().giveUpLostFiles()))
         .asString()
         .startsWith("exposure 2 and");
     assertThatThrownBy(() -> rest(5)).hasMessageContaining("that the log has lost");
@@ -303,7 +303,7 @@ class ExposureFilesTest {
     saveSmall(2);
     rest(20);
 
-    assertThat(status().marks()).isEqualTo(new Marks(2, 2, 2, 0));
+    assertThat(status().watermarks()).isEqualTo(new Watermarks(2, 2, 2, 0));
     assertThat(status().nodes()).allMatch(ClusterStatus.Node::reachable);
   }
 
@@ -314,12 +314,12 @@ class ExposureFilesTest {
     restartAll(() -> site.machines.forEach(it -> it.exposures.wipe()));
     assertThat(status().nodes()).noneMatch(ClusterStatus.Node::reachable);
 
-    assertThat(ask(node -> node.survey().giveUpLostFiles()))
+    assertThat(ask(node -> node.ledger().giveUpLostFiles()))
         .asString()
         .startsWith("no exposure is lost");
     rest(3);
 
-    assertThat(status().marks()).isEqualTo(new Marks(1, 1, 1, 0));
+    assertThat(status().watermarks()).isEqualTo(new Watermarks(1, 1, 1, 0));
     assertThat(status().nodes()).allMatch(ClusterStatus.Node::reachable);
   }
 
@@ -361,7 +361,7 @@ class ExposureFilesTest {
     }
 
     assertThat(answers).anyMatch(it -> it.toString().contains("worked out again"));
-    assertThat(status().marks()).isEqualTo(new Marks(4, 4, 4, 0));
+    assertThat(status().watermarks()).isEqualTo(new Watermarks(4, 4, 4, 0));
     assertThat(third.services.shards().reports()).allMatch(replica -> replica.applied() == 4);
   }
 
@@ -385,7 +385,7 @@ class ExposureFilesTest {
     return before;
   }
 
-  /** On nearly full disks there is no slack, so the mark rises after each exposure. */
+  /** On nearly full disks there is no slack, so the watermark rises after each exposure. */
   @Test
   void theLogIsCompactedNoFasterThanAReturningVoterCanInstallASnapshot() {
     long start = site.timeline.now();
@@ -455,7 +455,7 @@ class ExposureFilesTest {
     site.log.commit(savedInFormat1(rows));
     rest(5);
 
-    assertThat(status().marks()).isEqualTo(new Marks(1, 1, 1, 0));
+    assertThat(status().watermarks()).isEqualTo(new Watermarks(1, 1, 1, 0));
     assertThat(save(rows)).isEqualTo(new Admission.AlreadySaved());
     LongStream.rangeClosed(2, 40)
         .forEach(
@@ -463,7 +463,7 @@ class ExposureFilesTest {
               saveSmall(id);
               rest(1);
             });
-    assertThat(site.log.trims()).as("once the mark has passed it").isPositive();
+    assertThat(site.log.trims()).as("once the watermark has passed it").isPositive();
   }
 
   /** In the layouts that {@code wire.Format1} and {@code Payloads} give. It has one row. */
@@ -503,7 +503,7 @@ class ExposureFilesTest {
                         .filter(name -> name.startsWith("rows-2-"))
                         .forEach(it.exposures::delete)));
     rest(60);
-    assertThat(status().marks()).isEqualTo(new Marks(3, 1, 1, 2));
+    assertThat(status().watermarks()).isEqualTo(new Watermarks(3, 1, 1, 2));
     assertThat(status().nodes())
         .allMatch(node -> node.waitingFor().contains("has the file rows-2-"));
   }
@@ -532,11 +532,11 @@ class ExposureFilesTest {
   }
 
   private Object save(Exposure exposure) {
-    return ask(node -> node.survey().save(exposure, exposure.id() - 1, false));
+    return ask(node -> node.ledger().save(exposure, exposure.id() - 1, false));
   }
 
   private ClusterStatus status() {
-    return (ClusterStatus) ask(node -> node.survey().status());
+    return (ClusterStatus) ask(node -> node.ledger().status());
   }
 
   private ClusterStatus.Node node(Machine machine) {

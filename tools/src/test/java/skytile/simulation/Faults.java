@@ -277,7 +277,7 @@ final class Faults {
         () ->
             site.ask(
                 machine,
-                services -> services.survey().status(),
+                services -> services.ledger().status(),
                 status ->
                     awaitHealing(
                         machine,
@@ -296,9 +296,9 @@ final class Faults {
         site.any(),
         services ->
             change == 0
-                ? services.survey().dropMember(member.id())
+                ? services.ledger().dropMember(member.id())
                 : services
-                    .survey()
+                    .ledger()
                     .putMember(
                         new Member(
                             member.id(), member.host(), member.port(), member.zone(), change == 1)),

@@ -52,7 +52,7 @@ class FeedSimulationTest {
               site.timeline.runUntil(
                   () ->
                       site.machines.stream()
-                          .anyMatch(it -> it.services.survey().decided().last() >= id),
+                          .anyMatch(it -> it.services.ledger().decided().last() >= id),
                   Duration.ofSeconds(60)))
           .isTrue();
       long decidedNanos = site.timeline.now();
@@ -107,7 +107,7 @@ class FeedSimulationTest {
 
   @Test
   void aNodeThatFreezesAsTheExposureIsDecidedCostsOneHedge() {
-    int leader = site.machines.getFirst().services.survey().lastStatus().leader();
+    int leader = site.machines.getFirst().services.ledger().lastStatus().leader();
     Life frozen = site.machines.get((leader + 1) % 3).life;
     // The telescope does not wait for it: it freezes as the first bytes of the rows leave.
     path.tamperFile =

@@ -107,12 +107,12 @@ class FieldIndexTest {
     known = known.plus(KnownObjects.addedBy(exposure, expected));
 
     proposals = 0;
-    site.insist(node -> node.survey().save(exposure, lastId - 1, false), _ -> {});
+    site.insist(node -> node.ledger().save(exposure, lastId - 1, false), _ -> {});
     site.timeline.rest(Duration.ofMillis(900));
     int asked = proposals;
     site.timeline.rest(Duration.ofSeconds(10));
     List<ExposureRecord> saved = new ArrayList<>();
-    site.insist(node -> node.survey().exposures(lastId, 0, 1), saved::addAll);
+    site.insist(node -> node.ledger().exposures(lastId, 0, 1), saved::addAll);
     site.timeline.rest(Duration.ofSeconds(2));
     assertThat(saved.getFirst().decision())
         .isEqualTo(Optional.of(DecisionHash.of(exposure, expected)));

@@ -16,8 +16,8 @@ import skytile.world.Scheduler;
 import skytile.world.World;
 
 /**
- * Holds the disks against the committed ledger: every logged file above the mark is synced, and
- * whole, on a majority of the voters. It looks as each entry commits, and once a second. So it
+ * Holds the disks against the committed ledger: every logged file above the watermark is synced,
+ * and whole, on a majority of the voters. It looks as each entry commits, and once a second. So it
  * fails when the margin is gone, and need not wait for a second fault to make a loss of it.
  */
 final class FileAudit {
@@ -92,12 +92,13 @@ final class FileAudit {
         .anyMatch(bytes -> FileName.of(name.kind(), name.exposureId(), bytes).equals(name));
   }
 
-  /** The files on any disk that are at or below the mark. */
+  /** The files on any disk that are at or below the watermark. */
   List<String> undeleted() {
     return site.machines.stream()
         .flatMap(machine -> machine.exposures.list().stream())
         .filter(name -> !name.endsWith(".draft") && !name.startsWith("set-aside"))
-        .filter(name -> Long.parseLong(name.split("-", -1)[1]) <= ledger().custody().mark())
+        .filter(
+            name -> Long.parseLong(name.split("-", -1)[1]) <= ledger().custody().deleteWatermark())
         .toList();
   }
 

@@ -13,7 +13,7 @@ import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.save.access.Heartbeat;
 import skytile.save.access.NodeReport;
-import skytile.save.ledger.Marks;
+import skytile.save.ledger.Watermarks;
 
 class HeartbeatTest {
   private static final List<Member> MEMBERS =
@@ -40,13 +40,13 @@ class HeartbeatTest {
     heartbeat.start(List::of, _ -> NodeReport.Files.WELL, () -> false, () -> Duration.ZERO);
     life.every(Duration.ofMillis(100), heartbeat::reportSoon);
     timeline.rest(Duration.ofSeconds(1));
-    assertThat(heartbeat.marks().lastSaved()).isEqualTo(1);
+    assertThat(heartbeat.watermarks().lastSaved()).isEqualTo(1);
 
     leader = -1;
     timeline.rest(Duration.ofSeconds(10));
     leader = 2;
     timeline.rest(Duration.ofSeconds(1));
-    assertThat(heartbeat.marks().lastSaved()).isEqualTo(2);
+    assertThat(heartbeat.watermarks().lastSaved()).isEqualTo(2);
   }
 
   private Peers node(int id) {
@@ -58,7 +58,7 @@ class HeartbeatTest {
                 new NodeReport.Bulletin(
                     leader == id ? id : 0,
                     Optional.empty(),
-                    new Marks(id, 0, 0, 0),
+                    new Watermarks(id, 0, 0, 0),
                     0,
                     0,
                     0,

@@ -57,7 +57,7 @@ class HonestStatusTest {
     List<Throwable> failures = new ArrayList<>();
     site.ask(
         site.any(),
-        node -> node.survey().save(Telescope.oneMebibyte(1), 0, false),
+        node -> node.ledger().save(Telescope.oneMebibyte(1), 0, false),
         _ -> {},
         failures::add);
     rest(60);
@@ -75,10 +75,10 @@ class HonestStatusTest {
     rest(25);
 
     ClusterStatus status = status();
-    assertThat(status.marks().backlog()).isEqualTo(1);
+    assertThat(status.watermarks().backlog()).isEqualTo(1);
     assertThat(status.flow().oldestWaitSeconds()).isBetween(25.0, 40.0);
     assertThat(status.problems()).singleElement().asString().contains("have been waiting");
-    assertThat(ask(node -> node.survey().ownStatus()).flow().isStalled()).isTrue();
+    assertThat(ask(node -> node.ledger().ownStatus()).flow().isStalled()).isTrue();
   }
 
   @Test
@@ -98,11 +98,11 @@ class HonestStatusTest {
     rest(25);
 
     ClusterStatus status = status();
-    assertThat(status.marks().backlog()).isZero();
+    assertThat(status.watermarks().backlog()).isZero();
     assertThat(status.flow().isStalled()).as("%s", status.flow()).isTrue();
     assertThat(status.problems()).singleElement().asString().contains("have been waiting");
     assertThat(site.machines)
-        .allMatch(it -> it.services.survey().lastStatus().flow().oldestWaitSeconds() > 20);
+        .allMatch(it -> it.services.ledger().lastStatus().flow().oldestWaitSeconds() > 20);
   }
 
   @Test
@@ -134,12 +134,12 @@ class HonestStatusTest {
   }
 
   private void save(long id) {
-    Admission answer = ask(node -> node.survey().save(Telescope.oneMebibyte(id), id - 1, false));
+    Admission answer = ask(node -> node.ledger().save(Telescope.oneMebibyte(id), id - 1, false));
     assertThat(answer).isEqualTo(new Admission.Saved());
   }
 
   private ClusterStatus status() {
-    return ask(node -> node.survey().status());
+    return ask(node -> node.ledger().status());
   }
 
   private <T> T ask(Function<Services, CompletableFuture<T>> request) {

@@ -107,7 +107,7 @@ class LateReplicasTest {
 
   private void save(Exposure exposure) {
     site.ask(
-        leader, node -> node.survey().save(exposure, exposure.id() - 1, false), _ -> {}, ends::add);
+        leader, node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {}, ends::add);
   }
 
   private void rest(int seconds) {

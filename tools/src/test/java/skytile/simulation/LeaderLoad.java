@@ -110,8 +110,8 @@ public final class LeaderLoad {
     phase("the leader dies", 6, () -> lives.get(log.leader().orElseThrow()).kill());
     phase("it is replaced", 16, () -> sendAfter(12));
     Services last = nodes.getLast();
-    assertThat(last.survey().lastMarks().lastPublished()).isEqualTo(lastSent);
-    assertThat(last.survey().map().orElseThrow().voters()).isNotEqualTo(first.voters());
+    assertThat(last.ledger().lastWatermarks().lastPublished()).isEqualTo(lastSent);
+    assertThat(last.ledger().map().orElseThrow().voters()).isNotEqualTo(first.voters());
     return true;
   }
 
@@ -141,7 +141,7 @@ public final class LeaderLoad {
     timeline.after(
         seconds * SECOND,
         () -> {
-          var _ = nodes.getLast().survey().save(exposure, exposure.id() - 1, false);
+          var _ = nodes.getLast().ledger().save(exposure, exposure.id() - 1, false);
         });
   }
 
@@ -187,7 +187,7 @@ public final class LeaderLoad {
             life.every(
                 Duration.ofSeconds(2),
                 () -> {
-                  var _ = services.survey().ownStatus();
+                  var _ = services.ledger().ownStatus();
                 }));
     lives.add(life);
     nodes.add(services);

@@ -43,7 +43,7 @@ final class Listener {
       Services services = node.services;
       return new Server(
           node,
-          services.survey(),
+          services.ledger(),
           services.replicas(),
           services.streams(),
           () -> CompletableFuture.completedFuture(null));

@@ -39,9 +39,9 @@ public class LostEntriesTest {
     int length = site.log.length();
     long term = site.log.terms();
     addGateway(90);
-    assertThat(survivor.services.survey().map().orElseThrow().member(90)).isPresent();
+    assertThat(survivor.services.ledger().map().orElseThrow().member(90)).isPresent();
 
-    rollBack(length, byOperator ? ReplicatedLog.TERMS_AN_ERA : term - 1);
+    rollBack(length, byOperator ? ReplicatedLog.TERMS_A_GO_ON : term - 1);
     assertThat(maps()).containsOnly(Optional.of(site.first));
     addGateway(91);
     assertThat(maps()).allMatch(map -> map.orElseThrow().member(91).isPresent());
@@ -61,7 +61,7 @@ public class LostEntriesTest {
     assertThat(survivorsShards()).isEmpty();
     long lost = mapOf(survivor).version();
     site.machines.stream().filter(each -> !isVoter(each)).forEach(each -> each.life.pause(true));
-    rollBack(length, ReplicatedLog.TERMS_AN_ERA);
+    rollBack(length, ReplicatedLog.TERMS_A_GO_ON);
     for (int step = 0; step < lost - site.first.version(); step++) {
       put(gateway(90 + step)); // quickly, before the survivor is taken for dead
     }
@@ -126,13 +126,13 @@ public class LostEntriesTest {
 
   private void put(Member member) {
     List<Boolean> added = new ArrayList<>();
-    site.ask(leader(), node -> node.survey().putMember(member), added::add, _ -> {});
+    site.ask(leader(), node -> node.ledger().putMember(member), added::add, _ -> {});
     site.timeline.runUntil(() -> !added.isEmpty(), Duration.ofSeconds(5));
     assertThat(added).containsExactly(true);
   }
 
   private List<Optional<ClusterMap>> maps() {
-    return site.machines.stream().map(machine -> machine.services.survey().map()).toList();
+    return site.machines.stream().map(machine -> machine.services.ledger().map()).toList();
   }
 
   private Site.Machine firstNonVoter() {
@@ -140,7 +140,7 @@ public class LostEntriesTest {
   }
 
   private static ClusterMap mapOf(Site.Machine machine) {
-    return machine.services.survey().map().orElseThrow();
+    return machine.services.ledger().map().orElseThrow();
   }
 
   private List<Integer> survivorsShards() {

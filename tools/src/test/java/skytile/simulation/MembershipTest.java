@@ -65,7 +65,7 @@ class MembershipTest {
   private <T> Object ask(Function<ClusterLedger, CompletableFuture<T>> request) {
     List<Object> outcome = new ArrayList<>();
     site.ask(
-        site.machines.get(1), node -> request.apply(node.survey()), outcome::add, outcome::add);
+        site.machines.get(1), node -> request.apply(node.ledger()), outcome::add, outcome::add);
     site.timeline.runUntil(() -> !outcome.isEmpty(), Duration.ofMinutes(1));
     return outcome.getFirst();
   }

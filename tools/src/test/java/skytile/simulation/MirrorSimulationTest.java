@@ -155,7 +155,7 @@ class MirrorSimulationTest {
     site.machines.getFirst().life.kill();
     mirror.restart();
     site.timeline.rest(Duration.ofSeconds(5));
-    assertThat(mirror.mirror().ledger().lastMarks().lastPublished())
+    assertThat(mirror.mirror().ledger().lastWatermarks().lastPublished())
         .as("what it holds without an upstream")
         .isEqualTo(telescope.lastAcknowledged());
   }
@@ -206,12 +206,12 @@ class MirrorSimulationTest {
     site.timeline.rest(Duration.ofSeconds(30));
     long firstWithRows =
         telescope.exposures.stream().filter(it -> it.size() > 0).findFirst().orElseThrow().id();
-    assertThat(mirror.mirror().ledger().lastMarks().lastDecided()).isLessThan(firstWithRows);
+    assertThat(mirror.mirror().ledger().lastWatermarks().lastDecided()).isLessThan(firstWithRows);
     assertThat(mirror.isReady()).isFalse();
 
     mirror.path.tamperFile = (_, _, copy) -> copy;
     assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).isTrue();
-    assertThat(mirror.mirror().ledger().lastMarks().lastDecided())
+    assertThat(mirror.mirror().ledger().lastWatermarks().lastDecided())
         .isEqualTo(telescope.lastAcknowledged());
   }
 
@@ -236,7 +236,7 @@ class MirrorSimulationTest {
     assertThatThrownBy(() -> site.timeline.rest(PROMISE))
         .isInstanceOf(BadInput.class)
         .hasMessageContainingAll("recipe " + (Recipe.CURRENT + 1), "Upgrade this mirror");
-    assertThat(mirror.mirror().ledger().lastMarks().lastDecided()).isZero();
+    assertThat(mirror.mirror().ledger().lastWatermarks().lastDecided()).isZero();
   }
 
   private static DecidedExposure withNextRecipe(DecidedExposure decided) {
@@ -271,7 +271,7 @@ class MirrorSimulationTest {
       both.clear();
       Consumer<List<ExposureRecord>> add =
           rows -> both.add(rows.stream().map(ExposureRecord::waitSeconds).toList());
-      site.insist(node -> node.survey().exposures(1, 0, EXPOSURES), add);
+      site.insist(node -> node.ledger().exposures(1, 0, EXPOSURES), add);
       site.timeline.runUntil(() -> both.size() == 1, PROMISE);
       Futures.listen(mirror.mirror().ledger().exposures(1, 0, EXPOSURES), add, _ -> {});
       if (site.timeline.runUntil(() -> both.size() == 2, PROMISE)
@@ -291,7 +291,7 @@ class MirrorSimulationTest {
       long due = earlier.remove();
       for (SimulatedMirror mirror : mirrors) {
         if (mirror.isRunning() && mirror.isReady()) {
-          assertThat(mirror.mirror().ledger().lastMarks().lastPublished())
+          assertThat(mirror.mirror().ledger().lastWatermarks().lastPublished())
               .as("what a ready mirror holds")
               .isGreaterThanOrEqualTo(due);
         }

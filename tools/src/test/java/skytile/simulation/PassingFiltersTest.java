@@ -146,7 +146,7 @@ class PassingFiltersTest {
     long first = telescope.exposures.getLast().id() + 1;
     for (long id = first; id < first + count; id++) {
       Exposure next = Exposure.blank(id, 61_100, Band.R, 1);
-      site.insist(node -> node.survey().save(next, next.id() - 1, false), _ -> {});
+      site.insist(node -> node.ledger().save(next, next.id() - 1, false), _ -> {});
       site.timeline.rest(gap);
     }
     return first;

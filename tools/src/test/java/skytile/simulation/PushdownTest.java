@@ -109,7 +109,7 @@ class PushdownTest {
       exposure.ra()[row] = row * 37 % ROWS * 3.0;
       exposure.flux()[row] = row;
     }
-    site.insist(node -> node.survey().save(exposure, 0, false), _ -> {});
+    site.insist(node -> node.ledger().save(exposure, 0, false), _ -> {});
     site.timeline.rest(Duration.ofSeconds(30));
   }
 

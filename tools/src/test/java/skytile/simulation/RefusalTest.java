@@ -39,7 +39,7 @@ class RefusalTest {
     site.log.stallsEntries = false;
     rest(5000);
 
-    assertThat(other.services.survey().lastMarks().lastSaved()).isEqualTo(2);
+    assertThat(other.services.ledger().lastWatermarks().lastSaved()).isEqualTo(2);
     assertThat(second).singleElement().isInstanceOf(Unavailable.class);
     assertThat(sentOnce).containsExactly(new Admission.TooEarly(0));
   }
@@ -72,7 +72,7 @@ class RefusalTest {
     List<Object> outcome = new ArrayList<>();
     site.ask(
         to,
-        node -> node.survey().save(Telescope.oneMebibyte(id), id - 1, false),
+        node -> node.ledger().save(Telescope.oneMebibyte(id), id - 1, false),
         outcome::add,
         outcome::add);
     rest(300);

@@ -27,8 +27,8 @@ import skytile.save.access.ClusterStatus;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Marks;
 import skytile.save.ledger.StoredHistory;
+import skytile.save.ledger.Watermarks;
 import skytile.simulation.Site.Machine;
 import skytile.sky.Position;
 import skytile.store.shard.SegmentStore;
@@ -67,7 +67,7 @@ class RegisterTest {
 
   private void save(int first, int last) {
     for (long id : LongStream.rangeClosed(first, last).toArray()) {
-      Admission answer = ask(it -> it.survey().save(exposure(id), id - 1, false));
+      Admission answer = ask(it -> it.ledger().save(exposure(id), id - 1, false));
       assertThat(answer).isEqualTo(new Admission.Saved());
       rest(1);
     }
@@ -82,13 +82,13 @@ class RegisterTest {
   }
 
   private List<ExposureRecord> listed() {
-    return ask(it -> it.survey().exposures(1, 0, 1000));
+    return ask(it -> it.ledger().exposures(1, 0, 1000));
   }
 
   private void assertAllHold(List<ExposureRecord> expected) {
     rest(60);
     assertThat(listed()).isEqualTo(expected);
-    assertThat(ask(it -> it.survey().status()).nodes()).allMatch(ClusterStatus.Node::reachable);
+    assertThat(ask(it -> it.ledger().status()).nodes()).allMatch(ClusterStatus.Node::reachable);
     for (Machine machine : site.machines) {
       List<RegisterRow> rows = site.durableRows(machine);
       assertThat(rows).extracting(row -> row.head().exposure()).isEqualTo(expected);
@@ -114,8 +114,8 @@ class RegisterTest {
   void anOldExposureThatIsSentAgainIsKnownByItsContent() {
     saveAll();
 
-    Admission same = ask(it -> it.survey().save(exposure(2), 1, false));
-    Admission other = ask(it -> it.survey().save(exposure(2).with(Coverage.NONE), 1, false));
+    Admission same = ask(it -> it.ledger().save(exposure(2), 1, false));
+    Admission other = ask(it -> it.ledger().save(exposure(2).with(Coverage.NONE), 1, false));
 
     assertThat(same).isEqualTo(new Admission.AlreadySaved());
     assertThat(other).asString().contains("already saved, with other content");
@@ -130,10 +130,10 @@ class RegisterTest {
 
     StoredHistory manifests = new SegmentStore(node.disk).history();
     assertThat(manifests.furthest()).isEqualTo(3);
-    assertThat(audit.ledger().custody().mark()).isLessThanOrEqualTo(3);
+    assertThat(audit.ledger().custody().deleteWatermark()).isLessThanOrEqualTo(3);
     node.register.heal();
     assertAllHold(listed());
-    assertThat(audit.ledger().custody().mark()).isGreaterThan(3);
+    assertThat(audit.ledger().custody().deleteWatermark()).isGreaterThan(3);
   }
 
   @Test
@@ -215,11 +215,11 @@ class RegisterTest {
         IntStream.rangeClosed(1, EXPOSURES)
             .mapToObj(id -> ExposureRecord.of(Exposure.blank(id, 61_000, Band.G, 0), 1))
             .toList();
-    Marks marks = new Marks(EXPOSURES, EXPOSURES, EXPOSURES, 0);
+    Watermarks watermarks = new Watermarks(EXPOSURES, EXPOSURES, EXPOSURES, 0);
     Ledger.Snapshot snapshot =
         new Ledger.Snapshot(
             Optional.of(site.first),
-            marks,
+            watermarks,
             old,
             Optional.empty(),
             Optional.empty(),

@@ -78,7 +78,7 @@ class ShardHistoryTest {
     site.start(node);
     if (failsAtFirstToo) {
       rest(10);
-      assertThat(node.services.survey().decided().isKnown()).isFalse();
+      assertThat(node.services.ledger().decided().isKnown()).isFalse();
       node.register.heal();
     }
 
@@ -241,7 +241,7 @@ class ShardHistoryTest {
     Arrays.setAll(exposure.keys(), row -> row);
     Arrays.setAll(exposure.ra(), row -> row * 3.0 % 359.9);
     List<Admission> answers = new ArrayList<>();
-    site.insist(services -> services.survey().save(exposure, id - 1, false), answers::add);
+    site.insist(services -> services.ledger().save(exposure, id - 1, false), answers::add);
     rest(20);
     assertThat(answers).containsAnyOf(new Admission.Saved(), new Admission.AlreadySaved());
   }

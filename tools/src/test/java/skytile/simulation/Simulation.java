@@ -24,7 +24,7 @@ import skytile.exposure.RegisterRow;
 import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.save.access.ClusterStatus;
-import skytile.save.ledger.Marks;
+import skytile.save.ledger.Watermarks;
 import skytile.store.shard.ShardStore;
 import skytile.verify.Verifier;
 import skytile.world.Unavailable;
@@ -54,7 +54,7 @@ final class Simulation {
 
   private final long lastId;
   private Optional<ClusterStatus> status = Optional.empty();
-  private Marks seen = Marks.NONE;
+  private Watermarks seen = Watermarks.NONE;
 
   private Simulation(Timeline timeline, List<Optional<Filter>> filters) {
     this.filters = filters;
@@ -117,10 +117,10 @@ final class Simulation {
             status
                 .filter(
                     now ->
-                        now.marks().backlog() == 0
+                        now.watermarks().backlog() == 0
                             && now.nodes().stream().allMatch(ClusterStatus.Node::reachable))
                 .isPresent());
-    demand("the files up to the mark are deleted", () -> audit.undeleted().isEmpty());
+    demand("the files up to the watermark are deleted", () -> audit.undeleted().isEmpty());
     long mapVersion = compareReplicas();
     compareRegisters(audit);
     site.close();
@@ -150,16 +150,18 @@ final class Simulation {
 
   /** No answer is behind what any client knew when it asked. */
   private void watchStatus() {
-    Marks before = seen;
+    Watermarks before = seen;
     long acknowledged = telescope.lastAcknowledged();
     site.insist(
-        services -> services.survey().status(),
+        services -> services.ledger().status(),
         now -> {
-          assertThat(now.marks().lastSaved()).as("last saved").isGreaterThanOrEqualTo(acknowledged);
-          assertThat(now.marks().lastPublished())
+          assertThat(now.watermarks().lastSaved())
+              .as("last saved")
+              .isGreaterThanOrEqualTo(acknowledged);
+          assertThat(now.watermarks().lastPublished())
               .as("last published")
               .isGreaterThanOrEqualTo(before.lastPublished());
-          seen = now.marks();
+          seen = now.watermarks();
           status = Optional.of(now);
           timeline.after(SECOND / 2, this::watchStatus);
         });
@@ -216,7 +218,7 @@ final class Simulation {
 
   private void readAll(Map<Integer, List<Integer>> contents, List<ClusterMap> settled) {
     site.insist(
-        services -> services.survey().freshMap(),
+        services -> services.ledger().freshMap(),
         map -> {
           int[] left = {map.replicas().stream().mapToInt(List::size).sum()};
           for (int shard : map.allShards()) {

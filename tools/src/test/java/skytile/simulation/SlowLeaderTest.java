@@ -25,13 +25,13 @@ class SlowLeaderTest {
 
     site.ask(
         other,
-        node -> node.survey().save(Telescope.oneMebibyte(1), 0, false),
+        node -> node.ledger().save(Telescope.oneMebibyte(1), 0, false),
         answer::add,
         _ -> {});
 
     assertThat(
             site.timeline.runUntil(
-                () -> other.services.survey().lastMarks().lastPublished() == 1,
+                () -> other.services.ledger().lastWatermarks().lastPublished() == 1,
                 Duration.ofSeconds(20)))
         .isTrue();
     assertThat(answer).containsExactly(new Admission.Saved());

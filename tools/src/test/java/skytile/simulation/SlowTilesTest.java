@@ -41,7 +41,8 @@ class SlowTilesTest {
     troubled.life.slowUpkeep(upkeepSeconds * Timeline.SECOND);
 
     assertThat(burst(1, 8)).allMatch(seconds -> seconds < 2);
-    assertThat(troubled.services.survey().lastMarks().lastPublished()).isGreaterThanOrEqualTo(7);
+    assertThat(troubled.services.ledger().lastWatermarks().lastPublished())
+        .isGreaterThanOrEqualTo(7);
   }
 
   @Test
@@ -62,7 +63,7 @@ class SlowTilesTest {
     long sent = site.timeline.now();
     site.ask(
         site.machines.getFirst(),
-        node -> node.survey().save(exposure, id - 1, false),
+        node -> node.ledger().save(exposure, id - 1, false),
         answers::add,
         _ -> {});
     site.timeline.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(8));

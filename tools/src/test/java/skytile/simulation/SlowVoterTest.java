@@ -112,7 +112,7 @@ class SlowVoterTest {
     save(++id);
     rest(10);
 
-    assertThat(sound.services.survey().lastMarks().lastPublished()).isEqualTo(id);
+    assertThat(sound.services.ledger().lastWatermarks().lastPublished()).isEqualTo(id);
   }
 
   /** No log names the file, so no voter fetches it later. */
@@ -128,7 +128,7 @@ class SlowVoterTest {
     Exposure exposure = Exposure.blank(id, 61_000, Band.R, 36);
     Arrays.setAll(exposure.keys(), row -> row);
     Arrays.setAll(exposure.ra(), row -> row * 10.0);
-    assertThat(this.<Admission>ask(node -> node.survey().save(exposure, id - 1, false)))
+    assertThat(this.<Admission>ask(node -> node.ledger().save(exposure, id - 1, false)))
         .isEqualTo(new Admission.Saved());
   }
 

@@ -229,7 +229,7 @@ class StreamCostTest {
       exposure.keys()[row] = row;
       exposure.ra()[row] = ra.applyAsDouble(row);
     }
-    site.insist(node -> node.survey().save(exposure, exposure.id() - 1, false), _ -> {});
+    site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
     site.timeline.rest(Duration.ofSeconds(last == 1 ? 30 : 1));
   }
 

@@ -33,7 +33,7 @@ class StuckReadsTest {
       Exposure next = Telescope.oneMebibyte(id);
       site.ask(
           stuck,
-          node -> node.survey().save(next, next.id() - 1, false),
+          node -> node.ledger().save(next, next.id() - 1, false),
           answers::add,
           answers::add);
       site.timeline.rest(Duration.ofSeconds(5));

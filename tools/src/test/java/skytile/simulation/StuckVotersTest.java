@@ -18,7 +18,7 @@ import skytile.node.Services;
 import skytile.save.access.ClusterStatus;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Ledger;
-import skytile.save.ledger.Marks;
+import skytile.save.ledger.Watermarks;
 import skytile.wire.StoredFormat;
 import skytile.wire.Wire;
 
@@ -43,7 +43,7 @@ class StuckVotersTest {
     site.machines.forEach(it -> it.exposures.fillUp(site.files.reserveBytes() - 1));
     rest();
 
-    assertThat(ask(node -> node.survey().status()).nodes())
+    assertThat(ask(node -> node.ledger().status()).nodes())
         .noneMatch(ClusterStatus.Node::reachable)
         .allMatch(ClusterStatus.Node::ready);
   }
@@ -54,7 +54,7 @@ class StuckVotersTest {
     Ledger.Snapshot snapshot =
         new Ledger.Snapshot(
             Optional.of(site.first),
-            new Marks(1, 0, 0, 1),
+            new Watermarks(1, 0, 0, 1),
             List.of(ExposureRecord.of(ROWS, 1)),
             Optional.empty(),
             Optional.empty(),
@@ -66,15 +66,16 @@ class StuckVotersTest {
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));
     site.machines.forEach(site::start);
     rest();
-    assertThat(ask(node -> node.survey().status()).nodes())
+    assertThat(ask(node -> node.ledger().status()).nodes())
         .allMatch(node -> node.ready() && node.waitingFor().contains("run go-on"));
 
-    String outcome = ask(node -> node.survey().giveUpLostFiles());
+    String outcome = ask(node -> node.ledger().giveUpLostFiles());
     assertThat(outcome).startsWith("exposure 1 and");
-    Admission resent = ask(node -> node.survey().save(ROWS, 0, false));
+    Admission resent = ask(node -> node.ledger().save(ROWS, 0, false));
     assertThat(resent).isEqualTo(new Admission.Saved());
 
-    assertThat(ask(node -> node.survey().status()).marks()).isEqualTo(new Marks(1, 1, 1, 0));
+    assertThat(ask(node -> node.ledger().status()).watermarks())
+        .isEqualTo(new Watermarks(1, 1, 1, 0));
   }
 
   private <T> T ask(Function<Services, CompletableFuture<T>> request) {

@@ -139,7 +139,7 @@ final class Telescope {
   private void send(int index) {
     long knownSaved = lastAcknowledged();
     site.insist(
-        services -> services.survey().save(exposures.get(index), previous(index), false),
+        services -> services.ledger().save(exposures.get(index), previous(index), false),
         admission -> {
           switch (admission) {
             case Admission.Saved _, Admission.AlreadySaved _ -> acknowledge(index);
@@ -172,7 +172,7 @@ final class Telescope {
               saved.fluxErr(),
               saved.flags());
       site.insist(
-          services -> services.survey().save(other, previous(index), false),
+          services -> services.ledger().save(other, previous(index), false),
           admission ->
               assertThat(admission)
                   .as("what is saved is never overwritten")

@@ -52,7 +52,7 @@ class TimeOutTest {
 
   private Throwable failureAt(int node) {
     List<Throwable> failures = new ArrayList<>();
-    site.ask(site.machines.get(node), it -> it.survey().status(), _ -> {}, failures::add);
+    site.ask(site.machines.get(node), it -> it.ledger().status(), _ -> {}, failures::add);
     site.timeline.runUntil(() -> !failures.isEmpty(), Duration.ofSeconds(15));
     return failures.getFirst();
   }

@@ -25,11 +25,11 @@ class VoterRemovalTest {
     unable.forEach(it -> it.exposures.failAfter(0));
     Member old = site.machines.get(1).member;
     site.insist(
-        node -> node.survey().save(Exposure.blank(1, 61_000, Band.R, 1), 0, false), _ -> {});
+        node -> node.ledger().save(Exposure.blank(1, 61_000, Band.R, 1), 0, false), _ -> {});
     site.timeline.rest(Duration.ofSeconds(5));
 
     site.insist(
-        node -> node.survey().putMember(new Member(1, old.host(), old.port(), old.zone(), false)),
+        node -> node.ledger().putMember(new Member(1, old.host(), old.port(), old.zone(), false)),
         _ -> {});
     site.timeline.rest(Duration.ofSeconds(30));
     assertThat(audit.logged()).hasSize(2);

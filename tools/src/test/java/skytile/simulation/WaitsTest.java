@@ -32,11 +32,11 @@ class WaitsTest {
       save(1);
       acknowledgedNanos = site.timeline.now();
       site.timeline.rest(HELD);
-      assertThat(ask(node -> node.survey().status()).marks().backlog()).isEqualTo(1);
+      assertThat(ask(node -> node.ledger().status()).watermarks().backlog()).isEqualTo(1);
     }
 
     void save(long id) {
-      ask(node -> node.survey().save(Exposure.blank(id, 61_000, Band.R, 1), id - 1, false));
+      ask(node -> node.ledger().save(Exposure.blank(id, 61_000, Band.R, 1), id - 1, false));
     }
 
     void restart(List<Site.Machine> machines) {
@@ -46,14 +46,14 @@ class WaitsTest {
 
     /** Gives the true wait, to within the time that a poll takes. */
     double awaitPublished() {
-      while (ask(node -> node.survey().status()).marks().backlog() > 0) {
+      while (ask(node -> node.ledger().status()).watermarks().backlog() > 0) {
         site.timeline.rest(Duration.ofMillis(100));
       }
       return (site.timeline.now() - acknowledgedNanos) / 1e9;
     }
 
     OptionalDouble recorded() {
-      ExposureRecord first = ask(node -> node.survey().exposures(1, 0, 1)).getFirst();
+      ExposureRecord first = ask(node -> node.ledger().exposures(1, 0, 1)).getFirst();
       return first.waitSeconds();
     }
 

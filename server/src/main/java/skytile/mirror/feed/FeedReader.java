@@ -113,7 +113,7 @@ public final class FeedReader {
     if (!isClosed) {
       links.tend();
       advance();
-      loop.schedule(Timeouts.BEAT, this::tick);
+      loop.schedule(Timeouts.HEARTBEAT, this::tick);
     }
   }
 

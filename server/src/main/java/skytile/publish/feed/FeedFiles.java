@@ -128,7 +128,7 @@ final class FeedFiles {
           coming = saved.map(exposure -> new Coming(after, exposure));
           again.run();
         },
-        _ -> loop.schedule(Timeouts.BEAT, again));
+        _ -> loop.schedule(Timeouts.HEARTBEAT, again));
   }
 
   private CompletableFuture<Feed.Answer> ifDecided(long after, SliceRange.Kind kind) {

@@ -132,7 +132,7 @@ public final class Publisher {
         view.requireLead();
         health.setAwaitsAlerts(false);
         publish(events, writer);
-        health.idle(ledger.lastMarks().lastPublished());
+        health.idle(ledger.lastWatermarks().lastPublished());
       }
       writer.checkpoint();
     } catch (ExecutionException | InterruptedException | IOException | RuntimeException failure) {
@@ -186,7 +186,7 @@ public final class Publisher {
 
     @Override
     public long lastDecided() {
-      return ledger.lastMarks().lastDecided();
+      return ledger.lastWatermarks().lastDecided();
     }
 
     @Override

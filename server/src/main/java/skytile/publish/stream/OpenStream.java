@@ -55,7 +55,7 @@ public final class OpenStream {
     this.start = start;
     openedNanos = nanoTime();
     completeThrough = start.from() - 1;
-    long recent = streams.survey().arrivals().firstWithin(MOVING).orElse(Long.MAX_VALUE);
+    long recent = streams.ledger().arrivals().firstWithin(MOVING).orElse(Long.MAX_VALUE);
     lag = new SubscriberLag(ahead, start.lastPublished(), recent, openedNanos);
     slot = streams.slots().enter(selection, isLive(), lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
@@ -86,7 +86,7 @@ public final class OpenStream {
   public void deliverTo(Subscriber subscriber, Executor executor) {
     form = subscriber.form();
     slot.isTagged = form == Subscriber.Form.TAGGED_AVRO;
-    new Cursor(streams.survey(), this, subscriber, executor).begin();
+    new Cursor(streams.ledger(), this, subscriber, executor).begin();
   }
 
   /**
@@ -131,7 +131,7 @@ public final class OpenStream {
 
   /** How long the oldest exposure that it has not finished has waited, since it was opened. */
   public Duration lag() {
-    long ageNanos = streams.survey().arrivals().ageOfFirstAfter(completeThrough).toNanos();
+    long ageNanos = streams.ledger().arrivals().ageOfFirstAfter(completeThrough).toNanos();
     return Duration.ofNanos(Math.min(ageNanos, nanoTime() - openedNanos));
   }
 
@@ -198,7 +198,7 @@ public final class OpenStream {
   void advanceTo(long exposureId, int index) {
     completeThrough = Math.max(completeThrough, exposureId - 1);
     chunkIndex = index;
-    lag.reach(exposureId, streams.survey().lastMarks().lastPublished(), nanoTime());
+    lag.reach(exposureId, streams.ledger().lastWatermarks().lastPublished(), nanoTime());
     slot.isLive = isLive();
     if (slot.isLive) {
       slot.caughtUp();

@@ -8,7 +8,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.LedgerClient;
-import skytile.save.ledger.Marks;
+import skytile.save.ledger.Watermarks;
 import skytile.world.BadInput;
 
 /**
@@ -56,7 +56,7 @@ public record StreamRange(
   CompletableFuture<Optional<Long>> continuation(LedgerClient ledger, long nextId) {
     return ledger
         .ownStatus()
-        .thenApply(status -> status.marks().lastSaved())
+        .thenApply(status -> status.watermarks().lastSaved())
         .thenCompose(
             newest ->
                 ledger
@@ -75,20 +75,20 @@ public record StreamRange(
         .map(read -> read.check(ledger))
         .orElse(CompletableFuture.completedFuture(null))
         .thenCompose(_ -> ledger.ownStatus())
-        .thenApply(ClusterStatus::marks)
+        .thenApply(ClusterStatus::watermarks)
         .thenCompose(
-            marks ->
-                mark(bounds, marks, owners)
-                    .thenCompose(after -> resolve(bounds, ledger, marks, after)));
+            watermarks ->
+                mark(bounds, watermarks, owners)
+                    .thenCompose(after -> resolve(bounds, ledger, watermarks, after)));
   }
 
   private static CompletableFuture<Optional<StreamKey>> mark(
-      Selection.Bounds bounds, Marks marks, TileOwners owners) {
+      Selection.Bounds bounds, Watermarks watermarks, TileOwners owners) {
     if (bounds.after().isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long alertId = bounds.after().get();
-    if (Ids.exposureOf(alertId) > marks.lastDecided()) {
+    if (Ids.exposureOf(alertId) > watermarks.lastDecided()) {
       throw new NoSuchAlert(alertId);
     }
     return owners
@@ -100,22 +100,25 @@ public record StreamRange(
   }
 
   private static CompletableFuture<StreamRange> resolve(
-      Selection.Bounds bounds, LedgerClient ledger, Marks marks, Optional<StreamKey> after) {
+      Selection.Bounds bounds,
+      LedgerClient ledger,
+      Watermarks watermarks,
+      Optional<StreamKey> after) {
     boolean isLive = bounds.from().isEmpty() && bounds.fromMjd().isEmpty() && after.isEmpty();
     long least =
         Math.max(
-            isLive ? marks.lastPublished() + 1 : Math.max(1, bounds.from().orElse(1L)),
+            isLive ? watermarks.lastPublished() + 1 : Math.max(1, bounds.from().orElse(1L)),
             bounds.after().map(Ids::exposureOf).orElse(1L));
     CompletableFuture<List<ExposureRecord>> first =
         ledger.exposures(least, bounds.fromMjd().orElse(0.0), bounds.untilMjd(), 1);
-    CompletableFuture<Long> until = until(bounds, ledger, marks, least);
+    CompletableFuture<Long> until = until(bounds, ledger, watermarks, least);
     return first.thenCompose(
         found -> {
-          long byTime = firstId(found).orElse(Math.max(least, marks.lastSaved() + 1));
+          long byTime = firstId(found).orElse(Math.max(least, watermarks.lastSaved() + 1));
           long from = bounds.fromMjd().isPresent() ? byTime : least;
           long begun = Math.max(from - 1, bounds.after().map(Ids::exposureOf).orElse(0L));
           return until.thenCombine(
-              ResumeDigest.read(ledger, Math.min(begun, marks.lastDecided())),
+              ResumeDigest.read(ledger, Math.min(begun, watermarks.lastDecided())),
               (last, digest) ->
                   new StreamRange(
                       from,
@@ -125,18 +128,19 @@ public record StreamRange(
                       last,
                       bounds.untilMjd(),
                       found.isEmpty() ? Recipe.CURRENT : found.getFirst().recipe(),
-                      marks.lastPublished()));
+                      watermarks.lastPublished()));
         });
   }
 
   /** A stream that starts after every saved exposure must not wait for a time that has passed. */
   private static CompletableFuture<Long> until(
-      Selection.Bounds bounds, LedgerClient ledger, Marks marks, long from) {
-    long until = bounds.follow() ? bounds.until() : Math.min(bounds.until(), marks.lastPublished());
-    boolean mayStartLater = from > marks.lastSaved() || bounds.fromMjd().isPresent();
+      Selection.Bounds bounds, LedgerClient ledger, Watermarks watermarks, long from) {
+    long until =
+        bounds.follow() ? bounds.until() : Math.min(bounds.until(), watermarks.lastPublished());
+    boolean mayStartLater = from > watermarks.lastSaved() || bounds.fromMjd().isPresent();
     CompletableFuture<List<ExposureRecord>> passed =
         mayStartLater && Double.isFinite(bounds.untilMjd())
-            ? ledger.exposures(marks.lastSaved(), bounds.untilMjd(), 1)
+            ? ledger.exposures(watermarks.lastSaved(), bounds.untilMjd(), 1)
             : CompletableFuture.completedFuture(List.of());
     return passed.thenApply(found -> Math.min(until, firstId(found).orElse(until)));
   }

@@ -132,7 +132,7 @@ public final class Streams implements AutoCloseable {
     return world.loop();
   }
 
-  LedgerClient survey() {
+  LedgerClient ledger() {
     return ledger;
   }
 

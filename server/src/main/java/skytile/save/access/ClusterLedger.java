@@ -15,8 +15,8 @@ import skytile.save.access.NodeReport.Timeliness;
 import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Marks;
 import skytile.save.ledger.Payload;
+import skytile.save.ledger.Watermarks;
 import skytile.world.Unavailable;
 import skytile.world.World;
 
@@ -84,7 +84,7 @@ public final class ClusterLedger implements LedgerClient {
             .toList();
     double waitSeconds = heartbeat.timeliness().map(Timeliness::oldestWaitSeconds).orElse(0.0);
     return new ClusterStatus(
-        heartbeat.marks(),
+        heartbeat.watermarks(),
         heartbeat.answeredWithin(Timeouts.SILENT) ? heartbeat.leader() : Heartbeat.NOBODY,
         nodes,
         map.map(
@@ -96,8 +96,8 @@ public final class ClusterLedger implements LedgerClient {
   }
 
   @Override
-  public Marks lastMarks() {
-    return heartbeat.marks();
+  public Watermarks lastWatermarks() {
+    return heartbeat.watermarks();
   }
 
   @Override
@@ -107,7 +107,7 @@ public final class ClusterLedger implements LedgerClient {
         .filter(_ -> !isCutOff())
         .map(
             age -> {
-              long last = heartbeat.marks().lastDecided();
+              long last = heartbeat.watermarks().lastDecided();
               Lineage known = decided.lineage();
               return new QuorumContact(
                   known.exposureId() >= last ? known : Lineage.unstamped(last), age.toMillis());

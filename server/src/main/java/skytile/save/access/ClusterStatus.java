@@ -7,20 +7,21 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
-import skytile.save.ledger.Marks;
+import skytile.save.ledger.Watermarks;
 
 /**
  * The cluster's progress and health.
  *
  * @param leader the node that leads the log, or -1
  */
-public record ClusterStatus(Marks marks, int leader, List<Node> nodes, Tiles tiles, Flow flow) {
+public record ClusterStatus(
+    Watermarks watermarks, int leader, List<Node> nodes, Tiles tiles, Flow flow) {
   /** A third of the promised minute, so that an operator is warned before the promise breaks. */
   public static final Duration LONG_WAIT = Duration.ofSeconds(20);
 
   /** For one who knows of no exposure that waits. */
-  public ClusterStatus(Marks marks, int leader, List<Node> nodes, Tiles tiles) {
-    this(marks, leader, nodes, tiles, new Flow(0, 0, true));
+  public ClusterStatus(Watermarks watermarks, int leader, List<Node> nodes, Tiles tiles) {
+    this(watermarks, leader, nodes, tiles, new Flow(0, 0, true));
   }
 
   /**

@@ -24,11 +24,11 @@ import skytile.world.Scheduler;
 import skytile.world.Watch;
 
 /**
- * Keeps this node's exposure files in line with the ledger. At each start, in each new era and on
+ * Keeps this node's exposure files in line with the ledger. At each start, in each new epoch and on
  * finding damage in a file or a tile, it rejoins: the log voids its receipts, and a voter then
- * <em>owes</em> every file above the mark. It is not reachable until it holds those, though it
+ * <em>owes</em> every file above the watermark. It is not reachable until it holds those, though it
  * votes and vouches meanwhile. A voter fetches later files that it missed too. Any node deletes
- * files up to the mark. The control thread owns this.
+ * files up to the watermark. The control thread owns this.
  */
 public final class FileKeeper {
   /**
@@ -38,7 +38,7 @@ public final class FileKeeper {
   public record KeepFiles(List<Payload.InFile> files) implements Request<Boolean> {}
 
   /** What makes a node rejoin when it changes. */
-  private record Cause(int era, long damageFound) {}
+  private record Cause(int epoch, long damageFound) {}
 
   private static final int MAX_REPORTED = 16;
 
@@ -94,8 +94,8 @@ public final class FileKeeper {
 
   public void start() {
     heartbeat.onAnswer(this::rejoin);
-    files.tend(Timeouts.BEAT);
-    loop.every(Timeouts.BEAT, this::tick);
+    files.tend(Timeouts.HEARTBEAT);
+    loop.every(Timeouts.HEARTBEAT, this::tick);
   }
 
   /** For a heartbeat that reports these replicas. */
@@ -144,11 +144,11 @@ public final class FileKeeper {
   }
 
   private void tick() {
-    files.tend(Timeouts.BEAT);
+    files.tend(Timeouts.HEARTBEAT);
     noticeDamage(tiles.replicas());
     if (hasRejoined()) {
-      long mark = heartbeat.deleteMark();
-      files.removeThrough(mark, loggedAtRejoin::contains);
+      long deleteWatermark = heartbeat.deleteWatermark();
+      files.removeThrough(deleteWatermark, loggedAtRejoin::contains);
       owed.removeIf(name -> !lacks(name));
       unfoundSinceNanos.keySet().removeIf(name -> !lacks(name));
       // A file that was missing only just now is probably on its way here.
@@ -166,7 +166,7 @@ public final class FileKeeper {
   }
 
   private boolean lacks(FileName name) {
-    return !files.holds(name) && name.exposureId() > heartbeat.deleteMark();
+    return !files.holds(name) && name.exposureId() > heartbeat.deleteWatermark();
   }
 
   /** A replica's synced position falls only when it is found damaged, or moves away. */
@@ -185,7 +185,7 @@ public final class FileKeeper {
   }
 
   private Cause cause() {
-    return new Cause(heartbeat.era(), files.damageFound() + tileDamageFound);
+    return new Cause(heartbeat.epoch(), files.damageFound() + tileDamageFound);
   }
 
   private boolean hasRejoined() {
@@ -194,7 +194,7 @@ public final class FileKeeper {
 
   private void rejoin() {
     Cause cause = cause();
-    if (isRejoining || hasRejoined() || cause.era() == Peers.UNSURE) {
+    if (isRejoining || hasRejoined() || cause.epoch() == Peers.UNSURE) {
       return;
     }
     isRejoining = true;

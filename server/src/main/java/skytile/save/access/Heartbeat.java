@@ -17,23 +17,23 @@ import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.limit.MemoryShare;
-import skytile.save.access.EraStanding.Stage;
+import skytile.save.access.EpochStanding.Stage;
 import skytile.save.access.NodeReport.Timeliness;
-import skytile.save.ledger.Marks;
+import skytile.save.ledger.Watermarks;
 import skytile.save.log.ReplicatedLog;
 import skytile.wire.Wire;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 
 /**
- * Reports to the leader, and so learns who that is, the map and the marks. When the leader goes
- * quiet it reports to all voters, and then to the other nodes in turn too, until one answers as the
- * leader. The control thread owns it, but any thread may read what it has learnt.
+ * Reports to the leader, and so learns who that is, the map and the watermarks. When the leader
+ * goes quiet it reports to all voters, and then to the other nodes in turn too, until one answers
+ * as the leader. The control thread owns it, but any thread may read what it has learnt.
  */
 public final class Heartbeat implements Supervision {
   static final int NOBODY = -1;
 
-  private static final Duration ASK_VOTERS_AFTER = Timeouts.BEAT.multipliedBy(2);
+  private static final Duration ASK_VOTERS_AFTER = Timeouts.HEARTBEAT.multipliedBy(2);
   private static final Duration LONGEST_ELECTION = Duration.ofMinutes(2);
 
   /** So many nodes may ask the voters at each tick, and a node asks so many others at each beat. */
@@ -46,20 +46,20 @@ public final class Heartbeat implements Supervision {
   private final String version;
   private final Set<Integer> awaited = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
-  private final NodeLag pace = new NodeLag();
+  private final NodeLag lag = new NodeLag();
   private Optional<LocalTiles> tiles = Optional.empty();
   private Function<List<NodeReport.Replica>, NodeReport.Files> files = _ -> NodeReport.Files.WELL;
   private BooleanSupplier isSlowAndAsked = () -> false;
   private Supplier<Duration> alertWait = () -> Duration.ZERO;
-  private long deleteMark;
-  private long floor;
+  private long deleteWatermark;
+  private long incarnation;
   private boolean hasNews;
   private long sentNanos;
   private long searchedNanos;
   private long electionNanos;
   private int searched;
   private volatile long term;
-  private volatile EraStanding standing = EraStanding.AT_START;
+  private volatile EpochStanding standing = EpochStanding.AT_START;
   private long syncThrough;
   private volatile Optional<Timeliness> timeliness = Optional.empty();
   private volatile boolean behind;
@@ -67,7 +67,7 @@ public final class Heartbeat implements Supervision {
   private volatile long answeredNanos;
   private volatile int leader = NOBODY;
   private volatile Optional<ClusterMap> map = Optional.empty();
-  private volatile Marks marks = Marks.NONE;
+  private volatile Watermarks watermarks = Watermarks.NONE;
 
   public Heartbeat(
       Scheduler loop, Peers peers, ReplicatedLog log, ClusterClock clock, String version) {
@@ -76,7 +76,7 @@ public final class Heartbeat implements Supervision {
     this.log = log;
     this.clock = clock;
     this.version = version;
-    this.sentNanos = loop.nanoTime() - Timeouts.BEAT.toNanos();
+    this.sentNanos = loop.nanoTime() - Timeouts.HEARTBEAT.toNanos();
     this.searchedNanos = sentNanos;
     this.electionNanos = sentNanos - Timeouts.SILENT.toNanos();
   }
@@ -119,14 +119,16 @@ public final class Heartbeat implements Supervision {
     return syncThrough;
   }
 
-  /** As a leader of this node's era last gave it. One of another era says nothing of its files. */
-  long deleteMark() {
-    return era() == Peers.UNSURE ? 0 : deleteMark;
+  /**
+   * As a leader of this node's epoch last gave it. One of another epoch says nothing of its files.
+   */
+  long deleteWatermark() {
+    return epoch() == Peers.UNSURE ? 0 : deleteWatermark;
   }
 
   /** Rises whenever an operator goes on. */
   public int goOns() {
-    return Eras.goOns(Eras.of(term));
+    return Epochs.goOns(Epochs.of(term));
   }
 
   /** The least {@code memory-mib} among this node and those that every exposure must fit. */
@@ -134,9 +136,9 @@ public final class Heartbeat implements Supervision {
     return Math.min(leastMemoryMib, MemoryShare.PROCESS_MIB);
   }
 
-  /** The marks as the leader last gave them. */
-  public Marks marks() {
-    return marks;
+  /** The watermarks as the leader last gave them. */
+  public Watermarks watermarks() {
+    return watermarks;
   }
 
   /**
@@ -144,7 +146,7 @@ public final class Heartbeat implements Supervision {
    * growing without a majority.
    */
   public Optional<Timeliness> timeliness() {
-    double laterSeconds = marks.backlog() == 0 ? 0 : (loop.nanoTime() - answeredNanos) / 1e9;
+    double laterSeconds = watermarks.backlog() == 0 ? 0 : (loop.nanoTime() - answeredNanos) / 1e9;
     return timeliness.map(
         heard -> new Timeliness(heard.alerts(), heard.oldestWaitSeconds() + laterSeconds));
   }
@@ -159,15 +161,17 @@ public final class Heartbeat implements Supervision {
     return term;
   }
 
-  /** The era that this node has entered and has its map from, unless the leader is in another. */
-  int era() {
+  /** The epoch that this node has entered and has its map from, unless the leader is in another. */
+  int epoch() {
     return standing.forCalls(term);
   }
 
-  /** The log may have lost the map that this node has, so the era's leader is asked for its own. */
-  void enter(int era) {
-    if (era != standing.era()) {
-      standing = standing.confirmed(era);
+  /**
+   * The log may have lost the map that this node has, so the epoch's leader is asked for its own.
+   */
+  void enter(int epoch) {
+    if (epoch != standing.epoch()) {
+      standing = standing.confirmed(epoch);
       reportSoon();
     }
   }
@@ -233,15 +237,15 @@ public final class Heartbeat implements Supervision {
   }
 
   private void tick(LocalTiles local) {
-    behind = pace.isBehind(loop.nanoTime(), marks.lastPublished(), local.replicas());
+    behind = lag.isBehind(loop.nanoTime(), watermarks.lastPublished(), local.replicas());
     if (answeredWithin(LONGEST_ELECTION) && !answeredWithin(Timeouts.LATE)) {
       electionNanos = loop.nanoTime();
     }
     if (answeredWithin(ASK_VOTERS_AFTER)) {
-      if (loop.hasPassed(Timeouts.BEAT, sentNanos)) {
+      if (loop.hasPassed(Timeouts.HEARTBEAT, sentNanos)) {
         send(leader);
       }
-    } else if (loop.hasPassed(Timeouts.BEAT, searchedNanos)) {
+    } else if (loop.hasPassed(Timeouts.HEARTBEAT, searchedNanos)) {
       // This has its own clock, or a stream of news for the old leader would put it off for ever.
       searchedNanos = loop.nanoTime();
       map.ifPresent(known -> known.voters().forEach(this::send));
@@ -270,7 +274,7 @@ public final class Heartbeat implements Supervision {
             peers.self(),
             known,
             log.waitingFor(),
-            era() == Peers.UNSURE ? -1 : floor,
+            epoch() == Peers.UNSURE ? -1 : incarnation,
             files.apply(replicas),
             replicas,
             FeatureLevel.OWN,
@@ -298,13 +302,13 @@ public final class Heartbeat implements Supervision {
         .map()
         .ifPresent(next -> consider(Wire.decode(ClusterMap.class, next), bulletin.term()));
     if (bulletin.term() != 0
-        && (!Eras.isBefore(bulletin.term(), term) || !answeredWithin(Timeouts.SILENT))) {
+        && (!Epochs.isBefore(bulletin.term(), term) || !answeredWithin(Timeouts.SILENT))) {
       term = bulletin.term();
-      marks = bulletin.marks();
+      watermarks = bulletin.watermarks();
       timeliness = Optional.of(bulletin.timeliness());
       syncThrough = bulletin.syncThrough();
-      deleteMark = bulletin.deleteMark();
-      floor = bulletin.floor();
+      deleteWatermark = bulletin.deleteWatermark();
+      incarnation = bulletin.incarnation();
       leastMemoryMib = bulletin.leastMemoryMib() > 0 ? bulletin.leastMemoryMib() : leastMemoryMib;
       answeredNanos = loop.nanoTime();
       leader = node;
@@ -318,7 +322,9 @@ public final class Heartbeat implements Supervision {
     }
   }
 
-  /** Once in an era, only its leaders are believed. Others may still tell where to look for one. */
+  /**
+   * Once in an epoch, only its leaders are believed. Others may still tell where to look for one.
+   */
   private void consider(ClusterMap next, long fromTerm) {
     boolean isFromLeader = standing.includes(fromTerm);
     if (isFromLeader && standing.is(Stage.CONFIRMED)) {

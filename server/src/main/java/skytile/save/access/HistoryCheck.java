@@ -25,19 +25,19 @@ import skytile.world.World;
  * are used again.
  *
  * <p>A node holds what it remembers against a quorum read when it starts, and again when the term
- * changes or the marks fall back. After a start, and in a new era, it neither asks nor answers its
- * peers until it has; and a node that has not yet heard of a new era is in another than those that
- * have.
+ * changes or the watermarks fall back. After a start, and in a new epoch, it neither asks nor
+ * answers its peers until it has; and a node that has not yet heard of a new epoch is in another
+ * than those that have.
  *
- * <p>A leader carries on the {@linkplain Eras era} that it was sure of, since a voter that ran
+ * <p>A leader carries on the {@linkplain Epochs epoch} that it was sure of, since a voter that ran
  * through vouches for the log. One that was sure of none, or whose log an operator has overruled,
- * begins another. The control thread owns this, but any thread may ask for the era.
+ * begins another. The control thread owns this, but any thread may ask for the epoch.
  */
 public final class HistoryCheck {
   /** Asks the leader whether it has decided all these exposures. */
   public record Confirm(Lineage known, StoredHistory stored) implements Request<Confirmed> {
     @Override
-    public boolean crossesEras() {
+    public boolean crossesEpochs() {
       return true;
     }
 
@@ -54,7 +54,7 @@ public final class HistoryCheck {
   /** Asks a node what it would have a new leader confirm. */
   public record Recall() implements Request<Confirm> {
     @Override
-    public boolean crossesEras() {
+    public boolean crossesEpochs() {
       return true;
     }
   }
@@ -90,7 +90,7 @@ public final class HistoryCheck {
     this.heartbeat = heartbeat;
     this.stateMachine = stateMachine;
     this.decided = decided;
-    peers.keepWithin(this::era);
+    peers.keepWithin(this::epoch);
     peers.handleOnLoop(Confirm.class, ask -> stateMachine.whenCurrent(() -> answer(ask)));
     peers.handleOnLoop(Recall.class, _ -> completedFuture(question()));
     heartbeat.onAnswer(this::check);
@@ -102,16 +102,16 @@ public final class HistoryCheck {
     if (term == 0) {
       return 0;
     }
-    term = Eras.afterCuts(term, stateMachine.cuts());
-    int heard = heartbeat.era();
-    boolean goesOn = heard != Peers.UNSURE && Eras.mayHold(heard, term);
-    return Eras.announced(goesOn ? heard : Eras.begun(term, chance), term);
+    term = Epochs.afterCuts(term, stateMachine.cuts());
+    int heard = heartbeat.epoch();
+    boolean goesOn = heard != Peers.UNSURE && Epochs.mayHold(heard, term);
+    return Epochs.announced(goesOn ? heard : Epochs.begun(term, chance), term);
   }
 
-  private int era() {
-    int heard = heartbeat.era();
+  private int epoch() {
+    int heard = heartbeat.epoch();
     long announced = announcedTerm();
-    return announced == 0 || Eras.of(announced) == heard ? heard : Peers.UNSURE;
+    return announced == 0 || Epochs.of(announced) == heard ? heard : Peers.UNSURE;
   }
 
   private CompletableFuture<Confirmed> answer(Confirm ask) {
@@ -130,10 +130,10 @@ public final class HistoryCheck {
   }
 
   private void check() {
-    if (heartbeat.marks().lastDecided() < heardDecided) {
+    if (heartbeat.watermarks().lastDecided() < heardDecided) {
       confirmedTerm = 0;
     }
-    heardDecided = heartbeat.marks().lastDecided();
+    heardDecided = heartbeat.watermarks().lastDecided();
     int leader = heartbeat.leader();
     if (heartbeat.term() != confirmedTerm
         && !question().stored().isPartial()
@@ -169,10 +169,11 @@ public final class HistoryCheck {
                   + ", that the log has lost")
           : lost(ask.furthest());
     }
-    int newEra = Eras.of(reply.term());
-    // What the node has learnt since it asked may be from the old era, so it must ask again.
-    if (reply.term() != 0 && (newEra == heartbeat.era() || decided.lineage().equals(ask.known()))) {
-      heartbeat.enter(newEra);
+    int newEpoch = Epochs.of(reply.term());
+    // What the node has learnt since it asked may be from the old epoch, so it must ask again.
+    if (reply.term() != 0
+        && (newEpoch == heartbeat.epoch() || decided.lineage().equals(ask.known()))) {
+      heartbeat.enter(newEpoch);
       confirmedTerm = reply.term();
       if (!decided.isKnown()) {
         decided.begin(reply.decided());

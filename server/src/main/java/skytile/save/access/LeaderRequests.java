@@ -18,7 +18,7 @@ public final class LeaderRequests {
   /** The status, after a quorum read. */
   public record GetStatus() implements Request<ClusterStatus> {}
 
-  /** The marks and one node's health, after a quorum read. */
+  /** The watermarks and one node's health, after a quorum read. */
   public record GetStatusOf(int node) implements Request<ClusterStatus> {}
 
   /** The map, after a quorum read. */
@@ -49,7 +49,9 @@ public final class LeaderRequests {
   /** Forgets a member that has no shards and no vote any more. */
   public record DropMember(int node) implements Request<Boolean> {}
 
-  /** Logs that a node has started or found damage. A voter is told the files above the mark. */
+  /**
+   * Logs that a node has started or found damage. A voter is told the files above the watermark.
+   */
   public record RecordRejoin(int node) implements Request<List<Payload.InFile>> {}
 
   /** The operator's order to go on without files that no node has. */

@@ -10,7 +10,7 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Marks;
+import skytile.save.ledger.Watermarks;
 
 /**
  * The ledger as its readers see it: a cluster's own, or a mirror's copy. Any thread may call.
@@ -31,11 +31,11 @@ public interface LedgerClient {
     return status();
   }
 
-  /** The marks as last heard, and the nodes that this one can reach itself. */
+  /** The watermarks as last heard, and the nodes that this one can reach itself. */
   ClusterStatus lastStatus();
 
-  /** The marks as last heard. */
-  Marks lastMarks();
+  /** The watermarks as last heard. */
+  Watermarks lastWatermarks();
 
   /** What was last heard from a quorum, if anything has been. */
   Optional<QuorumContact> lastWord();

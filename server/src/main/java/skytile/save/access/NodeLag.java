@@ -18,7 +18,7 @@ final class NodeLag {
   private final Deque<Mark> recent = new ArrayDeque<>();
   private long due;
 
-  /** Notes the published mark, and says whether the replicas lack what it was a while ago. */
+  /** Notes the published watermark, and says whether the replicas lack what it was a while ago. */
   boolean isBehind(long nowNanos, long published, List<NodeReport.Replica> replicas) {
     if (recent.isEmpty() || published != recent.getLast().published()) {
       recent.add(new Mark(published, nowNanos));

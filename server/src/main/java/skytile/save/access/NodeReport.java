@@ -7,22 +7,22 @@ import skytile.cluster.PeerHealth;
 import skytile.cluster.Request;
 import skytile.save.files.FileName;
 import skytile.save.ledger.AlertCounts;
-import skytile.save.ledger.Marks;
+import skytile.save.ledger.Watermarks;
 
 /**
  * A node's heartbeat to the leader.
  *
  * @param mapVersion the version of the map that it follows; 0 for none
  * @param logWaitingFor what its log waits for, or empty
- * @param floor the count of its rejoinings that it last heard of, which makes its replicas'
- *     positions receipts; -1 while it is unsure of the era
+ * @param incarnation the count of its rejoinings that it last heard of, which makes its replicas'
+ *     positions receipts; -1 while it is unsure of the epoch
  * @param alertWaitSeconds how long it has been waiting for alerts that its live subscribers want
  */
 public record NodeReport(
     int node,
     long mapVersion,
     String logWaitingFor,
-    long floor,
+    long incarnation,
     Files files,
     List<Replica> replicas,
     int featureLevel,
@@ -31,7 +31,7 @@ public record NodeReport(
     double alertWaitSeconds)
     implements Request<NodeReport.Bulletin> {
   @Override
-  public boolean crossesEras() {
+  public boolean crossesEpochs() {
     return true;
   }
 
@@ -67,9 +67,9 @@ public record NodeReport(
    * @param term the term that the answering node announces as the leader, or 0, and then only the
    *     map counts
    * @param map the map, if it is newer than the reporter's. It is encoded once for all nodes
-   * @param syncThrough replicas should sync this exposure soon, because a move or the mark waits
-   *     for that
-   * @param floor the reporter's
+   * @param syncThrough replicas should sync this exposure soon, because a move or the watermark
+   *     waits for that
+   * @param incarnation the reporter's
    * @param absences for a voter, which may be the next leader
    * @param leastMemoryMib of the nodes that vote or hold tiles, as far as they have reported it; or
    *     0
@@ -77,10 +77,10 @@ public record NodeReport(
   public record Bulletin(
       long term,
       Optional<byte[]> map,
-      Marks marks,
+      Watermarks watermarks,
       long syncThrough,
-      long deleteMark,
-      long floor,
+      long deleteWatermark,
+      long incarnation,
       Timeliness timeliness,
       List<PeerHealth.Absence> absences,
       Timestamp answeredAt,

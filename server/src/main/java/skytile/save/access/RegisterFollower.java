@@ -60,8 +60,8 @@ public final class RegisterFollower {
   public void start(CompletableFuture<Void> shardsCleared) {
     Futures.listen(loop, shardsCleared, _ -> isCleared = true, _ -> {});
     ledger.decided().onAdvance(this::advance);
-    loop.every(Timeouts.BEAT, this::tick);
-    loop.every(Timeouts.BEAT, this::askForWaits);
+    loop.every(Timeouts.HEARTBEAT, this::tick);
+    loop.every(Timeouts.HEARTBEAT, this::askForWaits);
     advance();
   }
 
@@ -167,7 +167,7 @@ public final class RegisterFollower {
   }
 
   private void askForWaits() {
-    long published = Math.min(ledger.lastMarks().lastPublished(), keeper.through());
+    long published = Math.min(ledger.lastWatermarks().lastPublished(), keeper.through());
     if (isProved && !asksForWaits && store.publishedThrough() < published) {
       asksForWaits = true;
       Futures.listen(

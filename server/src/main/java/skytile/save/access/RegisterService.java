@@ -109,7 +109,7 @@ public final class RegisterService {
   private CompletableFuture<List<RegisterRow>> awaitRows(GetRegisterRows ask) {
     return stateMachine
         .watch()
-        .until(() -> ledger().lastDecided() >= ask.within().exposureId(), Timeouts.BEAT)
+        .until(() -> ledger().lastDecided() >= ask.within().exposureId(), Timeouts.HEARTBEAT)
         .thenCompose(_ -> rows(ask.after(), ask.within()));
   }
 

@@ -88,7 +88,9 @@ final class Saves {
         .exceptionallyCompose(
             failure ->
                 triesLeft == 0
-                        || world.loop().hasPassed(Timeouts.BEAT.multipliedBy(MAX_TRIES), startNanos)
+                        || world
+                            .loop()
+                            .hasPassed(Timeouts.HEARTBEAT.multipliedBy(MAX_TRIES), startNanos)
                     ? CompletableFuture.failedFuture(failure)
                     : pause().thenApply(_ -> Optional.empty()))
         .thenCompose(
@@ -128,7 +130,7 @@ final class Saves {
 
   private CompletableFuture<Void> pause() {
     CompletableFuture<Void> over = new CompletableFuture<>();
-    world.loop().schedule(Timeouts.BEAT, () -> over.complete(null));
+    world.loop().schedule(Timeouts.HEARTBEAT, () -> over.complete(null));
     return over;
   }
 }

@@ -30,7 +30,9 @@ public final class SliceService {
     /** For each shard that was asked for, all its slices up to {@code through}. */
     record Slices(Lineage through, List<List<Slice>> byShard) implements Followed {}
 
-    /** The next exposure is below the delete mark, so the shards must be copied from a peer. */
+    /**
+     * The next exposure is below the delete watermark, so the shards must be copied from a peer.
+     */
     record Trimmed() implements Followed {}
   }
 

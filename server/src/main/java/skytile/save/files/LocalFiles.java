@@ -364,12 +364,14 @@ public final class LocalFiles {
   }
 
   /**
-   * Deletes the files up to the delete mark, logged or not. One from before a go-on may be the last
-   * copy of an exposure that was cut off, so it is set aside, unless the ledger went on with it.
+   * Deletes the files up to the delete watermark, logged or not. One from before a go-on may be the
+   * last copy of an exposure that was cut off, so it is set aside, unless the ledger went on with
+   * it.
    */
-  public void removeThrough(long mark, Predicate<FileName> wentOn) {
-    Map<FileName, Copy> due = copies.headMap(FileName.past(mark), true);
-    List<Copy> dueStrays = strays.stream().filter(it -> it.name().exposureId() <= mark).toList();
+  public void removeThrough(long deleteWatermark, Predicate<FileName> wentOn) {
+    Map<FileName, Copy> due = copies.headMap(FileName.past(deleteWatermark), true);
+    List<Copy> dueStrays =
+        strays.stream().filter(it -> it.name().exposureId() <= deleteWatermark).toList();
     if (isRemoving || (due.isEmpty() && dueStrays.isEmpty())) {
       return;
     }
@@ -395,7 +397,8 @@ public final class LocalFiles {
             world.files()),
         _ -> isRemoving = false,
         failure -> {
-          LOG.warn("files up to exposure {} remain for now: {}", mark, failure.getMessage());
+          LOG.warn(
+              "files up to exposure {} remain for now: {}", deleteWatermark, failure.getMessage());
           all.forEach(copy -> copies.putIfAbsent(copy.name(), copy));
           strays.addAll(dueStrays);
           isRemoving = false;

@@ -41,8 +41,8 @@ public final class QuorumWrites {
   /**
    * Gives the receipts of a majority, or fails as soon as that cannot be had.
    *
-   * @param voters the receipt that each voter would give, with floors that were read before this
-   *     call
+   * @param voters the receipt that each voter would give, with incarnations that were read before
+   *     this call
    */
   public CompletableFuture<List<Receipt>> write(FileName name, byte[] bytes, List<Receipt> voters) {
     surplus.removeIf(open -> open.call().isDone());

@@ -1,9 +1,11 @@
 package skytile.save.files;
 
+import skytile.wire.Tag;
+
 /**
  * A node's word that it has synced something.
  *
- * @param floor how often the log had recorded the node's rejoining, read before the node gave its
- *     word. The receipt is void once the log records another
+ * @param incarnation how often the log had recorded the node's rejoining, read before the node gave
+ *     its word. The receipt is void once the log records another
  */
-public record Receipt(int node, long floor) {}
+public record Receipt(int node, @Tag("floor") long incarnation) {}

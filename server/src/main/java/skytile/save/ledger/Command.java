@@ -9,6 +9,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.exposure.Jumps;
 import skytile.save.files.Receipt;
+import skytile.wire.Tag;
 
 /**
  * What the log records. Each command names the state that it expects, and has no effect in any
@@ -32,9 +33,9 @@ public sealed interface Command {
   /**
    * Replaces the map whose version is one lower, to change its voters or replicas.
    *
-   * @param tiles from most of the replicas that stay, up to the mark, where one is dropped
+   * @param tiles from most of the replicas that stay, up to the watermark, where one is dropped
    * @param keepers new voters that hold the first {@code filesKept} logged files, as far as those
-   *     are above the mark. With the receipts that each file was logged with, they must be a
+   *     are above the watermark. With the receipts that each file was logged with, they must be a
    *     majority
    */
   record Move(ClusterMap map, TileReceipts tiles, long filesKept, List<Receipt> keepers)
@@ -145,22 +146,24 @@ public sealed interface Command {
   record Wait(long exposureId, double seconds) {}
 
   /**
-   * Raises the delete mark to the exposure that the replicas have synced.
+   * Raises the delete watermark to the exposure that the replicas have synced.
    *
    * @param byMajority whether most of each shard's replicas will do, as when disks are nearly full.
    *     Otherwise all must have synced it
    */
-  record RaiseMark(TileReceipts tiles, boolean byMajority) implements Command {}
+  @Tag("RaiseMark")
+  record RaiseWatermark(TileReceipts tiles, boolean byMajority) implements Command {}
 
-  /** Format 1's way to raise the mark, when every replica had synced this exposure. */
+  /** Format 1's way to raise the watermark, when every replica had synced this exposure. */
   record Trim(long through) implements Command {}
 
   /**
    * An operator gives up files that no node has.
    *
    * @param cuts the ledger's count of them before this one
-   * @param mark the mark rises over lost files whose exposures every shard has on some replica
+   * @param deleteWatermark the watermark rises over lost files whose exposures every shard has on
+   *     some replica
    * @param lastKept the exposures past this one, if there are any, are forgotten
    */
-  record Cut(int cuts, long mark, long lastKept) implements Command {}
+  record Cut(int cuts, @Tag("mark") long deleteWatermark, long lastKept) implements Command {}
 }

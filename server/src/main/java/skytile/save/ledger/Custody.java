@@ -14,74 +14,84 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.save.files.FileName;
 import skytile.save.files.Receipt;
+import skytile.wire.Tag;
 
 /**
  * The part of the ledger that counts receipts: which files are logged, who has vouched for them,
  * and how far they may be deleted. It keeps one invariant. <b>Every logged file above the delete
- * mark is synced on a majority of the voters, and every shard is synced up to the mark on a
- * majority of its replicas, where a node that is damaged or is mending itself counts as having its
- * copy.</b>
+ * watermark is synced on a majority of the voters, and every shard is synced up to the watermark on
+ * a majority of its replicas, where a node that is damaged or is mending itself counts as having
+ * its copy.</b>
  *
- * <p>Four commands could break that: logging a file, raising the mark, changing the voters and
+ * <p>Four commands could break that: logging a file, raising the watermark, changing the voters and
  * dropping a replica. Each carries receipts. They are counted here as the command is applied,
- * against the floors, map and mark of that moment, and with too few the command has no effect. A
- * node's floor rises when it starts or finds damage, which voids what it had vouched for.
+ * against the incarnations, map and watermark of that moment, and with too few the command has no
+ * effect. A node's incarnation rises when it starts or finds damage, which voids what it had
+ * vouched for.
  *
  * <p>docs/internals/exposure-files.md has the rules, and the argument for Raft, compaction, shards
  * and go-on.
  */
 public final class Custody {
   /**
-   * A logged file above the mark.
+   * A logged file above the watermark.
    *
    * @param number counts the files that the ledger has logged, from 1
    */
   public record Logged(Payload.InFile file, long number, List<Receipt> receipts) {}
 
   /** All of it, as a snapshot keeps it. */
-  public record State(long mark, long filesLogged, List<Receipt> floors, List<Logged> files) {}
+  public record State(
+      @Tag("mark") long deleteWatermark,
+      long filesLogged,
+      @Tag("floors") List<Receipt> incarnations,
+      List<Logged> files) {}
 
-  private final Map<Integer, Long> floors = new TreeMap<>();
+  private final Map<Integer, Long> incarnations = new TreeMap<>();
   private final NavigableMap<FileName, Logged> files = new TreeMap<>();
-  private long mark;
+  private long deleteWatermark;
   private long filesLogged;
 
   void restore(State state) {
-    mark = state.mark();
+    deleteWatermark = state.deleteWatermark();
     filesLogged = state.filesLogged();
-    state.floors().forEach(floor -> floors.put(floor.node(), floor.floor()));
+    state.incarnations().forEach(latest -> incarnations.put(latest.node(), latest.incarnation()));
     state.files().forEach(logged -> files.put(logged.file().name(), logged));
   }
 
   State state() {
-    return new State(mark, filesLogged, receiptsOf(floors.keySet()), List.copyOf(files.values()));
+    return new State(
+        deleteWatermark,
+        filesLogged,
+        receiptsOf(incarnations.keySet()),
+        List.copyOf(files.values()));
   }
 
   /** Any node may delete the files of the exposures up to this one. */
-  public long mark() {
-    return mark;
+  public long deleteWatermark() {
+    return deleteWatermark;
   }
 
   public long filesLogged() {
     return filesLogged;
   }
 
-  /** The logged files above the mark, oldest first. */
+  /** The logged files above the watermark, oldest first. */
   public Stream<Payload.InFile> files() {
     return files.values().stream().map(Logged::file);
   }
 
-  public long floor(int node) {
-    return floors.getOrDefault(node, 0L);
+  public long incarnation(int node) {
+    return incarnations.getOrDefault(node, 0L);
   }
 
   /** The receipts that these nodes would give now. */
   public List<Receipt> receiptsOf(Collection<Integer> nodes) {
-    return nodes.stream().map(node -> new Receipt(node, floor(node))).toList();
+    return nodes.stream().map(node -> new Receipt(node, incarnation(node))).toList();
   }
 
   void rejoin(int node) {
-    floors.put(node, floor(node) + 1);
+    incarnations.put(node, incarnation(node) + 1);
   }
 
   /** Logs the payload, and says whether a majority of the voters has it. */
@@ -96,7 +106,7 @@ public final class Custody {
     return true;
   }
 
-  boolean allows(Command.RaiseMark raise, ClusterMap map) {
+  boolean allows(Command.RaiseWatermark raise, ClusterMap map) {
     BiPredicate<Integer, Integer> synced = synced(raise.tiles(), map);
     for (int shard : map.allShards()) {
       List<Integer> replicas = map.replicas().get(shard);
@@ -128,9 +138,9 @@ public final class Custody {
     BiPredicate<Integer, Integer> synced = synced(move.tiles(), map);
     for (int shard : map.allShards()) {
       List<Integer> staying = move.map().replicas().get(shard);
-      if (mark > 0
+      if (deleteWatermark > 0
           && !staying.containsAll(map.replicas().get(shard))
-          && (move.tiles().through() < mark
+          && (move.tiles().through() < deleteWatermark
               || !isMajority(staying, node -> synced.test(node, shard)))) {
         return false;
       }
@@ -138,9 +148,9 @@ public final class Custody {
     return true;
   }
 
-  void raiseMark(long through) {
-    mark = Math.max(mark, through);
-    files.headMap(FileName.past(mark), true).clear();
+  void raiseWatermark(long through) {
+    deleteWatermark = Math.max(deleteWatermark, through);
+    files.headMap(FileName.past(deleteWatermark), true).clear();
   }
 
   /** After a cut: forgets the other files, and voids every receipt of these nodes. */
@@ -164,7 +174,7 @@ public final class Custody {
   }
 
   private boolean isValid(Receipt receipt) {
-    return receipt.floor() == floor(receipt.node());
+    return receipt.incarnation() == incarnation(receipt.node());
   }
 
   private static boolean isMajority(List<Integer> nodes, Predicate<Integer> counts) {

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import skytile.exposure.ExposureRecord;
 
-/** A saved exposure above the delete mark, whose rows and decision can still be read. */
+/** A saved exposure above the delete watermark, whose rows and decision can still be read. */
 public record HeldExposure(ExposureRecord exposure, Payload detections, Optional<Part> decision) {
   /** Where its decision lies, in a payload that may cover several exposures. */
   public record Part(Payload payload, int offset, int length) {}

@@ -13,6 +13,7 @@ import skytile.cluster.ClusterMap;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.save.files.Receipt;
+import skytile.wire.Tag;
 import skytile.world.Invariants;
 
 /**
@@ -29,7 +30,7 @@ public final class Ledger {
    */
   public record Snapshot(
       Optional<ClusterMap> map,
-      Marks marks,
+      @Tag("marks") Watermarks watermarks,
       List<ExposureRecord> register,
       Optional<Register.Base> base,
       Optional<Custody.State> custody,
@@ -61,8 +62,8 @@ public final class Ledger {
 
   Ledger(Snapshot snapshot) {
     snapshot.map().ifPresent(founded -> begin(founded, snapshot.base(), snapshot.register()));
-    register.decide(snapshot.marks().lastDecided());
-    resetPublished(snapshot.marks().lastPublished());
+    register.decide(snapshot.watermarks().lastDecided());
+    resetPublished(snapshot.watermarks().lastPublished());
     snapshot.custody().ifPresent(custody::restore);
     snapshot.held().forEach(one -> held.put(one.exposure().id(), one));
     snapshot.appended().forEach(one -> appendedAt.put(one.exposureId(), one.time()));
@@ -77,7 +78,7 @@ public final class Ledger {
     return Optional.of(
         new Snapshot(
             map,
-            marks(),
+            watermarks(),
             register.between(register.start().exposureId(), lastSaved(), Integer.MAX_VALUE),
             register.base(),
             Optional.of(custody.state()),
@@ -138,8 +139,9 @@ public final class Ledger {
     return Optional.ofNullable(appendedAt.get(exposureId));
   }
 
-  public Marks marks() {
-    return new Marks(lastSaved(), lastDecided(), lastPublished, register.countAfter(lastPublished));
+  public Watermarks watermarks() {
+    return new Watermarks(
+        lastSaved(), lastDecided(), lastPublished, register.countAfter(lastPublished));
   }
 
   /** Whether every exposure past this one can still be read. */
@@ -172,12 +174,12 @@ public final class Ledger {
   }
 
   /**
-   * Where to raise the mark, if enough files would go to be worth a snapshot. It leaves the slack,
-   * and passes only what is published.
+   * Where to raise the watermark, if enough files would go to be worth a snapshot. It leaves the
+   * slack, and passes only what is published.
    *
    * @param synced the last exposure that the replicas have synced
    */
-  public OptionalLong dueMark(long synced, long slackBytes) {
+  public OptionalLong dueWatermark(long synced, long slackBytes) {
     long atMost = Math.min(synced, lastPublished);
     // Format 1 kept the rows of exposures whose files are gone. They leave at the first chance.
     List<DecidedExposure> gone =
@@ -191,17 +193,17 @@ public final class Ledger {
     }
     long keptBytes = 0;
     long freedBytes = 0;
-    long mark = 0;
+    long deleteWatermark = 0;
     for (HeldExposure one : held.descendingMap().values()) {
       long cost = Math.max(one.bytes() + OVERHEAD_BYTES, slackBytes / MAX_SLACK_EXPOSURES);
       if (one.exposure().id() > atMost || keptBytes < slackBytes) {
         keptBytes += cost;
       } else {
         freedBytes += cost;
-        mark = Math.max(mark, one.exposure().id());
+        deleteWatermark = Math.max(deleteWatermark, one.exposure().id());
       }
     }
-    return freedBytes > slackBytes / 8 ? OptionalLong.of(mark) : OptionalLong.empty();
+    return freedBytes > slackBytes / 8 ? OptionalLong.of(deleteWatermark) : OptionalLong.empty();
   }
 
   /** Whether the command would take effect now. */
@@ -210,7 +212,7 @@ public final class Ledger {
         .isPresent();
   }
 
-  public boolean allows(Command.RaiseMark raise) {
+  public boolean allows(Command.RaiseWatermark raise) {
     return raise.tiles().through() <= lastPublished
         && map.filter(now -> custody.allows(raise, now)).isPresent();
   }
@@ -234,7 +236,7 @@ public final class Ledger {
                     : new Admission.Conflict(
                         "exposure %s is already saved, with other content; the next id is %s"
                             .formatted(exposure.id(), lastSaved() + 1)))
-        .or(() -> save.refusal(register.last(), marks().backlog()));
+        .or(() -> save.refusal(register.last(), watermarks().backlog()));
   }
 
   void found(Command.Found first, List<ExposureRecord> loaded) {
@@ -242,7 +244,7 @@ public final class Ledger {
       begin(first.map(), first.base(), loaded);
       register.decide(lastSaved());
       resetPublished(lastSaved());
-      custody.raiseMark(register.start().exposureId());
+      custody.raiseWatermark(register.start().exposureId());
     }
   }
 
@@ -325,7 +327,7 @@ public final class Ledger {
     lastPublished = through;
   }
 
-  void raiseMark(Command.RaiseMark raise) {
+  void raiseWatermark(Command.RaiseWatermark raise) {
     if (allows(raise)) {
       release(raise.tiles().through());
       register.forget(raise.tiles().through());
@@ -333,7 +335,7 @@ public final class Ledger {
   }
 
   void release(long through) {
-    custody.raiseMark(through);
+    custody.raiseWatermark(through);
     held.headMap(through, true).clear();
   }
 
@@ -341,9 +343,9 @@ public final class Ledger {
     if (cut.cuts() != cuts) {
       return;
     }
-    release(cut.mark());
-    register.forget(cut.mark());
-    if (cut.lastKept() < lastSaved() && cut.lastKept() >= custody.mark()) {
+    release(cut.deleteWatermark());
+    register.forget(cut.deleteWatermark());
+    if (cut.lastKept() < lastSaved() && cut.lastKept() >= custody.deleteWatermark()) {
       cuts++;
       register.cutAfter(cut.lastKept());
       held.tailMap(cut.lastKept(), false).clear();

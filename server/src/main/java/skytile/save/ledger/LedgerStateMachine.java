@@ -139,7 +139,7 @@ public final class LedgerStateMachine {
   }
 
   private void apply(long index, Command command, Payload chunks, List<ExposureRecord> loaded) {
-    long mark = ledger.custody().mark();
+    long deleteWatermark = ledger.custody().deleteWatermark();
     Stored format1 = new Stored(chunks, List.of());
     switch (command) {
       case Command.Found found -> ledger.found(found, loaded);
@@ -149,13 +149,13 @@ public final class LedgerStateMachine {
       case Command.Save save -> ledger.save(save, save.rows().orElse(format1));
       case Command.Decide decide -> ledger.decide(decide, decide.decisions().orElse(format1));
       case Command.Publish publish -> ledger.publish(publish);
-      case Command.RaiseMark raise -> ledger.raiseMark(raise);
+      case Command.RaiseWatermark raise -> ledger.raiseWatermark(raise);
       case Command.Trim trim -> ledger.release(trim.through());
       case Command.Cut cut -> ledger.cut(cut);
     }
     // The log is compacted well behind its end. So a follower that is a little late needs no
     // snapshot, and one that installs a snapshot finds the entries that follow it.
-    if (ledger.custody().mark() > mark
+    if (ledger.custody().deleteWatermark() > deleteWatermark
         && checkpoint.stream()
             .allMatch(last -> world.loop().hasPassed(Timeouts.SLOW, last.takenNanos()))) {
       checkpoint.ifPresent(this::compact);

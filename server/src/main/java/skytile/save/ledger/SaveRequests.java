@@ -36,7 +36,7 @@ public final class SaveRequests {
    *
    * @param answer the upload's, if that is settled
    * @param voters who should sync the file, or none. A saved exposure's file is wanted again while
-   *     it is above the mark, so that a resend restores it
+   *     it is above the watermark, so that a resend restores it
    */
   public record Clearance(Optional<Admission> answer, List<Receipt> voters) {}
 
@@ -198,7 +198,7 @@ public final class SaveRequests {
   }
 
   private int expectedBacklog() {
-    return stateMachine.ledger().marks().backlog() + uncommitted().size();
+    return stateMachine.ledger().watermarks().backlog() + uncommitted().size();
   }
 
   private NavigableMap<Long, ExposureRecord> uncommitted() {

@@ -15,13 +15,13 @@ public interface ReplicatedLog {
   int MAX_ENTRY_BYTES = (1 << 20) + 4096;
 
   /**
-   * Terms fall into eras of this length. Within one, no committed entry is lost. An operator who
+   * Terms fall into epochs of this length. Within one, no committed entry is lost. An operator who
    * accepts a loss starts the next.
    */
-  long TERMS_AN_ERA = 1_000_000_000;
+  long TERMS_A_GO_ON = 1_000_000_000;
 
-  static int era(long term) {
-    return (int) (term / TERMS_AN_ERA);
+  static int goOns(long term) {
+    return (int) (term / TERMS_A_GO_ON);
   }
 
   /** What the log feeds. Calls come one at a time, and must not block for long. */

@@ -17,7 +17,7 @@ final class Candidacy {
   /** More elections in a row than this are very unlikely to be split votes. */
   private static final int MAX_ELECTIONS = 5;
 
-  private static final Duration SLOW_VOTE = Timeouts.BEAT.multipliedBy(2);
+  private static final Duration SLOW_VOTE = Timeouts.HEARTBEAT.multipliedBy(2);
 
   /** Long enough for the candidate to restart its log, and to stand with longer timeouts. */
   private static final Duration BACKING = Timeouts.SLOW;

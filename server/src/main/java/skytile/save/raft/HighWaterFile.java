@@ -27,7 +27,7 @@ final class HighWaterFile implements AutoCloseable {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final LogSettings settings;
-  private HighWaterMark mark = HighWaterMark.NONE;
+  private HighWaterMark highWater = HighWaterMark.NONE;
   private @Nullable Path path;
   private boolean warned;
   private boolean closed;
@@ -39,16 +39,20 @@ final class HighWaterFile implements AutoCloseable {
     this.settings = settings;
   }
 
-  /** Reads the file unless that has been done, or a mark has been set. It may be called again. */
+  /**
+   * Reads the file unless that has been done, or a high-water mark has been set. It may be called
+   * again.
+   */
   synchronized void load() {
-    if (closed || (path != null && !mark.equals(HighWaterMark.NONE))) {
+    if (closed || (path != null && !highWater.equals(HighWaterMark.NONE))) {
       return;
     }
     try {
       path = locate();
-      if (mark.equals(HighWaterMark.NONE)) {
-        mark =
-            Envelope.decode(HighWaterMark.class, Files.readAllBytes(path), "the log's mark")
+      if (highWater.equals(HighWaterMark.NONE)) {
+        highWater =
+            Envelope.decode(
+                    HighWaterMark.class, Files.readAllBytes(path), "the log's high-water mark")
                 .orElse(HighWaterMark.NONE);
       }
     } catch (IOException e) {
@@ -61,7 +65,8 @@ final class HighWaterFile implements AutoCloseable {
   private void warnOnce(IOException failure) {
     if (!warned) {
       warned = true;
-      LOG.warn("while the mark fails, a restart counts as a reboot: {}", failure.toString());
+      LOG.warn(
+          "while the high-water mark fails, a restart counts as a reboot: {}", failure.toString());
     }
   }
 
@@ -78,19 +83,19 @@ final class HighWaterFile implements AutoCloseable {
     return folder.resolve(UUID.nameUUIDFromBytes(whose.getBytes(UTF_8)).toString());
   }
 
-  synchronized HighWaterMark mark() {
-    return mark;
+  synchronized HighWaterMark get() {
+    return highWater;
   }
 
   synchronized void raise(long term, LogPosition held, LogPosition committed) {
     HighWaterMark raised =
         new HighWaterMark(
-            mark.folder(),
-            mark.starts(),
-            Math.max(term, mark.term()),
-            mark.held().max(held).max(committed),
-            mark.committed().max(committed));
-    if (!raised.equals(mark)) {
+            highWater.folder(),
+            highWater.starts(),
+            Math.max(term, highWater.term()),
+            highWater.held().max(held).max(committed),
+            highWater.committed().max(committed));
+    if (!raised.equals(highWater)) {
       set(raised);
     }
   }
@@ -100,7 +105,7 @@ final class HighWaterFile implements AutoCloseable {
       if (path != null) {
         write(path, Envelope.encode(next));
       }
-      mark = next;
+      highWater = next;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -120,7 +125,7 @@ final class HighWaterFile implements AutoCloseable {
     }
   }
 
-  /** A stale mark would be believed, so no promise is made until it is gone. */
+  /** A stale high-water mark would be believed, so no promise is made until it is gone. */
   private void discard(Path stale) throws IOException {
     try (var _ = file) {
       file = null;

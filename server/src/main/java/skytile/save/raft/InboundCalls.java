@@ -152,8 +152,8 @@ final class InboundCalls {
     return callThread.submit(
         () -> {
           LogPosition theirs = Protos.position(TermIndex.valueOf(request.getCandidateLastEntry()));
-          if (theirs.isBelow(session.floor())) {
-            return Futures.unavailable("the candidate's log lacks " + session.floor());
+          if (theirs.isBelow(session.commitBound())) {
+            return Futures.unavailable("the candidate's log lacks " + session.commitBound());
           }
           int candidate =
               Protos.node(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));

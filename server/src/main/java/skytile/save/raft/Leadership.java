@@ -40,7 +40,7 @@ final class Leadership {
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private final CallThread callThread;
-  private final SlowLeaderDetector drag = new SlowLeaderDetector();
+  private final SlowLeaderDetector slowness = new SlowLeaderDetector();
   private volatile long asideUntilNanos = System.nanoTime();
 
   Leadership(Session session) {
@@ -148,11 +148,11 @@ final class Leadership {
     var ahead =
         quorum.replicators().stream().max(comparingLong(it -> it.getFollower().getMatchIndex()));
     if (!division.getInfo().isLeader() || ahead.isEmpty()) {
-      drag.idle();
+      slowness.idle();
       return;
     }
     SlowLeaderDetector.Cause cause =
-        drag.leading(
+        slowness.leading(
             session.log().getFlushIndex(),
             ahead.get().getFollower().getMatchIndex(),
             session.log().getLastCommittedIndex());

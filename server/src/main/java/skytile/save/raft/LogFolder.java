@@ -23,6 +23,7 @@ import skytile.save.rejoin.LogStanding;
 import skytile.save.rejoin.Verdict;
 import skytile.save.rejoin.Verdict.Grounds;
 import skytile.wire.Envelope;
+import skytile.wire.Tag;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
@@ -31,7 +32,7 @@ import skytile.world.FolderDisk;
  * The log's files.
  *
  * <pre>
- * voter                   whose folder this is, its starts and its floor
+ * voter                   whose folder this is, its starts and its commit bound
  * snapshot                what stands for the trimmed entries
  * ratis/CLUSTER/current/  Ratis's own: the segments, the term and vote, and the voters
  * aside-N/                the snapshot and segments as they were before a start
@@ -39,11 +40,12 @@ import skytile.world.FolderDisk;
  *
  * <p>No reading decides what is deleted. Each start sets the whole log aside, and builds the one
  * that Ratis gets from what was read. What is set aside is read again at each later start, and goes
- * only once the new log is synced and committed up to the guard's floor.
+ * only once the new log is synced and committed up to the guard's commit bound.
  */
 final class LogFolder {
   /** The content of the file {@code voter}. */
-  public record Owner(String cluster, int node, long starts, LogPosition floor) {}
+  public record Owner(
+      String cluster, int node, long starts, @Tag("floor") LogPosition commitBound) {}
 
   /**
    * What a reading of the whole folder found.
@@ -117,10 +119,11 @@ final class LogFolder {
     }
     Optional<Owner> stored = ifReadable(this::owner);
     Owner owner = stored.orElse(newOwner(0, LogPosition.NONE));
-    // Only a torn write may be passed over: it reads the same twice, and lies past a known floor.
+    // Only a torn write may be passed over: it reads the same twice, and lies past a known commit
+    // bound.
     boolean mayBeTorn =
         stored.isPresent()
-            && !best.end().isBelow(owner.floor())
+            && !best.end().isBelow(owner.commitBound())
             && !current.stoppedEarly()
             && first.end().equals(second.end());
     boolean whole =
@@ -130,7 +133,7 @@ final class LogFolder {
             owner.node(),
             Math.max(best.end().term(), ifReadable(this::storedTerm).orElse(0L)),
             best.end(),
-            owner.floor(),
+            owner.commitBound(),
             best.voters(),
             owner.starts(),
             !whole && !mayBeTorn,
@@ -204,7 +207,9 @@ final class LogFolder {
     return aside.read().stream().anyMatch(log -> position.isBelow(log.end()));
   }
 
-  /** The running log must be synced and committed up to the floor that it was let in with. */
+  /**
+   * The running log must be synced and committed up to the commit bound that it was let in with.
+   */
   void deleteAside() throws IOException {
     aside.deleteAll();
   }
@@ -227,12 +232,12 @@ final class LogFolder {
     }
   }
 
-  void record(long starts, LogPosition floor) {
-    disk.write(OWNER, Envelope.encode(newOwner(starts, floor)));
+  void record(long starts, LogPosition commitBound) {
+    disk.write(OWNER, Envelope.encode(newOwner(starts, commitBound)));
   }
 
-  private Owner newOwner(long starts, LogPosition floor) {
-    return new Owner(settings.cluster().toString(), settings.self().id(), starts, floor);
+  private Owner newOwner(long starts, LogPosition commitBound) {
+    return new Owner(settings.cluster().toString(), settings.self().id(), starts, commitBound);
   }
 
   /** Empty if the file is missing or damaged. Throws if the folder is another voter's. */

@@ -95,7 +95,7 @@ final class LogLifecycle implements Inquiry.Subject {
     long readNanos = System.nanoTime() - startNanos;
     long rereadNanos = System.nanoTime() + Math.max(MIN_REREAD_NANOS, REREAD_FACTOR * readNanos);
     if (outside == null) {
-      outside = found.standing().with(context.highWater().mark(), false);
+      outside = found.standing().with(context.highWater().get(), false);
     }
     while (!stopped && System.nanoTime() - rereadNanos < 0) {
       wanted.drainPermits();
@@ -124,7 +124,7 @@ final class LogLifecycle implements Inquiry.Subject {
   }
 
   private Verdict judge(LogFolder.Inspection found) {
-    Guard guard = inquiry.askAll(found.standing(), context.highWater().mark()).join();
+    Guard guard = inquiry.askAll(found.standing(), context.highWater().get()).join();
     outside = guard.standing();
     long free = context.folder().freeBytes();
     if (free < MIN_FREE_BYTES && guard.dismissal().isEmpty()) {
@@ -140,20 +140,22 @@ final class LogLifecycle implements Inquiry.Subject {
       throws IOException, InterruptedException {
     LogPosition log = found.standing().log();
     LOG.info(
-        "let in ({}) with {}{}; term {}, floor at {}",
+        "let in ({}) with {}{}; term {}, commit bound at {}",
         entry.grounds(),
         log,
         found.problem().isEmpty() ? "" : ", although " + found.problem(),
         entry.term(),
-        entry.floor());
+        entry.commitBound());
     outside = null;
-    // The mark comes first: one that a failed write leaves behind the folder would not be trusted.
-    LogPosition held = log.max(entry.floor());
+    // The high-water mark comes first: one that a failed write leaves behind the folder would not
+    // be trusted.
+    LogPosition held = log.max(entry.commitBound());
     context
         .highWater()
         .set(
-            new HighWaterMark(found.identity(), entry.starts(), entry.term(), held, entry.floor()));
-    context.folder().record(entry.starts(), entry.floor());
+            new HighWaterMark(
+                found.identity(), entry.starts(), entry.term(), held, entry.commitBound()));
+    context.folder().record(entry.starts(), entry.commitBound());
     LogSnapshot base = context.folder().prepare(found, entry);
     context.listenerCalls().restore(base);
     Session running = new Session(context, entry, base, needsPatience);
@@ -169,7 +171,7 @@ final class LogLifecycle implements Inquiry.Subject {
     if (ending.replacement().isPresent()) {
       context.folder().install(ending.replacement().get());
     }
-    running.recordFloor();
+    running.recordCommitBound();
   }
 
   private void say(String text) {

@@ -48,7 +48,7 @@ final class LogScrub implements Runnable {
   private boolean canRefillItself() {
     try {
       return session.isLeaderless()
-          && session.isBelowFloor()
+          && session.isBelowCommitBound()
           && session.context().folder().holdsAsideBeyond(session.last());
     } catch (UncheckedIOException | IllegalStateException | IllegalArgumentException _) {
       return false; // a folder that cannot be listed, or a log that has just closed

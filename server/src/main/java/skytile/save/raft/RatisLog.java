@@ -76,7 +76,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     new FolderDisk(settings.folder()); // the file is named after the real path of the folder
     try (HighWaterFile file = new HighWaterFile(settings)) {
       file.load();
-      return !file.mark().equals(HighWaterMark.NONE);
+      return !file.get().equals(HighWaterMark.NONE);
     }
   }
 
@@ -232,11 +232,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         .thenCompose(
             guard -> {
               Verdict.Enter order = overrule(guard);
-              if (!order.floor().equals(planned.floor())) {
+              if (!order.commitBound().equals(planned.commitBound())) {
                 throw new Unavailable("the best log changed meanwhile, so nothing was done");
               }
               running.lifecycle().overruled(order);
-              return inquiry.overruleAll(order).thenApply(_ -> order.floor());
+              return inquiry.overruleAll(order).thenApply(_ -> order.commitBound());
             });
   }
 

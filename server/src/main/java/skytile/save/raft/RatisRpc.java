@@ -74,7 +74,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    if (session.isBelowFloor()) {
+    if (session.isBelowCommitBound()) {
       throw new IOException("this voter does not stand until it has caught up");
     }
     if (session.leadership().standsAside()) {

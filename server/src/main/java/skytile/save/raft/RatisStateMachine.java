@@ -102,15 +102,15 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   /**
-   * Keeps a voter that is below its floor from leading. While it catches up, its log may end at a
-   * time when it was the only voter, and Ratis then elects it without any call that the guard could
-   * refuse. This runs before the leader's first entry, so closing the log here changes only the
-   * term.
+   * Keeps a voter that is below its commit bound from leading. While it catches up, its log may end
+   * at a time when it was the only voter, and Ratis then elects it without any call that the guard
+   * could refuse. This runs before the leader's first entry, so closing the log here changes only
+   * the term.
    */
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
     session.candidacy().leaderElected();
-    if (leader.equals(self.getPeerId()) && session.isBelowFloor()) {
+    if (leader.equals(self.getPeerId()) && session.isBelowCommitBound()) {
       session.end("this voter may not lead until it has caught up");
       try {
         session.log().close();

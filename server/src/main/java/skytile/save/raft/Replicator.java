@@ -41,7 +41,7 @@ import skytile.world.Futures;
  */
 final class Replicator extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
-  private static final long BEAT_NANOS = Timeouts.BEAT.toNanos() / 2;
+  private static final long HEARTBEAT_NANOS = Timeouts.HEARTBEAT.toNanos() / 2;
 
   private static final Duration ENTRIES_PATIENCE = Timeouts.SLOW.multipliedBy(2);
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofMinutes(10);
@@ -63,8 +63,8 @@ final class Replicator extends LogAppenderBase {
 
   private long stepBack = 1;
   private long resumeNanos = System.nanoTime();
-  private long beatNanos = System.nanoTime() - BEAT_NANOS;
-  private int openBeats;
+  private long heartbeatNanos = System.nanoTime() - HEARTBEAT_NANOS;
+  private int openHeartbeats;
   private long toldCommit;
   private long askedRead;
   private volatile long confirmedRead;
@@ -123,7 +123,8 @@ final class Replicator extends LogAppenderBase {
   }
 
   private void step() throws InterruptedException {
-    Runnable event = events.poll(beatNanos + BEAT_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
+    Runnable event =
+        events.poll(heartbeatNanos + HEARTBEAT_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
     try {
       for (; event != null; event = events.poll()) {
         event.run();
@@ -131,7 +132,7 @@ final class Replicator extends LogAppenderBase {
       if (isInTouch()) {
         follower.updateLastRpcResponseTime(); // or Ratis resigns after one election's timeout
       }
-      beat();
+      sendHeartbeat();
       while (System.nanoTime() - resumeNanos >= 0
           && open == null
           && (probing || nextIndex < getRaftLog().getNextIndex())) {
@@ -139,21 +140,21 @@ final class Replicator extends LogAppenderBase {
       }
     } catch (RuntimeException e) { // Ratis would restart this as a follower that does not count
       LOG.debug("a step towards node {} met a change of state", node, e);
-      beatNanos = System.nanoTime();
+      heartbeatNanos = System.nanoTime();
       pause();
     }
   }
 
-  private void beat() {
+  private void sendHeartbeat() {
     long read = session.quorum().lastRead();
     long commit = Math.min(getRaftLog().getLastCommittedIndex(), follower.getMatchIndex());
-    boolean news = openBeats == 0 && (commit > toldCommit || read > askedRead);
-    if (news || System.nanoTime() - beatNanos >= BEAT_NANOS) {
+    boolean news = openHeartbeats == 0 && (commit > toldCommit || read > askedRead);
+    if (news || System.nanoTime() - heartbeatNanos >= HEARTBEAT_NANOS) {
       byte[] request = request(session.positionAt(follower.getMatchIndex()), List.of());
-      beatNanos = System.nanoTime();
+      heartbeatNanos = System.nanoTime();
       toldCommit = commit;
       askedRead = read;
-      openBeats++;
+      openHeartbeats++;
       long sentIn = round;
       var reply = call(new RaftCalls.Heartbeat(self(), request), Timeouts.SLOW);
       onReply(
@@ -165,7 +166,7 @@ final class Replicator extends LogAppenderBase {
               mismatch(answer);
             }
           });
-      Futures.whenDone(reply, () -> events.add(() -> openBeats--));
+      Futures.whenDone(reply, () -> events.add(() -> openHeartbeats--));
     }
   }
 
@@ -319,7 +320,7 @@ final class Replicator extends LogAppenderBase {
 
   private void pause() {
     restartRound();
-    resumeNanos = System.nanoTime() + BEAT_NANOS / 2;
+    resumeNanos = System.nanoTime() + HEARTBEAT_NANOS / 2;
   }
 
   private void restartRound() {

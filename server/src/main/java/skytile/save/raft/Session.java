@@ -178,24 +178,24 @@ final class Session {
   }
 
   /** What the guard set, or what has been committed since. */
-  LogPosition floor() {
-    return entry.floor().max(context.highWater().mark().committed());
+  LogPosition commitBound() {
+    return entry.commitBound().max(context.highWater().get().committed());
   }
 
-  LogPosition recordFloor() {
-    LogPosition floor = floor();
-    context.folder().record(entry.starts(), floor);
-    return floor;
+  LogPosition recordCommitBound() {
+    LogPosition commitBound = commitBound();
+    context.folder().record(entry.starts(), commitBound);
+    return commitBound;
   }
 
-  boolean isBelowFloor() {
-    return last().isBelow(floor());
+  boolean isBelowCommitBound() {
+    return last().isBelow(commitBound());
   }
 
   /** Whether all that was ever committed with this voter's help is synced in this session's log. */
   boolean hasRecovered() {
     return positionAt(Math.min(log().getFlushIndex(), log().getLastCommittedIndex()))
-        .filter(safe -> !safe.isBelow(entry.floor()))
+        .filter(safe -> !safe.isBelow(entry.commitBound()))
         .isPresent();
   }
 
@@ -217,8 +217,8 @@ final class Session {
   }
 
   /**
-   * This voter's standing, once its last entry is synced. A peer may take that entry as its floor,
-   * and could never reach one that a power cut then dropped.
+   * This voter's standing, once its last entry is synced. A peer may take that entry as its commit
+   * bound, and could never reach one that a power cut then dropped.
    */
   CompletableFuture<LogStanding> standing() {
     return CompletableFuture.supplyAsync(this::syncedStanding, Thread::startVirtualThread)
@@ -226,7 +226,7 @@ final class Session {
   }
 
   private LogStanding syncedStanding() {
-    LogPosition floor = floor();
+    LogPosition commitBound = commitBound();
     LogPosition last = last();
     long term = term();
     for (int waited = 0; log().getFlushIndex() < last.index(); waited++) {
@@ -236,7 +236,7 @@ final class Session {
     }
     int node = context.settings().self().id();
     return new LogStanding(
-        node, term, last, floor, voters(), entry.starts(), false, Optional.of(last));
+        node, term, last, commitBound, voters(), entry.starts(), false, Optional.of(last));
   }
 
   private List<Voter> voters() {
@@ -244,8 +244,8 @@ final class Session {
   }
 
   /**
-   * Makes a promise durable: the term and vote are synced, and the mark is raised. It must precede
-   * any message that reports this node's term, vote or entries.
+   * Makes a promise durable: the term and vote are synced, and the high-water mark is raised. It
+   * must precede any message that reports this node's term, vote or entries.
    */
   void promise(long term, LogPosition held) throws IOException {
     synchronized (voteLock) {

@@ -55,7 +55,7 @@ final class Watchdog {
       session.leadership().tick();
       session.standIfDue();
       if (!session.isLeaderless()) {
-        say.accept(session.isBelowFloor() ? "catching up with " + session.floor() : "");
+        say.accept(session.isBelowCommitBound() ? "catching up with " + session.commitBound() : "");
       } else if (tick % TICKS_A_SECOND == 0) {
         lookAround();
       }
@@ -93,8 +93,8 @@ final class Watchdog {
         if (tick % TICKS_A_SECOND == 0) {
           session.checkTerm();
           long startNanos = System.nanoTime();
-          if (recorded.isBelow(session.floor()) && startNanos - dueNanos >= 0) {
-            recorded = session.recordFloor();
+          if (recorded.isBelow(session.commitBound()) && startNanos - dueNanos >= 0) {
+            recorded = session.recordCommitBound();
             dueNanos =
                 startNanos
                     + Math.min(10 * (System.nanoTime() - startNanos), Timeouts.SLOW.toNanos());

@@ -20,7 +20,7 @@ import skytile.world.World;
 /**
  * Reads the rows that the ledger has let go, from this node's disk or else from any other's. A
  * request names a history by its digest, and only a copy that has that digest answers. So it needs
- * no leader and no era, and a leader with an empty disk can still confirm the others' histories.
+ * no leader and no epoch, and a leader with an empty disk can still confirm the others' histories.
  * Any thread may call.
  */
 public final class StoredRegisters implements Register.OnDisk, RegisterSource {
@@ -28,7 +28,7 @@ public final class StoredRegisters implements Register.OnDisk, RegisterSource {
   public record ReadHeads(RowQuery query, Lineage within)
       implements Request<List<DecidedExposure>> {
     @Override
-    public boolean crossesEras() {
+    public boolean crossesEpochs() {
       return true;
     }
   }

@@ -21,29 +21,32 @@ import skytile.save.rejoin.VoterReport.Role;
  * the entries that it acknowledged. A folder may come back empty, older or damaged, and need not
  * look it. So a voter answers no Raft call until it has bounds on all three from elsewhere. It then
  * takes a term no lower than any that it promised, spends its vote in that term, and votes as if
- * its log reached a floor that is no lower than any entry committed with its help. To the others
- * that is a voter who forgot nothing. Every report here was asked for after the voter fell silent.
+ * its log reached a commit bound that is no lower than any entry committed with its help. To the
+ * others that is a voter who forgot nothing. Every report here was asked for after the voter fell
+ * silent.
  *
  * <p><b>The others went on.</b> A majority without this voter committed a new entry in term T. All
- * that was committed before lies below that entry, so it serves as the floor. A candidate that
- * still holds one of this voter's old votes, in a term above T, cannot win: its majority shares a
- * member with that one, who took the entry first and so refuses a log from before it.
+ * that was committed before lies below that entry, so it serves as the commit bound. A candidate
+ * that still holds one of this voter's old votes, in a term above T, cannot win: its majority
+ * shares a member with that one, who took the entry first and so refuses a log from before it.
  *
  * <p><b>All the others vouched.</b> Each promise was made to another voter, who had by then reached
  * that term and held those entries. So the highest term and the best position among all of them are
  * the bounds. A majority would not do, for it may leave out the one voter that knows. A voter that
- * is itself catching up hands on its floor.
+ * is itself catching up hands on its commit bound.
  *
  * <p>That holds unless a whole quorum has forgotten. So a voter is <b>accounted for</b> when it
- * runs or has a current mark, and the best log covers what it promised. If those that are not could
- * form a quorum, they may have committed an entry that nobody else saw. After a power cut that is
- * every voter, and their folders are taken at their word. They are not if one of them is blank, for
- * a single old copy beside it would then lose the entry, or if a quorum of them is cut short.
+ * runs or has a current high-water mark, and the best log covers what it promised. If those that
+ * are not could form a quorum, they may have committed an entry that nobody else saw. After a power
+ * cut that is every voter, and their folders are taken at their word. They are not if one of them
+ * is blank, for a single old copy beside it would then lose the entry, or if a quorum of them is
+ * cut short.
  *
  * <p><b>Only the process restarted.</b> The {@link HighWaterMark} was raised before each promise,
  * so it is the bounds. It is trusted only for the folder that it was kept for, and only if no peer
  * has seen a later start, which would mean that the voter has run somewhere else since. A voter
- * whose log reads short of its mark takes the mark as its floor, once a peer can refill it.
+ * whose log reads short of its high-water mark takes the high-water mark as its commit bound, once
+ * a peer can refill it.
  */
 public final class Guard {
 
@@ -52,20 +55,22 @@ public final class Guard {
           + " exposures.";
 
   private final LogStanding own;
-  private final HighWaterMark mark;
+  private final HighWaterMark highWater;
   private final List<VoterReport> reports;
   private final LogStanding best;
   private final long starts;
 
-  /** The mark is {@link HighWaterMark#NONE} for a voter that is running, and needs none. */
-  public Guard(LogStanding stored, HighWaterMark mark, List<VoterReport> reports) {
+  /**
+   * The high-water mark is {@link HighWaterMark#NONE} for a voter that is running, and needs none.
+   */
+  public Guard(LogStanding stored, HighWaterMark highWater, List<VoterReport> reports) {
     long seen =
         reports.stream().mapToLong(VoterReport::askerStarts).reduce(stored.starts(), Math::max);
-    this.own = stored.with(mark, mark.starts() >= seen);
-    this.mark = mark;
+    this.own = stored.with(highWater, highWater.starts() >= seen);
+    this.highWater = highWater;
     this.reports = reports;
     this.best = everyone().max(comparing(LogStanding::log)).orElseThrow();
-    this.starts = Math.max(seen, mark.starts());
+    this.starts = Math.max(seen, highWater.starts());
   }
 
   /** The voters of the best log that was heard of. */
@@ -105,30 +110,33 @@ public final class Guard {
    * @param entry what a leader committed for this node, on being asked after the reports
    */
   public Verdict decide(String folder, Optional<LogPosition> entry) {
-    long term = Math.max(own.term(), mark.term());
+    long term = Math.max(own.term(), highWater.term());
     if (entry.isPresent()) {
       return enter(
-          Grounds.OTHERS_WENT_ON, Math.max(term, entry.get().term()), own.floor().max(entry.get()));
+          Grounds.OTHERS_WENT_ON,
+          Math.max(term, entry.get().term()),
+          own.commitBound().max(entry.get()));
     }
     if (dismissal().isPresent()) {
       return dismissal().get();
     }
     boolean allAnswered = best.counts(own.node()) && silent().isEmpty();
-    LogPosition vouched = best.log().max(highest(LogStanding::floor));
+    LogPosition vouched = best.log().max(highest(LogStanding::commitBound));
     if (allAnswered && (!best.hasLog() || best.log().isBelow(vouched))) {
       return new Verdict.Wait(loss(vouched));
     }
-    boolean sameFolder = own.promised().isPresent() && mark.folder().equals(folder);
-    if (sameFolder && !own.log().isBelow(mark.held())) {
-      return enter(Grounds.ONLY_THE_PROCESS_RESTARTED, term, own.floor());
+    boolean sameFolder = own.promised().isPresent() && highWater.folder().equals(folder);
+    if (sameFolder && !own.log().isBelow(highWater.held())) {
+      return enter(Grounds.ONLY_THE_PROCESS_RESTARTED, term, own.commitBound());
     }
     if (allAnswered) {
       return doubt()
           .<Verdict>map(Verdict.Wait::new)
           .orElseGet(() -> enter(Grounds.ALL_VOUCHED, Math.max(term, highestTerm()), vouched));
     }
-    if (sameFolder && !best.log().isBelow(mark.held())) {
-      return enter(Grounds.ONLY_THE_PROCESS_RESTARTED, term, own.floor().max(mark.held()));
+    if (sameFolder && !best.log().isBelow(highWater.held())) {
+      return enter(
+          Grounds.ONLY_THE_PROCESS_RESTARTED, term, own.commitBound().max(highWater.held()));
     }
     return new Verdict.Wait(
         silent().isEmpty()
@@ -154,8 +162,8 @@ public final class Guard {
               + names(silent())
               + " did not answer");
     }
-    // A new era also outranks any term that a silent voter may have reached unseen.
-    long term = (ReplicatedLog.era(highestTerm()) + 1) * ReplicatedLog.TERMS_AN_ERA;
+    // A new epoch also outranks any term that a silent voter may have reached unseen.
+    long term = (ReplicatedLog.goOns(highestTerm()) + 1) * ReplicatedLog.TERMS_A_GO_ON;
     return enter(Grounds.OPERATOR, term, best.log());
   }
 
@@ -163,20 +171,20 @@ public final class Guard {
   public Optional<Verdict> obey(Verdict.Enter order) {
     return highestTerm() > order.term()
         ? Optional.empty()
-        : Optional.of(enter(Grounds.OPERATOR, order.term(), order.floor()));
+        : Optional.of(enter(Grounds.OPERATOR, order.term(), order.commitBound()));
   }
 
   /** Why a voter that is in has no leader. */
   public String whyNoLeader() {
-    LogPosition floor = highest(LogStanding::floor);
-    if (silent().isEmpty() && best.log().isBelow(floor)) {
-      return loss(floor);
+    LogPosition commitBound = highest(LogStanding::commitBound);
+    if (silent().isEmpty() && best.log().isBelow(commitBound)) {
+      return loss(commitBound);
     }
     List<Voter> outside = voters(id -> withRole(Role.OUTSIDE).anyMatch(it -> it.node() == id));
     return "waiting for a leader"
         + (silent().isEmpty() ? "" : "; no answer from " + names(silent()))
         + (outside.isEmpty() ? "" : "; not let back in yet: " + names(outside))
-        + (best.log().isBelow(floor) ? "; no voter that answers holds " + floor : "");
+        + (best.log().isBelow(commitBound) ? "; no voter that answers holds " + commitBound : "");
   }
 
   /** Why the voters cannot vouch for each other, although all of them answer. */
@@ -214,16 +222,17 @@ public final class Guard {
     return voters(id -> some.stream().filter(which).anyMatch(it -> it.node() == id));
   }
 
-  private String loss(LogPosition floor) {
+  private String loss(LogPosition commitBound) {
     return best.hasLog()
         ? "the log once reached %s, but the best that any voter now holds is %s. Bring back a newer folder.%s"
-            .formatted(floor, best.log(), REMEDY)
+            .formatted(commitBound, best.log(), REMEDY)
         : "no voter has a log. Bring back a voter's data folder, or restore a backup into a new"
             + " cluster. `skytile cluster replan` makes one from this cluster's plan.";
   }
 
-  private Verdict enter(Grounds grounds, long term, LogPosition floor) {
-    return new Verdict.Enter(grounds, Math.max(term, floor.term()), floor, starts + 1, voters());
+  private Verdict enter(Grounds grounds, long term, LogPosition commitBound) {
+    return new Verdict.Enter(
+        grounds, Math.max(term, commitBound.term()), commitBound, starts + 1, voters());
   }
 
   private long highestTerm() {
@@ -234,7 +243,7 @@ public final class Guard {
     return everyone()
         .filter(it -> best.counts(it.node()))
         .map(of)
-        .reduce(own.floor(), LogPosition::max);
+        .reduce(own.commitBound(), LogPosition::max);
   }
 
   private List<Voter> silent() {

@@ -72,12 +72,12 @@ public final class Inquiry {
   }
 
   /** Asks every node that was ever known as a voter. Those that fail or are late are left out. */
-  public CompletableFuture<Guard> askAll(LogStanding own, HighWaterMark mark) {
+  public CompletableFuture<Guard> askAll(LogStanding own, HighWaterMark highWater) {
     learnNew(own.voters());
     return fromAll(node -> peers.call(node, new Ask(cluster, self, own), Timeouts.SILENT))
         .thenApply(
             reports -> {
-              Guard guard = new Guard(own, mark, reports);
+              Guard guard = new Guard(own, highWater, reports);
               learnNew(guard.voters());
               return guard;
             });

@@ -7,7 +7,7 @@ import java.util.Optional;
  * What a node's log folder holds. It may be less than the node once promised.
  *
  * @param log the end of its log, all of it synced
- * @param floor how far it knows that the cluster's log may have been committed
+ * @param commitBound how far it knows that the cluster's log may have been committed
  * @param voters the newest in its log; during a change, both the old and the new
  * @param starts how often it has been let in
  * @param cutShort whether part of the log cannot be read, or is known to be missing
@@ -17,7 +17,7 @@ public record LogStanding(
     int node,
     long term,
     LogPosition log,
-    LogPosition floor,
+    LogPosition commitBound,
     List<Voter> voters,
     long starts,
     boolean cutShort,
@@ -27,17 +27,20 @@ public record LogStanding(
     return !log.equals(LogPosition.NONE);
   }
 
-  /** The same, with what the node's machine remembers. Only a current mark bounds its promises. */
-  public LogStanding with(HighWaterMark mark, boolean markIsCurrent) {
+  /**
+   * The same, with what the node's machine remembers. Only a current high-water mark bounds its
+   * promises.
+   */
+  public LogStanding with(HighWaterMark highWater, boolean isCurrent) {
     return new LogStanding(
         node,
         term,
         log,
-        floor.max(mark.committed()),
+        commitBound.max(highWater.committed()),
         voters,
         starts,
-        cutShort || (markIsCurrent && log.isBelow(mark.held())),
-        markIsCurrent ? Optional.of(mark.held()) : promised);
+        cutShort || (isCurrent && log.isBelow(highWater.held())),
+        isCurrent ? Optional.of(highWater.held()) : promised);
   }
 
   public boolean counts(int voter) {

@@ -13,11 +13,11 @@ public sealed interface Verdict {
 
   /**
    * It records all this, counts itself as having voted in the term, and then takes part. It never
-   * stands while its log is below the floor, and never votes for a log below it.
+   * stands while its log is below the commit bound, and never votes for a log below it.
    *
    * @param voters the newest that it heard of, for a node whose own log is lost
    */
-  record Enter(Grounds grounds, long term, LogPosition floor, long starts, List<Voter> voters)
+  record Enter(Grounds grounds, long term, LogPosition commitBound, long starts, List<Voter> voters)
       implements Verdict {}
 
   /** It asks again. The reason is for an operator. */

@@ -15,7 +15,7 @@ import skytile.publish.kafka.KafkaStatus;
 import skytile.publish.kafka.Publisher;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.LedgerClient;
-import skytile.save.ledger.Marks;
+import skytile.save.ledger.Watermarks;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Query;
@@ -57,7 +57,7 @@ final class StatusRoutes {
 
   record StatusView(
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> error,
-      @JsonUnwrapped Marks marks,
+      @JsonUnwrapped Watermarks watermarks,
       double oldestWaitSeconds,
       List<String> problems,
       Optional<Integer> leader,
@@ -68,7 +68,7 @@ final class StatusRoutes {
         ClusterStatus status, Optional<String> error, Optional<KafkaStatus> kafka) {
       return new StatusView(
           error,
-          status.marks(),
+          status.watermarks(),
           status.flow().oldestWaitSeconds(),
           status.problems(),
           Optional.of(status.leader()).filter(leader -> leader >= 0),
@@ -175,7 +175,7 @@ final class StatusRoutes {
    * the status waits for that moment to pass, so the register is read again after one.
    */
   private List<ExposureRecord> withWaits(Supplier<CompletableFuture<List<ExposureRecord>>> read) {
-    long published = ledger.lastMarks().lastPublished();
+    long published = ledger.lastWatermarks().lastPublished();
     List<ExposureRecord> records = Call.await(read.get());
     return records.stream().anyMatch(each -> each.id() > published && each.waitSeconds().isEmpty())
         ? Call.await(ledger.status().thenCompose(_ -> read.get()))

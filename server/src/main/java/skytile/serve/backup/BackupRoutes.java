@@ -60,7 +60,7 @@ public final class BackupRoutes {
             _ ->
                 new Head(
                     Call.await(ledger.freshMap()).charter(),
-                    Call.await(ledger.ownStatus()).marks().lastSaved())),
+                    Call.await(ledger.ownStatus()).watermarks().lastSaved())),
         route(
                 "register",
                 call ->

@@ -32,7 +32,7 @@ final class CopyTurns {
     this(
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_PAGES),
         () ->
-            ledger.lastMarks().backlog() > 0
+            ledger.lastWatermarks().backlog() > 0
                 || ledger.arrivals().firstWithin(DELIVERY).isPresent());
   }
 

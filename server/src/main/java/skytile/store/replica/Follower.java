@@ -169,7 +169,7 @@ final class Follower {
             if (!(failure instanceof Unavailable)) {
               LOG.error("appending past exposure {} failed", after, failure);
             }
-            world.loop().schedule(Timeouts.BEAT, () -> release(replicas));
+            world.loop().schedule(Timeouts.HEARTBEAT, () -> release(replicas));
           });
     }
 

@@ -28,8 +28,8 @@ import skytile.world.Scheduler;
  * another. A stamped shard is proved by its digest. An unstamped one is proved by format 1's
  * lineage file or else by a {@link RegisterAudit}, and its next flush stamps it.
  *
- * <p>A proof outlasts its era. A shard is proved only within what this node knows to be decided,
- * and {@link HistoryCheck} confirms that in each new era. The control thread owns this.
+ * <p>A proof outlasts its epoch. A shard is proved only within what this node knows to be decided,
+ * and {@link HistoryCheck} confirms that in each new epoch. The control thread owns this.
  */
 final class HistoryProofs {
   /** A store as it was opened, and the log's lineage at that position. */
@@ -91,7 +91,7 @@ final class HistoryProofs {
             loop,
             digests.computeIfAbsent(store.synced(), ledger::digestAsOf),
             digest -> compare(replica, store, digest),
-            _ -> loop.schedule(Timeouts.BEAT, () -> answered(replica)));
+            _ -> loop.schedule(Timeouts.HEARTBEAT, () -> answered(replica)));
       }
     }
     if (!auditing && !toAudit.isEmpty() && asking.isEmpty() && ledger.map().isPresent()) {

@@ -11,12 +11,12 @@ class NodeLagTest {
   @Test
   void aNodeIsBehindOnceItHasLackedAPublishedExposureForTenSeconds() {
     int seconds = 10;
-    NodeLag pace = new NodeLag();
+    NodeLag lag = new NodeLag();
     var late = tiles(4);
-    assertThat(pace.isBehind(0, 5, late)).isFalse();
-    assertThat(pace.isBehind(seconds * SECOND - 1, 5, late)).isFalse();
-    assertThat(pace.isBehind(seconds * SECOND, 5, late)).isTrue();
-    assertThat(pace.isBehind(seconds * SECOND, 6, tiles(5))).isFalse();
+    assertThat(lag.isBehind(0, 5, late)).isFalse();
+    assertThat(lag.isBehind(seconds * SECOND - 1, 5, late)).isFalse();
+    assertThat(lag.isBehind(seconds * SECOND, 5, late)).isTrue();
+    assertThat(lag.isBehind(seconds * SECOND, 6, tiles(5))).isFalse();
   }
 
   private static List<NodeReport.Replica> tiles(long applied) {

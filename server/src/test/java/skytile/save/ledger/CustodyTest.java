@@ -64,31 +64,33 @@ class CustodyTest {
   }
 
   @Test
-  void theMarkNeedsAllReplicasUnlessItSaysThatMostWillDo() {
+  void theWatermarkNeedsAllReplicasUnlessItSaysThatMostWillDo() {
     publish(1);
     TileReceipts all = tiles(1, 0, 1, 2);
 
-    assertThat(ledger.allows(new Command.RaiseMark(all, false))).isTrue();
-    assertThat(ledger.allows(new Command.RaiseMark(tiles(1, 0, 1), false))).isFalse();
-    assertThat(ledger.allows(new Command.RaiseMark(tiles(1, 0, 1), true))).isTrue();
-    assertThat(ledger.allows(new Command.RaiseMark(tiles(1, 0, 3, 4), true))).isFalse();
-    assertThat(ledger.allows(new Command.RaiseMark(tiles(2, 0, 1, 2), false)))
+    assertThat(ledger.allows(new Command.RaiseWatermark(all, false))).isTrue();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 1), false))).isFalse();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 1), true))).isTrue();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 3, 4), true))).isFalse();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(2, 0, 1, 2), false)))
         .as("unpublished")
         .isFalse();
 
     ledger.custody().rejoin(2);
-    assertThat(ledger.allows(new Command.RaiseMark(all, false))).isFalse();
+    assertThat(ledger.allows(new Command.RaiseWatermark(all, false))).isFalse();
 
     all = tiles(1, 0, 1, 2);
     ledger.remap(map().withFeatureLevel(1));
-    assertThat(ledger.allows(new Command.RaiseMark(all, false))).as("under another map").isFalse();
+    assertThat(ledger.allows(new Command.RaiseWatermark(all, false)))
+        .as("under another map")
+        .isFalse();
   }
 
   @Test
   void aReplicaIsDroppedOnlyIfMostThatStayHaveSyncedUpToTheMark() {
     publish(1);
     publish(2);
-    ledger.raiseMark(new Command.RaiseMark(tiles(2, 0, 1, 2), false));
+    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(2, 0, 1, 2), false));
     ledger.move(replicas(List.of(0, 1, 2, 3, 4), TileReceipts.NONE));
     List<Integer> staying = List.of(2, 3, 4);
 
@@ -101,7 +103,7 @@ class CustodyTest {
   @Test
   void aSnapshotHoldsTheRowsOfEverySavedExposureAndCountsAsTheLedgerDid() {
     publish(1);
-    ledger.raiseMark(new Command.RaiseMark(tiles(1, 0, 1, 2), false));
+    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(1, 0, 1, 2), false));
     save(2, receipts(0, 1));
     ledger.save(command(3), Stored.inline(new byte[] {7}));
     List<Receipt> beforeRejoin = receipts(1, 2);
@@ -136,7 +138,7 @@ class CustodyTest {
     ledger.cut(new Command.Cut(0, 0, 1));
     ledger.publish(new Command.Publish(2, List.of()));
 
-    assertThat(ledger.marks()).isEqualTo(new Marks(1, 1, 1, 0));
+    assertThat(ledger.watermarks()).isEqualTo(new Watermarks(1, 1, 1, 0));
     assertThat(ledger.register().digestAsOf(2)).isEmpty();
     assertThat(ledger.custody().files()).hasSize(2);
     assertThat(save(2, beforeCut)).isFalse();

@@ -80,7 +80,7 @@ class LedgerTest {
     ledger.decide(decide(0, 5_000_000), ONE_OBJECT);
     ledger.publish(new Command.Publish(5_000_000, List.of()));
     assertThat(apply(save(7_000_000, 5_000_002, 60_999, true))).isEqualTo(new Admission.Saved());
-    assertThat(ledger.marks()).isEqualTo(new Marks(7_000_000, 5_000_000, 5_000_000, 2));
+    assertThat(ledger.watermarks()).isEqualTo(new Watermarks(7_000_000, 5_000_000, 5_000_000, 2));
   }
 
   @Test

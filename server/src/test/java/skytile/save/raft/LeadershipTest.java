@@ -380,19 +380,19 @@ class LeadershipTest {
 
   @Test
   void aLongQueueThatIsCommittedBrisklyBlamesNoLink() {
-    SlowLeaderDetector drag = new SlowLeaderDetector();
-    assertThat(ticks(1000).mapToObj(tick -> drag.leading(9000, tick / 4 * 8, tick / 4 * 8)))
+    SlowLeaderDetector slowness = new SlowLeaderDetector();
+    assertThat(ticks(1000).mapToObj(tick -> slowness.leading(9000, tick / 4 * 8, tick / 4 * 8)))
         .containsOnly(Cause.NONE);
   }
 
   @Test
   void whereAllAreSlowAVoterStepsAsideOnceUntilThingsHaveCalmed() {
-    SlowLeaderDetector drag = new SlowLeaderDetector();
-    assertThat(ticks(5000).mapToObj(tick -> drag.leading(9000, tick / 20, tick / 20)))
+    SlowLeaderDetector slowness = new SlowLeaderDetector();
+    assertThat(ticks(5000).mapToObj(tick -> slowness.leading(9000, tick / 20, tick / 20)))
         .containsOnlyOnce(Cause.LINK);
 
-    IntStream.range(0, 600).forEach(_ -> drag.idle());
-    assertThat(ticks(40).mapToObj(_ -> drag.leading(9000, 300, 300))).contains(Cause.LINK);
+    IntStream.range(0, 600).forEach(_ -> slowness.idle());
+    assertThat(ticks(40).mapToObj(_ -> slowness.leading(9000, 300, 300))).contains(Cause.LINK);
   }
 
   private static LongStream ticks(int count) {

@@ -282,23 +282,24 @@ class RejoinTest {
   }
 
   @Test
-  void rebootedVotersThatAllMisreadTheirFloorsAndLogsWaitUntilTheyReadRight() throws IOException {
+  void rebootedVotersThatAllMisreadTheirCommitBoundsAndLogsWaitUntilTheyReadRight()
+      throws IOException {
     try (Voters voters = new Voters(root, 3)) {
       voters.save("reads wrong everywhere", 100_000);
       voters.assertNothingLost(0, 1, 2);
       voters.stop(0, 1, 2);
       IntStream.range(0, 3).forEach(voters::reboot);
-      flipFloorsAndLogs(voters);
+      flipCommitBoundsAndLogs(voters);
       IntStream.range(0, 3).forEach(voters::start);
 
       voters.assertNoLeader();
       assertThat(voters.node(0).log().waitingFor()).contains("to read in full");
-      flipFloorsAndLogs(voters);
+      flipCommitBoundsAndLogs(voters);
       voters.assertNothingLost(0, 1, 2);
     }
   }
 
-  private static void flipFloorsAndLogs(Voters voters) throws IOException {
+  private static void flipCommitBoundsAndLogs(Voters voters) throws IOException {
     for (int id = 0; id < 3; id++) {
       Voters.flip(voters.segments(id).getFirst(), 50_000);
       Voters.flip(voters.folder(id).resolve("voter"), 10);

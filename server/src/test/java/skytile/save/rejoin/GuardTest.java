@@ -32,16 +32,16 @@ class GuardTest {
   }
 
   private static LogStanding standing(
-      int node, long term, LogPosition log, LogPosition floor, List<Voter> voters) {
-    return new LogStanding(node, term, log, floor, voters, 1, false, Optional.empty());
+      int node, long term, LogPosition log, LogPosition commitBound, List<Voter> voters) {
+    return new LogStanding(node, term, log, commitBound, voters, 1, false, Optional.empty());
   }
 
   private static VoterReport follower(int node, LogPosition log) {
     return new VoterReport(standing(node, log, THREE), Role.FOLLOWER, 1);
   }
 
-  private static Verdict decide(LogStanding own, HighWaterMark mark, VoterReport... reports) {
-    return new Guard(own, mark, List.of(reports)).decide(FOLDER, Optional.empty());
+  private static Verdict decide(LogStanding own, HighWaterMark highWater, VoterReport... reports) {
+    return new Guard(own, highWater, List.of(reports)).decide(FOLDER, Optional.empty());
   }
 
   private static void assertWaits(Verdict verdict, String words) {
@@ -57,7 +57,7 @@ class GuardTest {
   }
 
   @Test
-  void anEntryThatTheOthersCommittedIsTheFloor() {
+  void anEntryThatTheOthersCommittedIsTheCommitBound() {
     Guard guard =
         new Guard(
             EMPTY,
@@ -86,10 +86,10 @@ class GuardTest {
   }
 
   @Test
-  void aLogThatReadsShortTakesItsMarkAsTheFloorOnceAPeerCanRefillIt() {
-    HighWaterMark mark = new HighWaterMark(FOLDER, 1, 6, NEW, OLD);
-    assertWaits(decide(OWN, mark, follower(1, OLD)), "cannot prove");
-    assertThat(decide(OWN, mark, follower(1, NEW)))
+  void aLogThatReadsShortTakesItsMarkAsTheCommitBoundOnceAPeerCanRefillIt() {
+    HighWaterMark highWater = new HighWaterMark(FOLDER, 1, 6, NEW, OLD);
+    assertWaits(decide(OWN, highWater, follower(1, OLD)), "cannot prove");
+    assertThat(decide(OWN, highWater, follower(1, NEW)))
         .isEqualTo(new Enter(Grounds.ONLY_THE_PROCESS_RESTARTED, 6, NEW, 2, THREE));
   }
 
@@ -145,7 +145,7 @@ class GuardTest {
         for (Return third : List.of(Return.RUNNING, Return.REBOOTED)) {
           for (int asker = 0; asker < 3 && detectable; asker++) {
             if (afterTwoAcknowledged(asker, first, second, third) instanceof Enter in) {
-              assertThat(in.floor()).as("%s, %s, %s", first, second, third).isEqualTo(NEW);
+              assertThat(in.commitBound()).as("%s, %s, %s", first, second, third).isEqualTo(NEW);
             }
           }
         }
@@ -163,7 +163,7 @@ class GuardTest {
             new Return[] {Return.EMPTY_WITH_MARK, Return.REBOOTED, Return.REBOOTED});
     for (Return[] how : mended) {
       assertThat(afterTwoAcknowledged(0, how))
-          .isInstanceOfSatisfying(Enter.class, in -> assertThat(in.floor()).isEqualTo(NEW));
+          .isInstanceOfSatisfying(Enter.class, in -> assertThat(in.commitBound()).isEqualTo(NEW));
     }
   }
 
@@ -175,7 +175,7 @@ class GuardTest {
   }
 
   @Test
-  void aFloorThatNoLogReachesStopsAllButTheOperator() {
+  void aCommitBoundThatNoLogReachesStopsAllButTheOperator() {
     VoterReport knows = new VoterReport(standing(1, 5, OLD, NEW, THREE), Role.OUTSIDE, 0);
     Guard guard = new Guard(OWN, HighWaterMark.NONE, List.of(knows, follower(2, OLD)));
     assertWaits(guard.decide(FOLDER, Optional.empty()), "once reached " + NEW);
@@ -226,15 +226,17 @@ class GuardTest {
       }
       LogStanding own =
           standing(0, random.nextBoolean() ? LogPosition.NONE : position(random), voters);
-      HighWaterMark mark =
+      HighWaterMark highWater =
           random.nextBoolean()
               ? HighWaterMark.NONE
               : new HighWaterMark(FOLDER, 1, term, promised, LogPosition.NONE);
-      Guard guard = new Guard(own, mark, reports);
+      Guard guard = new Guard(own, highWater, reports);
       if (guard.decide(FOLDER, Optional.empty()) instanceof Enter in) {
         entered++;
         assertThat(in.term()).as("seed " + seed).isGreaterThanOrEqualTo(term);
-        assertThat(in.floor().max(own.log())).as("seed " + seed).isGreaterThanOrEqualTo(promised);
+        assertThat(in.commitBound().max(own.log()))
+            .as("seed " + seed)
+            .isGreaterThanOrEqualTo(promised);
       }
     }
     assertThat(entered).isBetween(5000, 15_000);
