@@ -75,6 +75,12 @@ final class CsvTable implements Table {
     return pieces;
   }
 
+  /** One thread needs no pieces, and so no search for the quotes that would forbid them. */
+  @Override
+  public void scan(Row row, Consumer<Row> visitor) {
+    scan(bytes, header.line(), row, visitor);
+  }
+
   private List<MemorySegment> cutAtLineFeeds() {
     long size = bytes.byteSize();
     long pieceBytes = Math.max(MIN_PIECE_BYTES, size / MAX_PIECES);

@@ -15,6 +15,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.client.Client;
+import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.telescope.Numbering.Step;
@@ -24,7 +25,7 @@ import skytile.world.BadInput;
 public final class Ingest {
   private Ingest() {}
 
-  /** The client is opened while the files are read, since each takes half a second. */
+  /** The client and the encoder load while the files are read: each takes tenths of a second. */
   public static void run(
       List<Path> paths,
       IngestSettings settings,
@@ -32,12 +33,21 @@ public final class Ingest {
       Duration patience,
       IngestOutput output)
       throws IOException, InterruptedException, ExecutionException {
-    Inputs inputs = Inputs.of(paths, output::note);
+    FutureTask<Inputs> listing = new FutureTask<>(() -> Inputs.of(paths, output::note));
     FutureTask<Staged> reading =
-        new FutureTask<>(() -> Staged.read(inputs.files(), settings, output));
+        new FutureTask<>(
+            () -> {
+              listing.run();
+              return Staged.read(listing.get().files(), settings, output);
+            });
     Thread.ofPlatform().daemon().name("reading").start(reading);
+    Thread.ofPlatform()
+        .daemon()
+        .name("encoder")
+        .start(() -> Uploads.avro(Exposure.blank(1, 0, Band.R, 0)));
     try (Client client = opener.get();
         Staged staged = reading.get()) {
+      Inputs inputs = listing.get();
       Numbering plan = plan(inputs, staged, settings, Optional.of(client));
       staged.leftOut().forEach(output::note);
       inputs.awaitStillness();

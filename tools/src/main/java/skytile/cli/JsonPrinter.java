@@ -15,14 +15,17 @@ import skytile.alert.AlertJson;
 import skytile.alert.Recipe;
 import skytile.client.StreamEvent;
 
-/** Prints alerts as JSON lines, in order, and renders them on all cores. For one thread. */
+/** Prints alerts as JSON lines, in order, and renders them on several cores. For one thread. */
 final class JsonPrinter implements AutoCloseable {
   private static final int BATCH_BYTES = 64 << 10;
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int MAX_BATCHES = 4 * CORES;
+
+  /** More only slow each other down until the code is compiled, and one pipe takes no more. */
+  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  private static final int MAX_BATCHES = 4 * THREADS;
 
   private final PrintWriter out;
-  private final ExecutorService renderers = Executors.newFixedThreadPool(CORES);
+  private final ExecutorService renderers = Executors.newFixedThreadPool(THREADS);
   private final ExecutorService writer = Executors.newSingleThreadExecutor();
   private final Deque<CompletableFuture<Void>> unwritten = new ArrayDeque<>();
   private final ByteArrayOutputStream batch = new ByteArrayOutputStream();

@@ -1,0 +1,39 @@
+# The time of `listen --json` and `ingest`
+
+## The problem
+
+`listen --json` took 14.8 s where curl took 2.3 s for the same lines. `ingest` took 3 s for 40,000 rows that upload in 0.1 s. The aims were 1.5 times curl, and 1.5 s.
+
+The stream below is ten exposures with 20 to 29 earlier visits, 966 MB of JSON. The machine has 8 cores and also runs the node, unless a row says otherwise. Its speed
+drifted by nearly a factor of two between series, so compare only within a row.
+
+## `listen --json`
+
+It rendered each alert alone on the reading thread, made a string of it, and wrote that in 8 KiB steps.
+
+| step | `listen` | curl | before |
+| --- | --- | --- | --- |
+| Batches rendered on all cores and written as bytes, on 32 cores | 5.8 to 6.7 s | 1.7 to 3.0 s | 11.0 to 14.9 s |
+| The same on 8 cores | 4.7 s | 2.2 s | |
+| A young generation of 128 MiB. The default grew to gigabytes, and touching them took 5 s of system time | 3.7 s | 2.2 s | |
+| The JVM told that it has four cores | 3.0, 3.4 s | 2.2 s | |
+| As shipped, with four renderers, in a slower series | 4.4 to 6.5 s, median 5.8 | 3.9 to 4.3 s | 15.7 to 17.4 s |
+
+More threads were slower, probably because they share the counters of code that is still being profiled. The JVM's start and the first alert take about 1.5 s,
+which curl does not pay. Asking the node for JSON was not tried: it would need a second way to resume, and four times the bytes on the link.
+
+## `ingest`
+
+Nearly all of its time is the loading of classes and cold code.
+
+| step | time | before |
+| --- | --- | --- |
+| Set up only the named command, and read the files while the client opens (three shared cores) | 1.6 s | 2.05 s |
+| Also the small young generation, and no search for quotes where one thread reads | 1.8 to 2.0 s | 2.6 to 3.1 s |
+| As shipped: also list the files and load the encoder meanwhile | 1.43 to 1.72 s, median 1.50 | 2.4 to 3.0 s |
+
+Not kept:
+
+- The quick compiler alone saves 0.3 s, but 2,000,000 rows take 8 s in place of 3.6.
+- An archive of classes saves 0.4 s, but it needs a training run in each build, and fits only the JDK that made it.
+- Reading the spool through plain buffers gained nothing that could be measured.
