@@ -41,10 +41,10 @@ def test_an_alert_and_its_light_curve_keep_every_digit(cluster, client):
 
 
 def test_a_cone_at_ra_zero_is_read_across_its_pages(cluster, client):
-    cluster.save([(x / 500, y / 500, 50, 5) for x in range(-20, 20) for y in range(-20, 20)])
+    cluster.save([(x / 500, y / 500, 50, 5) for x in range(-52, 52) for y in range(-52, 52)])
     founded = [alert["objectId"] for alert in cluster.streamed(cluster.last)]
-    assert len(founded) == 1600
-    assert [found["objectId"] for found in client.cone(0, 0, 300)] == founded
+    assert len(founded) == 10_816
+    assert [found["objectId"] for found in client.cone(0, 0, 600)] == founded
     assert [each["exposureId"] for each in client.exposures()] == list(range(1, cluster.last + 1))
 
 

@@ -191,11 +191,13 @@ class Client:
 
     def cone(self, ra: float, dec: float, radius_arcsec: float) -> Iterator[SkyObject]:
         """The objects whose anchors are in a cone, by rising id."""
-        place = {"ra": ra, "dec": dec, "radius": radius_arcsec}
-        found: Any
-        for found in self._pages("/v1/objects", "objects", limit=10_000, **place):
-            found["objectId"] = int(found["objectId"])
-            yield found
+        query: dict[str, object] = {"ra": ra, "dec": dec, "radius": radius_arcsec}
+        while True:
+            page = self._get("/v1/objects", fastavro.reader, format="avro", limit=10_000, **query)
+            yield from cast(Iterator[SkyObject], page)
+            if "skytile.next" not in page.metadata:
+                return
+            query["next"] = page.metadata["skytile.next"]
 
     def exposures(self) -> Iterator[dict[str, Any]]:
         """Each saved exposure's id, time, band, count of alerts and footprint."""

@@ -64,7 +64,7 @@ final class CsvTable implements Table {
   public List<Piece> pieces() {
     List<MemorySegment> cuts = cutAtLineFeeds();
     // A line feed inside quotes ends no row, and only reading from the start can tell.
-    if (cuts.size() > 1 && cuts.stream().skip(1).parallel().anyMatch(CsvTable::needsContext)) {
+    if (cuts.size() > 1 && cuts.stream().skip(1).anyMatch(CsvTable::needsContext)) {
       cuts = List.of(bytes);
     }
     List<Piece> pieces = new ArrayList<>();

@@ -15,6 +15,7 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import skytile.client.Endpoints;
 import skytile.client.Subscription.Body;
+import skytile.world.Niceness;
 
 /**
  * Clients that each repeat one request and read its answer, until they are closed. Each names
@@ -54,6 +55,7 @@ final class Flood implements AutoCloseable {
   }
 
   private void repeat(int client) {
+    Niceness.QUERIES.applyToThisThread(); // The timed clients share this machine.
     byte[] buffer = new byte[128 << 10];
     try {
       while (!Thread.interrupted()) {

@@ -25,7 +25,7 @@ import skytile.world.BadInput;
  * the leader, which has the most to do.
  */
 public final class FloodBench {
-  private static final int WARM_UPS = 8;
+  private static final int WARM_UPS = 20;
   private static final long PAUSE_MILLIS = 200;
   private static final double MOST_FOR_SAVING = 1.5;
   private static final double MOST_FOR_READING = 2;
@@ -80,13 +80,13 @@ public final class FloodBench {
         requests.kinds.keySet().containsAll(names),
         "the floods are " + String.join(", ", requests.kinds.keySet()));
 
-    play(Math.min(WARM_UPS, 2 * options.exposures));
-    Times usual = play(3 * options.exposures);
+    play(Math.min(WARM_UPS, 4 * options.exposures));
+    Times usual = medians(play(2 * options.exposures));
     double linkSeconds = PlainSockets.seconds(LINK_READERS, usual.bytes()) / LINK_READERS;
     out.printf(
         Locale.ROOT,
-        "usual: upload %.3f s, published %.3f s, read %.3f s; plain sockets %.3f s a reader%n"
-            + "flood          clients  upload  published    read  its share    MB/s  answers%n",
+        "usual: upload %.3f s, published %.3f s, read %.3f s; plain sockets %.3f s a reader%nflood "
+            + "         clients  upload  published    read  its share  worst, s    MB/s  answers%n",
         usual.upload(),
         usual.published(),
         usual.read(),
@@ -128,7 +128,8 @@ public final class FloodBench {
     long startNanos = System.nanoTime();
     try (Flood flood = new Flood(kind, clients, client.endpoints(), target)) {
       Thread.sleep((long) (1000 * options.leadSeconds));
-      Times got = play(options.exposures);
+      List<Times> all = play(options.exposures);
+      Times got = medians(all);
       Map<Integer, Long> statuses = flood.statuses();
       isRight &=
           statuses.keySet().stream().noneMatch(it -> it / 100 == 4 && it != 408 && it != 429);
@@ -138,13 +139,14 @@ public final class FloodBench {
               && got.read() <= Math.max(MOST_FOR_READING * usual.read(), shareSeconds);
       out.printf(
           Locale.ROOT,
-          "%-14s %7d %7.2f %10.2f %7.2f %10s %7.0f  %s%s%n",
+          "%-14s %7d %7.2f %10.2f %7.2f %10s %9.2f %7.0f  %s%s%n",
           name,
           clients,
           got.upload() / usual.upload(),
           got.published() / usual.published(),
           got.read() / usual.read(),
           kind.isLive() ? String.format(Locale.ROOT, "%.2f", shareSeconds / usual.read()) : "",
+          all.stream().mapToDouble(it -> it.upload() + it.read()).max().orElseThrow(),
           flood.bytes() * 1e3 / (System.nanoTime() - startNanos),
           statuses,
           isMet ? "" : "  MISSED");
@@ -152,8 +154,7 @@ public final class FloodBench {
     }
   }
 
-  /** The medians of some exposures. */
-  private Times play(int exposures) throws InterruptedException, ExecutionException {
+  private List<Times> play(int exposures) throws InterruptedException, ExecutionException {
     List<Times> all = new ArrayList<>();
     try (Client leader = new Client(client.endpoints().only(node))) {
       while (all.size() < exposures) {
@@ -161,6 +162,10 @@ public final class FloodBench {
         Thread.sleep(PAUSE_MILLIS);
       }
     }
+    return all;
+  }
+
+  private static Times medians(List<Times> all) {
     return new Times(
         median(all, Times::upload),
         median(all, Times::published),

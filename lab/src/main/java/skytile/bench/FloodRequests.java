@@ -49,9 +49,9 @@ final class FloodRequests {
         "live-matches",
         _ -> post(live + "matches=true&stripe=31/32", cones(field, rows, 0.1, 3600), true));
     kinds.put("watchlists", _ -> post(live + "follow=false", cones(field, rows, 80, 2), false));
-    kinds.put("replay", last -> get(n -> replay(n, last), AVRO));
-    kinds.put("replay-json", last -> get(n -> replay(n, last), JSON_LINES));
-    kinds.put("replay-where", last -> get(n -> replay(n, last) + "&where=score%3E0.999", AVRO));
+    kinds.put("replay", _ -> get(n -> replay(n, field.id()), AVRO));
+    kinds.put("replay-json", _ -> get(n -> replay(n, field.id()), JSON_LINES));
+    kinds.put("replay-where", _ -> get(n -> replay(n, field.id()) + "&where=score%3E0.999", AVRO));
     kinds.put(
         "recent-arrow",
         last -> get(n -> live + "follow=false&codec=zstandard&from=" + last + "&" + own(n), ARROW));
@@ -91,9 +91,10 @@ final class FloodRequests {
     return new Kind(_ -> target, ANY, Optional.of(body), isLive);
   }
 
-  /** Each client starts elsewhere, so that none gains from another's work. */
-  private static String replay(int client, long last) {
-    return "/v1/alerts?follow=false&from=" + (1 + Math.floorMod(last / 2 - 47L * client, last));
+  /** Each client starts elsewhere, and ends with the past, so that it never becomes live. */
+  private static String replay(int client, long lastOfPast) {
+    return "/v1/alerts?from=%s&until=%s"
+        .formatted(1 + Math.floorMod(47L * client, lastOfPast / 3), lastOfPast);
   }
 
   /** A filter that passes nearly all, and that no other client has. */

@@ -22,6 +22,8 @@ public final class BulkWork {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Limiter TURNS = new Limiter("bytes for parsing and deciding", SHARE_BYTES);
 
+  private static final Limiter FILTER_TURN = new Limiter("reading of a large table", 1);
+
   private BulkWork() {}
 
   /**
@@ -41,9 +43,11 @@ public final class BulkWork {
     return inTurn(PARSING, maxDetections * PARSING_BYTES_A_ROW, job);
   }
 
-  /** Blocks. */
+  /** Blocks. Anyone may send a filter, so only one at a time gets near the share. */
   public static <T> T readFilter(Supplier<T> job) {
-    return inTurn(READING_A_FILTER, SHARE_BYTES * 3 / 8, job);
+    try (var _ = FILTER_TURN.await(Holder.NODE, 1, 0, PATIENCE)) {
+      return inTurn(READING_A_FILTER, SHARE_BYTES * 3 / 8, job);
+    }
   }
 
   private static <T> T inTurn(int rank, long bytes, Supplier<T> job) {

@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import skytile.limit.FairPool;
+import skytile.world.Niceness;
 import skytile.world.Scheduler;
 import skytile.world.World;
 
@@ -37,15 +38,18 @@ public final class RealWorld implements AutoCloseable {
     this.onBug = onBug;
     int cores = Runtime.getRuntime().availableProcessors();
     control = new ScheduledThreadPoolExecutor(1, threads(prefix + "control"), new DiscardPolicy());
+    control.prestartCoreThread();
     control.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     // Readers wait for the disk, and so do workers in a backlog, so even one core needs a few.
     workers = pool(prefix + "worker", Math.max(4, cores));
     readers = pool(prefix + "reader", Math.max(4, cores));
     files = pool(prefix + "files", 8); // syncs that wait together share the disk's flushes
     background = pool(prefix + "background", Math.clamp(cores / 4, 5, 8));
-    delivery = pool(prefix + "delivery", Math.max(4, cores));
-    queries = pool(prefix + "query", Math.clamp(cores / 2, 5, 16));
-    senders = pool(prefix + "sender", cores + 4); // rendering and slow streams leave a few free
+    delivery = pool(prefix + "delivery", Math.max(4, cores), Niceness.DELIVERY::applyToThisThread);
+    queries =
+        pool(prefix + "query", Math.clamp(cores / 2, 5, 16), Niceness.QUERIES::applyToThisThread);
+    // Rendering and slow streams leave a few free.
+    senders = pool(prefix + "sender", cores + 4, Niceness.DELIVERY::applyToThisThread);
   }
 
   public World world() {
@@ -69,14 +73,28 @@ public final class RealWorld implements AutoCloseable {
   }
 
   private ExecutorService pool(String name, int size) {
-    return new ThreadPoolExecutor(
-        size,
-        size,
-        0,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(),
-        threads(name),
-        new DiscardPolicy());
+    return pool(name, size, () -> {});
+  }
+
+  /** All threads start now, so that none inherits a caller's {@link Niceness}. */
+  private ExecutorService pool(String name, int size, Runnable firstStep) {
+    ThreadFactory plain = threads(name);
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            size,
+            size,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            tasks ->
+                plain.newThread(
+                    () -> {
+                      firstStep.run();
+                      tasks.run();
+                    }),
+            new DiscardPolicy());
+    pool.prestartAllCoreThreads();
+    return pool;
   }
 
   private ThreadFactory threads(String name) {

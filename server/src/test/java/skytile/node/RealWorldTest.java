@@ -3,6 +3,10 @@ package skytile.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -46,6 +50,31 @@ class RealWorldTest {
       } finally {
         flood.complete(true);
       }
+    }
+  }
+
+  @Test
+  void savingKeepsItsPriorityThoughAQueryIsTheFirstToUseItsThreads() throws Exception {
+    try (RealWorld threads = new RealWorld("", _ -> {})) {
+      World world = threads.world();
+      List<Integer> found =
+          CompletableFuture.supplyAsync(RealWorldTest::niceness, world.queries())
+              .thenComposeAsync(
+                  query ->
+                      CompletableFuture.supplyAsync(
+                          () -> List.of(query, niceness()), world.workers()),
+                  world.queries())
+              .get(60, SECONDS);
+      assertThat(found).containsExactly(Math.max(10, niceness()), niceness());
+    }
+  }
+
+  private static int niceness() {
+    try {
+      String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+      return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -14,6 +14,8 @@ import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Timeouts;
@@ -38,6 +40,11 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf>
       Counter.builder("skytile.peer.sent.bytes")
           .description("What this node has sent to other nodes")
           .register(Metrics.globalRegistry);
+
+  /** Not virtual threads, whose carriers are busy with public requests and never interrupt one. */
+  private static final Executor DECODERS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("bulk-message-", 0).daemon().factory());
 
   final EventLoop loop;
   final SendQueue outbox = new SendQueue();
@@ -77,7 +84,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (message.length <= Frame.MAX_PIECE_BYTES) {
       task.run();
     } else {
-      Thread.ofVirtual().name("bulk-message").start(task);
+      DECODERS.execute(task);
     }
   }
 

@@ -54,6 +54,8 @@ public final class TlsNetwork implements Network, AutoCloseable {
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8),
             new DefaultThreadFactory("peers", true),
             NioIoHandler.newFactory());
+    // Each loop starts now, and so does not inherit the niceness of its first caller.
+    loops.forEach(loop -> loop.execute(() -> {}));
   }
 
   @Override
@@ -93,7 +95,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
             typeOfService(peer.lane()),
             ended -> clients.remove(peer, ended));
     // Looking up a name blocks, so it has a thread of its own.
-    Thread.ofVirtual().name("connect").start(() -> dial(peer, client));
+    Thread.ofPlatform().daemon().name("connect").start(() -> dial(peer, client));
     return client;
   }
 

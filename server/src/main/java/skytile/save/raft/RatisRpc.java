@@ -114,12 +114,15 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
                 .setCandidateLastEntry(last)
                 .setPreVote(true)
                 .build();
-        Thread.startVirtualThread(
-            () -> {
-              if (isGranted(preVote) && lacking.decrementAndGet() == 0) {
-                callElection(term, last);
-              }
-            });
+        Thread.ofPlatform()
+            .daemon()
+            .name("pre-vote")
+            .start(
+                () -> {
+                  if (isGranted(preVote) && lacking.decrementAndGet() == 0) {
+                    callElection(term, last);
+                  }
+                });
       }
     }
   }

@@ -221,7 +221,7 @@ final class Session {
    * bound, and could never reach one that a power cut then dropped.
    */
   CompletableFuture<LogStanding> standing() {
-    return CompletableFuture.supplyAsync(this::syncedStanding, Thread::startVirtualThread)
+    return CompletableFuture.supplyAsync(this::syncedStanding, Thread.ofPlatform().daemon()::start)
         .exceptionallyCompose(failure -> Futures.unavailable(Futures.cause(failure).toString()));
   }
 
@@ -268,7 +268,8 @@ final class Session {
     }
     try {
       // Ratis interrupts an election's threads, which would close the channel and fail the sync.
-      CompletableFuture.runAsync(context.folder()::syncNames, Thread::startVirtualThread).join();
+      CompletableFuture.runAsync(context.folder()::syncNames, Thread.ofPlatform().daemon()::start)
+          .join();
     } catch (CompletionException e) {
       end("the log's folder cannot be synced: " + Futures.cause(e).getMessage());
       throw new Unavailable("the log's folder cannot be synced");

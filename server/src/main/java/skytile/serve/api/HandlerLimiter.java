@@ -23,6 +23,7 @@ final class HandlerLimiter {
 
   <T> T pass(Supplier<T> work) {
     try (var _ = turns.await(Holder.pinned(Call.holder().origin()), 1, 0, PATIENCE)) {
+      Call.requireWanted();
       return work.get();
     }
   }

@@ -191,6 +191,7 @@ final class LightCurvesRoute {
     WatchedObjects search = new WatchedObjects(curves, watchlist, cones.cover(), MAX_OBJECTS);
     Queue<WatchedObjects.Listing> pending = new ArrayDeque<>();
     while (!pending.isEmpty() || pending.addAll(search.nextGroup())) {
+      Call.requireWanted();
       var steps =
           Stream.generate(pending::remove)
               .limit(Math.min(TURNS, pending.size()))

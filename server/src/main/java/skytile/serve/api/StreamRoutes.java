@@ -116,6 +116,7 @@ public final class StreamRoutes {
     return new Response.Streamed(
         format.mediaType(),
         headers,
+        subscription.isLive(),
         body -> BlockWriter.connect(subscription, formatOfRecipe, framing, body));
   }
 

@@ -47,6 +47,13 @@ public final class Call {
     return HOLDER.orElse(Holder.NODE);
   }
 
+  /** Ends this thread's handler if its public client has closed the connection. */
+  public static void requireWanted() {
+    if (holder() instanceof Caller client && client.gone().isDone()) {
+      throw new Unavailable("the client has left");
+    }
+  }
+
   public Caller caller() {
     return body.caller();
   }

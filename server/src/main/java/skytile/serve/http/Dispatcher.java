@@ -1,11 +1,14 @@
 package skytile.serve.http;
 
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import skytile.cluster.security.Tokens;
 import skytile.limit.Limiter;
 import skytile.serve.http.Route.Access;
+import skytile.world.Niceness;
 import skytile.world.Unavailable;
 
 /**
@@ -38,6 +41,8 @@ final class Dispatcher implements AutoCloseable {
 
   Dispatcher(Tokens tokens, HttpLimits limits, Limiter publicRequests) {
     this.tokens = tokens;
+    // Starts the JDK's timer thread, which would otherwise inherit a public handler's niceness.
+    CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS).execute(() -> {});
     open =
         new Pool(
             publicRequests,
@@ -85,6 +90,9 @@ final class Dispatcher implements AutoCloseable {
   }
 
   private void run(Call call, Client client, Limiter.Permit permit) {
+    if (call.route().access() == Access.PUBLIC) {
+      Niceness.QUERIES.applyToThisThread();
+    }
     Response response = answer(call);
     if (!(response instanceof Response.Whole)) {
       client.answer(response, permit::close);

@@ -133,6 +133,9 @@ final class Exchange implements Dispatcher.Client {
       case Response.Whole whole -> HttpConnection.onLoop(context, () -> send(whole, done));
       case Response.Pieces pieces -> HttpConnection.onLoop(context, () -> sendHead(pieces, done));
       case Response.Streamed streamed -> {
+        if (!server.loops().move(context.channel(), streamed.isLive()).join()) {
+          caller.gone().complete(null); // A connection that closes between two loops tells neither.
+        }
         HttpConnection.onLoop(context, () -> sendHead(streamed, done));
         ChunkedBody chunks = new ChunkedBody(belowCodec, caller);
         try {

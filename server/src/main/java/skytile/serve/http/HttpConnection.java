@@ -27,7 +27,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
   /** What all of a server's connections share. */
-  record Server(Router router, Dispatcher dispatcher, Connections connections, HttpLimits limits) {}
+  record Server(
+      Router router,
+      Dispatcher dispatcher,
+      Connections connections,
+      EventLoops loops,
+      HttpLimits limits) {}
 
   private final Server server;
   private final ArrayDeque<Object> unread = new ArrayDeque<>();

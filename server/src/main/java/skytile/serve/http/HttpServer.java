@@ -4,15 +4,12 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SniHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.Mapping;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -26,7 +23,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int HANDSHAKE_MILLIS = 10_000;
   private static final int MAX_READ_BYTES = 64 << 10;
 
-  private final EventLoopGroup loops;
+  private final EventLoops loops = new EventLoops();
   private final Dispatcher dispatcher;
   private final InetSocketAddress address;
 
@@ -41,17 +38,14 @@ public final class HttpServer implements AutoCloseable {
       Tokens tokens,
       List<Route> routes,
       HttpLimits limits) {
-    loops =
-        new MultiThreadIoEventLoopGroup(
-            Runtime.getRuntime().availableProcessors(),
-            new DefaultThreadFactory("http-loop"),
-            Sockets.handlers());
     Connections connections = new Connections(limits);
     connections.fitToDescriptors();
-    var _ = loops.scheduleWithFixedDelay(connections::fitToDescriptors, 1, 1, TimeUnit.SECONDS);
+    var _ =
+        loops.requests.scheduleWithFixedDelay(
+            connections::fitToDescriptors, 1, 1, TimeUnit.SECONDS);
     dispatcher = new Dispatcher(tokens, limits, connections.publicRequests());
     HttpConnection.Server shared =
-        new HttpConnection.Server(new Router(routes), dispatcher, connections, limits);
+        new HttpConnection.Server(new Router(routes), dispatcher, connections, loops, limits);
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.MAX_LINE_BYTES)
@@ -61,7 +55,7 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(MAX_READ_BYTES);
     var bound =
         new ServerBootstrap()
-            .group(loops)
+            .group(loops.requests)
             .channel(Sockets.listener())
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(new AcceptBrake(connections::maxSockets))
@@ -101,7 +95,7 @@ public final class HttpServer implements AutoCloseable {
   /** Closes every connection, so that streams are cut and not ended. */
   @Override
   public void close() {
-    loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    loops.close();
     dispatcher.close();
   }
 }

@@ -25,10 +25,16 @@ public sealed interface Response {
   /**
    * A 200 with a chunked body.
    *
+   * @param isLive whether it begins as a live stream, and not as a replay or a look-up
    * @param source is called exactly once, on the handler's thread, even if the client has gone
    */
-  record Streamed(String contentType, Map<String, String> headers, Consumer<ChunkedBody> source)
-      implements Response {}
+  record Streamed(
+      String contentType, Map<String, String> headers, boolean isLive, Consumer<ChunkedBody> source)
+      implements Response {
+    public Streamed(String contentType, Map<String, String> headers, Consumer<ChunkedBody> source) {
+      this(contentType, headers, false, source);
+    }
+  }
 
   /**
    * A 200 of a known length, which is written a piece at a time, so that a slow client holds one

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -226,6 +227,34 @@ class HttpServerTest {
     try (RawClient client = new RawClient(server.port)) {
       assertRefused(client.write("GET /stream HTTP/1.0\r\n\r\n").answer(), 505, "HTTP/1.1");
       server.streams.take().closed().get();
+    }
+  }
+
+  @Test
+  void streamsThatFillAllTheirEventLoopsHoldUpNoUpload() throws Exception {
+    int loops = Runtime.getRuntime().availableProcessors();
+    Semaphore stuck = new Semaphore(0);
+    CompletableFuture<Void> free = new CompletableFuture<>();
+    try {
+      for (int loop = 0; loop < loops; loop++) {
+        try (RawClient client = new RawClient(server.port)) {
+          client.head("GET /stream").answer();
+          var _ =
+              server
+                  .streams
+                  .take()
+                  .closed()
+                  .thenRun(
+                      () -> {
+                        stuck.release();
+                        free.join();
+                      });
+        }
+        stuck.acquire();
+      }
+      assertThat(put(new byte[1000], server.ingestHeader).status()).isEqualTo(200);
+    } finally {
+      free.complete(null);
     }
   }
 
