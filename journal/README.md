@@ -1,27 +1,29 @@
 # The journal
 
 Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice. An entry describes
-the code as it was then, under the names of that time. [The manual](../docs/README.md) describes the product as it is.
+the code as it was then, under the names of that time. [The manual](../docs/README.md) describes the product as it is. Where a later decision has replaced
+an entry's, its line here says so, and the entry stays for its reasons and numbers.
 
 ## The whole design
 
 | entry | what it decided |
 | --- | --- |
 | [The main job](main-job.md) | The wait is timed from acknowledgment until the slowest subscriber holds 99% of the alerts |
-| [Architecture](architecture.md) | One log orders everything, one resolver decides objects, and alerts are rebuilt on demand and never stored |
+| [Architecture](architecture.md) | One log orders everything, one resolver decides objects, and alerts are rebuilt on demand and never stored. **Partly overtaken** by [exposure files](exposure-files.md), which took the rows out of the log |
 | [Tiling](tiling.md) | Tiles and object ids are nested HEALPix cells |
 | [The size of a tile](tile-size.md) | Tiles are of order 10 by default, since no other order was measurably faster |
 | [The tagged format](tagged-format.md) | Messages and log entries are CBOR, with arrays of numbers as raw bytes after it |
 | [Scaling out](scaling-out.md) | The single log and resolver stay: an exposure takes as long on 100 machines as on 12 |
 | [Design reviews](design-review.md) | What six readings of the code merged, renamed and deleted, and what they left |
+| [The manual, by reader](manual-by-reader.md) | Each job has a short guide with one safe way to do it, and the rules are in the reference and the internals |
 
 ## Ingest
 
 | entry | what it decided |
 | --- | --- |
-| [Reading tables](reading-tables.md) | Which reader each table format gets, and which malformed values are refused |
+| [Reading tables](reading-tables.md) | Which reader each table format gets, and which malformed values are refused. **Partly overtaken** by [table declarations](table-declarations.md): STIL now reads only FITS |
 | [Table declarations](table-declarations.md) | Every unit, frame or time scale that a table declares is converted or refused, never ignored |
-| [Sending files](sending-files.md) | `ingest` checks every file before it sends any, and then keeps several uploads in flight, in order |
+| [Sending files](sending-files.md) | `ingest` checks every file before it sends any, and then keeps several uploads in flight, in order. Its test of a finished file is **overtaken** by [whole and next](whole-and-next.md) |
 | [Whole and next](whole-and-next.md) | The watcher sends an entry only on evidence that it is complete and that none comes before it |
 | [The HTTP server](http-server.md) | Netty moves the bytes, handlers block on threads, and public requests cannot use up what ingest needs |
 
@@ -37,33 +39,34 @@ the code as it was then, under the names of that time. [The manual](../docs/READ
 | [The register on disk](register-on-disk.md) | Ten years of exposures are pages on every node, and the ledger holds only the newest |
 | [One judge of health](one-judge-of-health.md) | One table of peers and a few named times; the count of rules and lines, five stalls, and a thousand nodes |
 | [Five voters, one slow](five-voters-one-slow.md) | A slow voter keeps no queue of files, and a shard's last replica catches up in memory |
-| [Backpressure from a slow voter](brake.md) | While the log carried the exposures, the leader paced a burst to its slowest voter and replica |
-| [Narrow links](narrow-links.md) | While the log carried the exposures, they were compressed for a voter on a narrow link, and its other traffic waited |
+| [Backpressure from a slow voter](brake.md) | While the log carried the exposures, the leader paced a burst to its slowest voter and replica. **Overtaken** by [exposure files](exposure-files.md) |
+| [Narrow links](narrow-links.md) | While the log carried the exposures, they were compressed for a voter on a narrow link, and its other traffic waited. **Overtaken** by [exposure files](exposure-files.md) |
 
 ## Association and scores
 
 | entry | what it decided |
 | --- | --- |
-| [The first association rule](association-rule.md) | Recipe 1 takes the nearest free anchor within 2 arcsec, with twins under 0.5 arcsec |
-| [The speed of association](association-speed.md) | Recipe 1 settles mutually nearest pairs, and never lists all the pairs of a pile-up |
+| [The first association rule](association-rule.md) | Recipe 1 takes the nearest free anchor within 2 arcsec, with twins under 0.5 arcsec. **Overtaken** by [matching by the odds](matching-by-odds.md) |
+| [The speed of association](association-speed.md) | Recipe 1 settles mutually nearest pairs, and never lists all the pairs of a pile-up. **Overtaken** by [matching by the odds](matching-by-odds.md) |
 | [Matching by the odds](matching-by-odds.md) | Recipe 2 measures each chip's scatter and offset, and weighs each object against a new source |
 | [Checking the association rule](matching-check.md) | Other populations found five causes of error. Poor astrometry, and visits that are off, still miss their aims |
 | [Three sums for the outburst score](outburst-refit.md) | The least of three sums of ramps finds 45% by half rise, where one sum found 35% |
 | [Recipe 2](recipe-2.md) | Histories are read in order of time, new fields are unions with null, and a stream is cut where the recipe changes |
 | [Upper limits](upper-limits.md) | They are searched for in the register and never stored; the rest of the survey costs nothing, and they do not sharpen the trigger |
+| [Recipes against the truth](recipes-against-the-truth.md) | Each filter's purity and completeness, the hours in which a place is visible, and counting new objects |
 | [Backlogs](backlog.md) | Waiting exposures are decided as one batch, on one answer from the tiles |
 | [Matching early](early-resolution.md) | The leader starts to match an exposure while the log commits it |
 | [The ready field](ready-field.md) | The leader loads an announced field and never updates it; the rule waited for memory, and not for branches |
-| [The outburst score](outburst-score.md) | `outburst` is a cheap formula whose weights were fitted to simulated light curves |
+| [The outburst score](outburst-score.md) | `outburst` is a cheap formula whose weights were fitted to simulated light curves. **Overtaken** by [the three sums](outburst-refit.md) |
 | [Checking the outburst score](outburst-check.md) | The score is judged on a separately written population, where recipe 1's misses its target |
 
 ## Storage
 
 | entry | what it decided |
 | --- | --- |
-| [The history store](history-store.md) | Each shard is immutable sorted runs, which beat tile blobs in RocksDB |
+| [The history store](history-store.md) | Each shard is immutable sorted runs, which beat tile blobs in RocksDB. Its layout is **overtaken** by [format 2](store-format-2.md) |
 | [Store format 2](store-format-2.md) | Light curves are packed, at 30 bytes a detection and a fifth more CPU when warm, in runs that can be copied alone |
-| [What format 2 and recipe 2 cost](cost-of-format-2-and-recipe-2.md) | The crowded case takes 80% more CPU than before, and its profile is flat, so small changes do not win that back |
+| [What format 2 and recipe 2 cost](cost-of-format-2-and-recipe-2.md) | The crowded case takes 80% more CPU than before, and its profile is flat, so small changes do not win that back. **Overtaken** by [the read path](read-path.md) |
 | [From the store to an alert's bytes](read-path.md) | Alerts are built from the packed blocks, within 2.5 times the floor and faster than one socket takes them |
 | [Long histories](long-histories.md) | A long history is left out of its window, and read in pages as it is sent |
 | [Cold fields](cold-fields.md) | A node reads what it has cached, and leaves the rest to each shard's first replica |
@@ -80,21 +83,22 @@ the code as it was then, under the names of that time. [The manual](../docs/READ
 | [Stream positions](stream-positions.md) | A position carries a digest of the survey's history, and a mistyped time ends no later range |
 | [Arrow streams](arrow-streams.md) | The node renders Arrow from its Avro blocks, with NaN as null |
 | [Far links](far-links.md) | A far client reads one stream as stripes on several connections |
-| [The write path](write-path.md) | Idle feeds are padded, slices are cut early, and a backlog is decided one batch ahead |
-| [Mirrors](mirrors.md) | A far site takes only the rows and decisions, and builds the alerts itself |
+| [The write path](write-path.md) | Idle feeds are padded, slices are cut early, and a backlog is decided one batch ahead. The padding is **overtaken** by [the pulled feed](pulled-feed.md) |
+| [Mirrors](mirrors.md) | A far site takes only the rows and decisions, and builds the alerts itself. Its pushed feed is **overtaken** by [the pulled one](pulled-feed.md) |
+| [The pulled feed](pulled-feed.md) | A mirror pulls each file in slices from several upstreams, and hedges the late ones |
 | [Who gives way](who-gives-way.md) | A full node evicts stalled requests first, and then those of the client that holds the most |
 | [Evaluating filters](filter-evaluation.md) | Conditions run as passes over columns, watchlists as ball trees, and regions as sorted ranges |
-| [Where filters run](filters-where.md) | An earlier design, which sent short conditions to the tile owners and ran other filters on light alerts |
+| [Where filters run](filters-where.md) | An earlier design, which sent short conditions to the tile owners and ran other filters on light alerts. **Overtaken** by [work follows delivery](work-follows-delivery.md) |
 | [One budget for memory](memory-budget.md) | Caches, limits and threads follow `memory-mib`, and connections leave descriptors for storage |
 | [Work follows delivery](work-follows-delivery.md) | Every filter runs on cached scalar fields at the node, and only alerts that are delivered are built |
 | [Many subscribers](fan-out.md) | Filters near each other share one pass; a node with few filters pushes them down to the tile owners; streams that share rendering are kept together |
 | [Skipping other fields](skipping.md) | A filtered stream does not read an exposure whose footprint it cannot touch |
-| [Slow replicas](slow-replicas.md) | A second replica is asked after a delay, and not at once |
+| [Slow replicas](slow-replicas.md) | A second replica is asked after a delay, and not at once. **Partly overtaken** by [one judge of health](one-judge-of-health.md) |
 | [Look-ups](look-ups.md) | Every look-up begins with a quorum read, and has threads apart from exposures |
 | [Many light curves](many-light-curves.md) | One quorum read, then pages that are read by shard and streamed |
 | [The web page](web-page.md) | Charts are drawn with D3, and a node ranks outbursts once for all readers |
 | [The Python client](python-client.md) | Its position is one line, overwritten after each alert and synced once a second |
-| [The Kafka publisher](kafka-publisher.md) | The first design, which wrote alerts and their position in transactions |
+| [The Kafka publisher](kafka-publisher.md) | The first design, which wrote alerts and their position in transactions. Its delivery is **overtaken** by [Kafka without transactions](kafka-without-transactions.md) |
 | [Kafka without transactions](kafka-without-transactions.md) | Transactions went, since stock consumers lost alerts at their markers. An alert may repeat after a failure |
 
 ## Running a node
@@ -116,7 +120,7 @@ the code as it was then, under the names of that time. [The manual](../docs/READ
 | [The suite's time](test-time.md) | Tests' processes skip the optimizing compiler, and tests that wait overlap; 25 minutes on two cores is missed |
 | [The peer](peer.md) | The comparison is with tuned PostgreSQL, Q3C and Kafka: we meet the target in processor time, and miss it in wait |
 | [The floor of plain sockets](socket-floor.md) | No `sendfile`: it cannot encrypt, and gains little for one subscriber |
-| [A night over far links](far-night.md) | Checksums from a second cluster check it. Mirrors now spread over the nodes, and keep a congested feed |
+| [A night over far links](far-night.md) | Checksums from a second cluster check it. Mirrors now spread over the nodes, and keep a congested feed. That feed is **overtaken** by [the pulled one](pulled-feed.md) |
 | [A whole night](whole-night.md) | What a night's volume showed that single exposures had hidden |
 | [The verifier](verifier.md) | It shares no code with the server, compares histories as digests, and has its own version of the rule |
 | [The simulation](simulation.md) | Whole clusters run on one thread from one seed, with a model in place of Raft |
@@ -125,4 +129,4 @@ the code as it was then, under the names of that time. [The manual](../docs/READ
 | [Checking exposure files](exposure-files-check.md) | No loss under 123 faults and an upgrade; five faults at the edges, all mended since |
 | [Checking the upgrade](upgrade-check.md) | Old alerts kept their bytes and every client went on, through kills in the migration; four faults beside that path |
 | [Checking the contract](contract-check.md) | What stock clients and a reader of the manual found from outside |
-| [Reading against libraries](reading-against-libraries.md) | What holding the code against Ratis, Kafka and the sky's standards found |
+| [Reading against libraries](reading-against-libraries.md) | What holding the code against Ratis, Kafka and the sky's standards found. Its `lineage` file is **overtaken** by [a digest in each manifest](proving-a-shards-history.md) |

@@ -28,7 +28,7 @@ bytes on the wire, and the cost lay in what the bytes became.
 Moving all filters off the event loops would be more even, but adds a hop to every window of every subscriber, and was not timed.
 Many cheap filters on long replays still share the loops with uploads.
 
-STIL dropped the last row of a binary VOTable that was cut within it. The first pass now walks the rows, and holds them against `nrows`.
+STIL, which read VOTables at the time, dropped the last row of a binary one that was cut within it. Our own reader walks the rows, and holds them against `nrows`.
 
 ## When is a watched file whole?
 

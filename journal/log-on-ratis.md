@@ -14,12 +14,12 @@ in without the fault being provoked.
 | in Ratis | what we do |
 | --- | --- |
 | A quorum read asks nobody if the commit index has not moved since the last one, so a deposed leader answers | Our own read: one round of heartbeats sent after the call (`Quorum`) |
-| A follower's match index never falls, so a wiped follower is not refilled | Our replicator believes the follower |
+| A follower's match index never falls, so a wiped follower still counts as holding what it has lost. We first wrote here that it is not refilled either, which was a misreading: `getNextIndexForInconsistency` does go back below that index | Our replicator believes the follower |
 | A new commit index waits for the next append or heartbeat | A heartbeat goes as soon as a follower holds a committed entry |
 | A repeated append is acknowledged before the first is synced, and so may one be just after a truncation | Replies wait for all earlier writes, and check the synced index (`Inbound`) |
 | An append's term is checked under the lock, and its entries are added outside it, so a vote can come between | One thread hands over all calls |
 | No folder is synced after a segment is created or the vote file is renamed | We sync it |
-| A torn or rotten segment stops the start; the files of term and voters have no checksum | We cut the log to its sound part and write both files anew (`Segments`, `LogFolder`) |
+| By default a corrupt segment stops the start. With the corruption policy `WARN_AND_RETURN`, which we had overlooked, Ratis goes on with the entries that it could read. The files of term and voters have no checksum | We cut the log to its sound part and write both files anew (`Segments`, `LogFolder`) |
 | An installed snapshot is not synced, and carries the leader's newest voters, which the next append removes if the snapshot lags | The snapshot holds the voters of its own time. A follower stops Ratis, writes it and starts again |
 | The leader checks for its majority only when idle, and commits nothing that its own disk has not synced | `Lead.tick` steps down or hands over |
 | The server closes for good after a pause of 60 s | The threshold is raised. Seen: a leader paused for 70 s followed again at once |

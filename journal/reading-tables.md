@@ -63,13 +63,13 @@ cut inside its last extension's header for a whole one. So:
 | format | read by |
 | --- | --- |
 | FITS | STIL, after a check that the size is a multiple of 2,880 |
-| VOTable | STIL, after a pass that checks each text cell and refuses references to other documents |
+| VOTable | At first STIL, after a pass that checked each text cell and refused references to other documents. That pass has since [become the reader](table-declarations.md#reading-files-from-anyone), and STIL reads only FITS |
 | ECSV | the CSV reader, with units from the YAML header |
 | Parquet | Apache Parquet through parquet-floor, 10 MB and no Hadoop |
 
 Hardwood reads Parquet in 0.6 MB, but the export needs a writer too, and one library was preferred to two. Astropy writes a masked
 column to Parquet as its values and a second `NAME.mask` column, so the mask is honoured; otherwise whatever lay under it would be
-saved as a flux. STIL also drops a last partial row of a binary VOTable whose XML is intact, so the first pass now walks those rows too.
+saved as a flux. While STIL read VOTables, it also dropped a last partial row of a binary one whose XML was intact, so the first pass had to walk those rows too.
 
 Of some 200 rewritings of small samples (line ends, encodings, separators, titles, spellings), those refused but worth reading
 were names with spaces and the Unicode minus sign. Both now read. Decimal commas stay refused, since `123,456` can mean two
