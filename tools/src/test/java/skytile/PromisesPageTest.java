@@ -17,7 +17,7 @@ class PromisesPageTest {
   void everyTestThatItNamesExists() throws IOException {
     List<String> named =
         Pattern.compile("`(\\w+Test)`")
-            .matcher(Files.readString(Path.of("docs/reference/promises.md")))
+            .matcher(Files.readString(Path.of("docs/internals/promise-tests.md")))
             .results()
             .map(match -> match.group(1) + ".java")
             .toList();
