@@ -37,6 +37,7 @@ public final class SimulatedDisk implements Disk {
   private long writtenBytes;
   private long readBytes;
   private long reads;
+  private long syncs;
   private int openFiles;
   private int boot;
 
@@ -171,6 +172,10 @@ public final class SimulatedDisk implements Disk {
     return reads;
   }
 
+  public synchronized long syncs() {
+    return syncs;
+  }
+
   public synchronized int openFiles() {
     return openFiles;
   }
@@ -233,6 +238,7 @@ public final class SimulatedDisk implements Disk {
   @Override
   public synchronized void syncFolder() {
     countChange();
+    syncs++;
     boolean fails = strikes(Call.SYNC);
     if (fails && lastChangeWasRename && !unsyncedNames.isEmpty()) {
       unsyncedNames.removeLast();
@@ -323,6 +329,7 @@ public final class SimulatedDisk implements Disk {
       synchronized (SimulatedDisk.this) {
         checkOpen();
         countChange();
+        syncs++;
         boolean fails = strikes(Call.SYNC);
         file.syncFailed |= fails;
         failIf(fails, "Input/output error");

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import skytile.store.shard.Pace;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
 import skytile.world.World;
@@ -38,6 +39,8 @@ final class ShardMaintenance {
   /** Exposures that follow each other sooner than this are a backlog, and get no rest. */
   private static final Duration BACKLOG_GAP = Duration.ofSeconds(1);
 
+  private static final Duration BACKLOG_ENDS_AFTER = Duration.ofSeconds(2);
+
   private static final long MAX_REST_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final World world;
@@ -54,10 +57,11 @@ final class ShardMaintenance {
   private boolean mergeMayBeDue = true;
   private long lastDecided;
   private long decidedNanos;
+  private long backlogNanos;
   private int scrubTurn;
 
   // The background reads these too.
-  private volatile boolean isIdle;
+  private volatile Pace pace = Pace.LIVE;
   private volatile boolean isGivingWay;
   private volatile long restEndNanos;
   private volatile long scrubDueNanos;
@@ -78,6 +82,7 @@ final class ShardMaintenance {
     this.isDiskNeeded = isDiskNeeded;
     decidedNanos = world.loop().nanoTime();
     restEndNanos = decidedNanos;
+    backlogNanos = decidedNanos;
     flush =
         chore(new Chore.Job("flush", this::toFlush, Integer.MAX_VALUE, this::flush, this::flushed));
     merge =
@@ -98,12 +103,16 @@ final class ShardMaintenance {
   }
 
   private void tick() {
-    boolean wasIdle = isIdle;
-    isIdle = world.loop().hasPassed(settings.flushPeriod(), decidedNanos);
-    mergeMayBeDue |= isIdle && !wasIdle;
+    Pace was = pace;
+    if (world.loop().hasPassed(settings.flushPeriod(), decidedNanos)) {
+      pace = Pace.IDLE;
+    } else if (world.loop().hasPassed(BACKLOG_ENDS_AFTER, backlogNanos)) {
+      pace = Pace.LIVE;
+    }
+    mergeMayBeDue |= pace != was;
     isGivingWay = isDiskNeeded.getAsBoolean();
     flush.advance(1);
-    merge.advance(isIdle ? 1 : MERGES_AT_ONCE);
+    merge.advance(pace == Pace.IDLE ? 1 : MERGES_AT_ONCE);
     scrub.advance(1);
   }
 
@@ -113,10 +122,14 @@ final class ShardMaintenance {
       long now = world.loop().nanoTime();
       if (world.loop().hasPassed(BACKLOG_GAP, decidedNanos)) {
         restEndNanos = now + Math.min(MAX_REST_NANOS, (now - decidedNanos) / 2);
+        pace = pace == Pace.IDLE ? Pace.LIVE : pace;
+      } else {
+        backlogNanos = now;
+        pace = Pace.BACKLOG;
       }
       lastDecided = exposureId;
       decidedNanos = now;
-      isIdle = false;
+
       flushIfFull();
     }
   }
@@ -197,7 +210,7 @@ final class ShardMaintenance {
   /** A large merge takes long, so it goes on in the next round, after the other shards' turns. */
   private void mergeAWhile(ShardStore open) {
     for (int step = 0; step < MERGE_STEPS_A_TURN && !isGivingWay && !rests(); step++) {
-      if (!open.merge(isIdle)) {
+      if (!open.merge(pace)) {
         return;
       }
     }

@@ -35,18 +35,19 @@ final class Merge implements AutoCloseable {
   }
 
   /** The newest of these runs, as many as are due for a merge and have room; or none. */
-  static List<Run> due(List<Run> runs, boolean isIdle, ShardFiles files) {
+  static List<Run> due(List<Run> runs, Pace pace, ShardFiles files) {
     List<List<Run>> levels =
         List.copyOf(
             runs.stream()
                 .collect(groupingBy(run -> run.region().through(), LinkedHashMap::new, toList()))
                 .values());
-    int maxDepth = files.tuning().maxDepth();
+
     int first =
         MergePolicy.firstDue(
             levels.stream().map(Merge::describe).toList(),
-            isIdle,
-            !isIdle && levels.size() > maxDepth && depth(levels) > maxDepth,
+            pace,
+            files.tuning().maxDepth(),
+            from -> depth(levels.subList(from, levels.size())),
             files.room()::fits);
     return levels.stream().skip(first).flatMap(List::stream).toList();
   }

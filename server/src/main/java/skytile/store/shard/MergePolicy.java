@@ -1,6 +1,7 @@
 package skytile.store.shard;
 
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 
 /**
@@ -14,7 +15,13 @@ final class MergePolicy {
    * then fall geometrically, so both the number of levels and the rewriting of a byte are
    * logarithmic.
    */
-  private static final int RATIO = 3;
+  private static final int IDLE_RATIO = 3;
+
+  /** Being lower, it keeps a night's merges away from the large levels that idle time has left. */
+  private static final int BUSY_RATIO = 1;
+
+  /** A backlog lets reads get so many times as deep. */
+  private static final int BACKLOG_DEPTHS = 3;
 
   /** It bounds the manifest, and the flush files that a shard keeps alive. */
   static final int MAX_LEVELS = 96;
@@ -29,22 +36,33 @@ final class MergePolicy {
   /**
    * The first of the levels to merge, oldest first; or their number if none is due.
    *
-   * @param isTooDeep whether a read of some place must open too many of them
+   * @param maxDepth how many of the levels that could be merged a live read may have to open
+   * @param depthFrom the most levels, from a given one on, that a read of one place must open
    * @param fits whether the disk has room for a merge of so many bytes
    */
-  static int firstDue(List<Level> levels, boolean isIdle, boolean isTooDeep, LongPredicate fits) {
-    boolean isPressed = isTooDeep || levels.size() > MAX_LEVELS;
-    if (!isIdle && !isPressed && levels.stream().noneMatch(Level::isFormat1)) {
+  static int firstDue(
+      List<Level> levels, Pace pace, int maxDepth, IntUnaryOperator depthFrom, LongPredicate fits) {
+    if (pace == Pace.IDLE || levels.stream().anyMatch(Level::isFormat1)) {
+      return firstOutgrown(levels, 0, IDLE_RATIO, fits);
+    }
+    int first = firstOutgrown(levels, 0, BUSY_RATIO, fits);
+    int bound = pace == Pace.BACKLOG ? BACKLOG_DEPTHS * maxDepth : maxDepth;
+    if (levels.size() <= MAX_LEVELS
+        && (levels.size() - first <= bound || depthFrom.applyAsInt(first) <= bound)) {
       return levels.size();
     }
-    long sections = levels.reversed().stream().takeWhile(Level::isSection).count();
-    int oldest =
-        !isIdle && isPressed && sections >= FEWEST_SECTIONS ? levels.size() - (int) sections : 0;
+    int sections = (int) levels.reversed().stream().takeWhile(Level::isSection).count();
+    return sections < FEWEST_SECTIONS
+        ? first
+        : firstOutgrown(levels, levels.size() - sections, BUSY_RATIO, fits);
+  }
+
+  private static int firstOutgrown(List<Level> levels, int oldest, int ratio, LongPredicate fits) {
     int first = levels.size();
     long newerBytes = 0;
     for (int at = levels.size() - 1; at >= oldest; at--) {
       Level level = levels.get(at);
-      if ((level.bytes() <= RATIO * newerBytes || level.isSection() || level.isFormat1())
+      if ((level.bytes() <= ratio * newerBytes || level.isSection() || level.isFormat1())
           && fits.test(level.bytes() + newerBytes)) {
         first = at;
       }

@@ -178,11 +178,11 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public boolean merge(boolean isIdle) {
+  public boolean merge(Pace pace) {
     synchronized (merges) {
       List<Run> all = runs();
       int busy = merges.isEmpty() ? 0 : all.indexOf(merges.getFirst().inputs().getLast()) + 1;
-      List<Run> due = Merge.due(all.subList(busy, all.size()), isIdle, files);
+      List<Run> due = Merge.due(all.subList(busy, all.size()), pace, files);
       if (!due.isEmpty()) {
         merges.push(new Merge(due, files));
       }

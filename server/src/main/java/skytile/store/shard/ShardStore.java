@@ -71,15 +71,11 @@ public interface ShardStore extends AutoCloseable {
   /** The same, but runs a step once the position to flush is fixed, and before it is written. */
   void flush(Runnable first);
 
-  /**
-   * Does a bounded step of merging if any is due, and says whether it did.
-   *
-   * @param isIdle whether no exposures are coming. Otherwise only what reads need is due
-   */
-  boolean merge(boolean isIdle);
+  /** Does a bounded step of merging if any is due at this pace, and says whether it did. */
+  boolean merge(Pace pace);
 
   default boolean merge() {
-    return merge(true);
+    return merge(Pace.IDLE);
   }
 
   /** Checks about this many stored bytes, going on from the last call, round and round. */

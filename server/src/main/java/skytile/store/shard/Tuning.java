@@ -8,7 +8,7 @@ package skytile.store.shard;
  * @param mergeStepBytes what one call of {@link ShardStore#merge} writes before it returns
  * @param blockDetections the most in one block, the unit of a light curve's read
  * @param runBytes a run ends with the light curve or the visit that takes it past this
- * @param maxDepth while exposures come, a shard is merged only if one place lies in more levels
+ * @param maxDepth as {@link MergePolicy#firstDue} takes it
  */
 record Tuning(
     int leafEntries,
@@ -17,5 +17,5 @@ record Tuning(
     int blockDetections,
     long runBytes,
     int maxDepth) {
-  static final Tuning DEFAULT = new Tuning(256, 128, 8 << 20, 512, 256 << 20, 10);
+  static final Tuning DEFAULT = new Tuning(256, 128, 8 << 20, 512, 256 << 20, 5);
 }

@@ -91,10 +91,16 @@ class ShardMaintenanceTest {
     Watched upkeep = new Watched(Duration.ZERO, Duration.ofSeconds(60));
     for (long id = 1; id <= 4; id++) {
       upkeep.maintenance.onDecided(id);
-      assertThat(upkeep.callsIn(Duration.ofSeconds(59))).doesNotContain("idle merge");
+      assertThat(upkeep.callsIn(Duration.ofSeconds(59))).doesNotContain("IDLE merge");
     }
 
-    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("idle merge");
+    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("IDLE merge");
+
+    upkeep.hasMoreToMerge = true;
+    upkeep.maintenance.onDecided(5);
+    upkeep.maintenance.onDecided(6);
+    assertThat(upkeep.callsIn(Duration.ofMillis(1900))).doesNotContain("IDLE merge", "LIVE merge");
+    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("LIVE merge");
   }
 
   @ParameterizedTest
@@ -156,8 +162,8 @@ class ShardMaintenanceTest {
       InvocationHandler store =
           (_, method, arguments) -> {
             calls.add(method.getName());
-            if (method.getName().equals("merge") && arguments[0].equals(true)) {
-              calls.add("idle merge");
+            if (method.getName().equals("merge")) {
+              calls.add(arguments[0] + " merge");
             }
             if (method.getName().equals("damage")) {
               return Optional.empty();

@@ -39,7 +39,7 @@ class NodeFlushModelTest {
       disk = new SimulatedDisk(seed);
       tuning =
           new Tuning(
-              random.nextInt(1, 40), 3, random.nextInt(500, 9000), 8, 20_000, random.nextInt(2, 9));
+              random.nextInt(1, 40), 3, random.nextInt(500, 9000), 8, 20_000, random.nextInt(1, 6));
       store = new SegmentStore(disk, tuning);
       all = IntStream.range(0, 3).mapToObj(Held::new).toList();
     }
@@ -144,7 +144,7 @@ class NodeFlushModelTest {
           case 4 -> model.checkSome(shard);
           case 5 -> model.appendTo(shard, 8);
           case 6 -> shard.scrub(5000);
-          default -> succeeds(() -> shard.merge(random.nextBoolean()));
+          default -> succeeds(() -> shard.merge(List.of(Pace.values()).get(random.nextInt(3))));
         }
         report();
       }

@@ -8,9 +8,12 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import skytile.exposure.Band;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
+import skytile.exposure.Slice;
 import skytile.world.SimulatedDisk;
 
 /** Costs that can be counted rather than timed. */
@@ -97,6 +100,54 @@ class StoreCostTest {
     }
     assertThat(new Layers(batches).lightCurves(model.allIds(), Long.MAX_VALUE).bytes())
         .isEqualTo(model.lightCurves(model.allIds()).bytes());
+  }
+
+  @Test
+  void aFlushOfAllShardsTakesFiveSyncsAndOneDescriptor() {
+    Store store = new SegmentStore(disk);
+    List<ShardStore> shards = IntStream.range(0, 256).mapToObj(store::open).toList();
+    AgedField field = new AgedField(0, 3000);
+    long before = 0;
+    for (int id = 1; id <= 3; id++) {
+      List<Slice> slice = List.of(field.fullSlice(id));
+      for (ShardStore each : shards) {
+        each.append(slice, ModelShard.at(id));
+      }
+      before = disk.syncs();
+      store.flush(shards);
+    }
+
+    assertThat(shards).allMatch(ShardStore::isFlushed);
+    assertThat(disk.syncs() - before).isEqualTo(5);
+    assertThat(disk.openFiles()).isEqualTo(3);
+  }
+
+  @Test
+  void aNightOfOtherFieldsIsNeitherReadNorMergedButOneFieldsVisitsAre() {
+    Store store = new SegmentStore(disk);
+    ShardStore own = store.open(1);
+    int id = 0;
+    for (long field = 1; field <= 40; field++) {
+      visit(store, own, ++id, field);
+      assertThat(own.merge(Pace.LIVE)).isFalse();
+    }
+    assertThat(readsOf(() -> own.lightCurves(new long[] {7L << 50}))).isEqualTo(3);
+
+    for (int visit = 1; visit <= Tuning.DEFAULT.maxDepth(); visit++) {
+      assertThat(own.merge(Pace.LIVE)).isFalse();
+      visit(store, own, ++id, 7);
+    }
+    assertThat(own.merge(Pace.BACKLOG)).isFalse();
+    assertThat(own.merge(Pace.LIVE)).isTrue();
+    assertThat(disk.list()).noneMatch(name -> name.endsWith(".runs"));
+  }
+
+  private static void visit(Store store, ShardStore into, int id, long field) {
+    Slice slice =
+        ModelShard.slice(
+            Exposure.blank(id, 61_000, Band.R, 1), new long[] {field << 50}, new byte[1]);
+    into.append(List.of(slice), ModelShard.at(id));
+    store.flush(List.of(into));
   }
 
   @Test

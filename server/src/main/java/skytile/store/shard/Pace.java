@@ -1,0 +1,10 @@
+package skytile.store.shard;
+
+/** How quickly exposures are coming, which says how much merging is worth its cost. */
+public enum Pace {
+  /** One straight after another, so the disk and the cores are needed for them. */
+  BACKLOG,
+  /** At the survey's cadence: there is time to keep the reads of a much-visited field cheap. */
+  LIVE,
+  IDLE
+}
