@@ -1,6 +1,6 @@
 """Writes a small survey in every format that this release stores: make_fixture.py FILE.zip
 
-Run it once for each new format, and pin what it prints in a test like FormatTwoTest. It needs
+Run it once for each new format, and pin what it prints in a test like FormatThreeTest. It needs
 PYTHONPATH=python/src and the tools of scripts/test-python.
 """
 
@@ -102,6 +102,14 @@ def age(cluster):
         time.sleep(1)
 
 
+def flush_twice(cluster):
+    """Leaves sections in two flush files, since exposures come too often for idle time."""
+    shards = cluster.folder / "node-0/data/shards"
+    while len(list(shards.glob("flush-*.runs"))) < 2:
+        cluster.save(visit(cluster.last + 1), "r", 1, COLUMNS, coverage=COVERAGE)
+        time.sleep(1)
+
+
 def make(work, out):
     cluster = restored_from_release_1(work, "flush-seconds=1", "log-slack-mib=0")
     url, port, inbox = cluster.urls[0], free_ports(10), out / "inbox"
@@ -110,6 +118,9 @@ def make(work, out):
     with ExitStack() as running:
         running.callback(cluster.run, "down")
         age(cluster)
+        cluster.run("down")
+        cluster.run("up", "--set=flush-seconds=4")
+        flush_twice(cluster)
         cluster.run("down")
         cluster.run("up", "--set=flush-seconds=86400")
         follow = [f"--url={url}", f"--port={port}", "--no-warm-up"]

@@ -1,106 +1,23 @@
 package skytile.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static skytile.archive.ArchiveEndToEndTest.clientOf;
-import static skytile.archive.ArchiveEndToEndTest.start;
 import static skytile.archive.ArchiveEndToEndTest.stream;
-import static skytile.archive.ArchiveEndToEndTest.succeeds;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import skytile.cli.CommandRun;
-import skytile.client.Client;
-import skytile.deployment.LocalCluster;
-import skytile.deployment.LocalSetup;
-import skytile.node.Ports;
 import skytile.node.TestMirror;
 import skytile.world.Folders;
 
-/**
- * What release 2 stored must open in every later one, and give the same alerts. Never write the
- * fixture again: {@code python/tests/make_fixture.py} makes another for each new format.
- *
- * <p>It is one survey, of recipes 1 and 2, as a node, a mirror, a backup and a watcher's folder
- * hold it. The node and the mirror were killed with the last three exposures in exposure files
- * alone. The node's log has been compacted, and the register has a page and a tail. The watcher saw
- * one more exposure renamed in, and did not send it. {@code test_upgrade.py} reads the position
- * file.
- */
-@Timeout(300)
-class FormatTwoTest {
-  private static final String CLUSTER_ID = "b8e197db-f5c6-4107-8aca-0c18d4501f6b";
-  private static final long LAST = 1037;
-  private static final String SHA_256_OF_ALERTS =
-      "7f5a74fa11b6911ab95342fc37af8040877f5ce9e95c83e9576f04037008e3d9";
-  private static final FileTime WRITTEN = FileTime.from(Instant.ofEpochSecond(1_800_000_000));
-  private static final Duration PATIENCE = Duration.ofSeconds(90);
-
-  @TempDir Path dir;
-
-  @BeforeEach
-  void unpack() throws IOException {
-    Folders.unzip(FormatTwoTest.class.getResourceAsStream("../node/format-2.zip"), dir);
-  }
-
-  @Test
-  void aNodeGivesTheSameAlertsAndItsWatcherAndMirrorGoOn() throws Exception {
-    Path home = dir.resolve("cluster");
-    create(home);
-    Path settings = home.resolve("node-0/node.properties");
-    Files.writeString(
-        settings,
-        Files.readString(settings).replaceAll("cluster-id=.*", "cluster-id=" + CLUSTER_ID)
-            + "data-dir=../../node\n");
-    try (LocalCluster cluster = start(home);
-        Client client = clientOf(home);
-        TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
-      mirror.start(cluster.urls());
-      assertThat(stream(client, LAST)).isEqualTo(SHA_256_OF_ALERTS);
-      assertThat(firstSentByTheWatcher(home)).startsWith("e%s.csv: saved 1".formatted(LAST + 1));
-      JsonNode last = client.get("/v1/exposures/" + LAST, "*/*", PATIENCE).json();
-      assertThat(last.path("waitSeconds").asDouble()).isPositive();
-      assertThat(last.path("newObjects").isNull()).isTrue();
-      mirror.awaitReady();
-      assertThat(stream(mirror.client(), LAST + 1)).isEqualTo(stream(client, LAST + 1));
-      assertThat(mirror.client().json("/v1/exposures/" + (LAST + 1)).path("newObjects").isInt())
-          .isTrue();
-      assertThat(mirror.log()).doesNotContain("copied");
-    }
-    try (Stream<Path> all = Files.walk(dir)) {
-      assertThat(all.map(Path::toString)).noneMatch(name -> name.contains("aside"));
-    }
-  }
-
-  @Test
-  void aBackupRestoresTheSameAlerts() throws Exception {
-    assertThat(alertsRestoredFrom(dir.resolve("backup"))).isEqualTo(SHA_256_OF_ALERTS);
-  }
-
-  /** With an upstream, a mirror would fetch again whatever it could not read. */
-  @Test
-  void aMirrorAloneHoldsTheSameAlerts() throws Exception {
-    Path backup = dir.resolve("from-mirror");
-    try (TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
-      mirror.start(List.of());
-      assertThat(mirror.client().get("/healthz", "*/*", PATIENCE).status()).isEqualTo(200);
-      assertThat(stream(mirror.client(), LAST)).isEqualTo(SHA_256_OF_ALERTS);
-      Path token = mirror.dir().resolve("secrets/admin.token");
-      succeeds("backup", backup, "--url", mirror.url(), "--token-file", token);
-    }
-    assertThat(alertsRestoredFrom(backup)).isEqualTo(SHA_256_OF_ALERTS);
+/** What release 2 stored. */
+class FormatTwoTest extends StoredSurveyChecks {
+  FormatTwoTest() {
+    super(
+        new Fixture(
+            "format-2.zip",
+            "b8e197db-f5c6-4107-8aca-0c18d4501f6b",
+            1037,
+            "7f5a74fa11b6911ab95342fc37af8040877f5ce9e95c83e9576f04037008e3d9",
+            false));
   }
 
   /** Release 2.0.0 copied its shards, patched them after an absence, and was killed. */
@@ -111,44 +28,6 @@ class FormatTwoTest {
       mirror.start(List.of());
       assertThat(stream(mirror.client(), 10))
           .isEqualTo("f20a95ca0c4ae9b7476ba4f07115b6ec057bb4c4010caef38fd1d441bf545982");
-    }
-  }
-
-  private static void create(Path home) throws IOException {
-    LocalSetup.create(
-        home,
-        1,
-        Ports.freeBase(1),
-        Map.of("warm-up", "false", "shards", "2", "marks-dir", "marks"));
-  }
-
-  private String alertsRestoredFrom(Path backup) throws Exception {
-    Path home = dir.resolve("restored");
-    create(home);
-    succeeds("restore", backup, "--dir", home);
-    try (LocalCluster _ = start(home);
-        Client client = clientOf(home)) {
-      return stream(client, LAST);
-    }
-  }
-
-  /** Without its log it would name earlier entries, and without its notes it would wait. */
-  private String firstSentByTheWatcher(Path home) throws Exception {
-    Path inbox = dir.resolve("inbox");
-    try (Stream<Path> files = Files.list(inbox)) {
-      for (Path file : files.toList()) {
-        Files.setLastModifiedTime(file, WRITTEN);
-      }
-    }
-    Process watcher =
-        CommandRun.process(
-                "ingest", "--watch", inbox.toString(), "--no-coverage", "--dir", home.toString())
-            .redirectErrorStream(true)
-            .start();
-    try (BufferedReader said = watcher.inputReader()) {
-      return said.lines().filter(line -> line.contains(".csv")).findFirst().orElseThrow();
-    } finally {
-      watcher.destroyForcibly().waitFor();
     }
   }
 }

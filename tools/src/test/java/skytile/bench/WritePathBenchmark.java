@@ -25,6 +25,7 @@ import skytile.exposure.ExposureFile;
 import skytile.exposure.Slice;
 import skytile.save.access.Slicer;
 import skytile.save.ledger.Lineage;
+import skytile.store.shard.Pace;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.UnsyncedDisk;
@@ -43,12 +44,13 @@ final class WritePathBenchmark {
 
   private final Map<String, List<Long>> nanos = new LinkedHashMap<>();
   private final Charter charter;
+  private final SegmentStore store;
   private final List<ShardStore> shards;
   private long checksum;
 
   private WritePathBenchmark(Path folder, int shardCount) {
     charter = new Charter(10, 2, shardCount, 1);
-    SegmentStore store = new SegmentStore(new UnsyncedDisk(new FolderDisk(folder)));
+    store = new SegmentStore(new UnsyncedDisk(new FolderDisk(folder)));
     shards = IntStream.range(0, shardCount).mapToObj(store::open).toList();
   }
 
@@ -107,14 +109,14 @@ final class WritePathBenchmark {
         at ->
             shards.get(at).append(slices.get(at).stream().toList(), Lineage.unstamped(rows.id())));
     if (rows.id() % Math.ceilDiv(FLUSHED_ROWS, rows.size()) == 0) {
-      timeShards("flush", at -> shards.get(at).flush());
+      time("flush", () -> store.flush(shards, () -> {}, _ -> Long.MAX_VALUE));
       timeShards("merge", at -> mergeAll(shards.get(at)));
     }
   }
 
   private static void mergeAll(ShardStore shard) {
     for (boolean due = true; due; ) {
-      due = shard.merge();
+      due = shard.merge(Pace.BACKLOG);
     }
   }
 
