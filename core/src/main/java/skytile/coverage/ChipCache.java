@@ -16,8 +16,11 @@ final class ChipCache {
 
   private static final int PARTS = 16;
 
-  /** A map costs as much to make as this many tests without it. */
-  private static final int TESTS_WORTH_A_MAP = 24;
+  /** A map costs as much to make as this many tests without it, of visits on an open page. */
+  private static final int MAP_COST = 24;
+
+  /** A test that must first open a page. */
+  private static final int LONE_TEST_COST = 12;
 
   /** Every search passes these, so they get their maps at once. */
   private static final int RECENT_VISITS = 96;
@@ -26,11 +29,11 @@ final class ChipCache {
   private record Block(Square square, int level, int index, long lastId) {}
 
   private final Supplier<Coverages> coverages;
-  private final BoundedCache<Long, ChipMap> maps;
 
-  /** Each level has its own bound, so that the many small blocks push out no large one. */
-  private final BoundedCache<Block, Gaps> smallBlocks;
+  /** Maps by their exposure's id, and the gaps of the smallest blocks. */
+  private final BoundedCache<Object, Object> details;
 
+  /** They have their own bound, so that the many details push out none of them. */
   private final BoundedCache<Block, Gaps> largeBlocks;
 
   /** Threads that want the same small block wait for the first. */
@@ -38,9 +41,8 @@ final class ChipCache {
 
   ChipCache(Supplier<Coverages> coverages, long bytes) {
     this.coverages = coverages;
-    maps = new BoundedCache<>(bytes / 2);
-    smallBlocks = new BoundedCache<>(bytes / 3);
-    largeBlocks = new BoundedCache<>(bytes / 6);
+    largeBlocks = new BoundedCache<>(bytes / 12);
+    details = new BoundedCache<>(bytes - bytes / 12);
   }
 
   static int blockVisits(int level) {
@@ -51,12 +53,20 @@ final class ChipCache {
     return coverages.get();
   }
 
-  /** The depth of the deepest chip of a visit that holds a direction, or 0. */
-  double limitAt(Visits visits, int at, Vector direction, Coverages pages) {
+  /**
+   * The depth of the deepest chip of a visit that holds a direction, or 0. The visit gets a map
+   * once its tests have cost as much as one.
+   *
+   * @param isInRun whether the search has just missed several visits, whose page is likely open
+   */
+  double limitAt(Visits visits, int at, Vector direction, Coverages pages, boolean isInRun) {
     WeakReference<ChipMap> kept = visits.maps[at];
     ChipMap map = kept == null ? null : kept.get();
     if (map == null) {
-      if (at < visits.size - RECENT_VISITS && visits.tests[at]++ < TESTS_WORTH_A_MAP) {
+      if (at < visits.size - RECENT_VISITS
+          && visits.costs[at] < MAP_COST
+          && details.get(visits.ids[at]) == null) {
+        visits.costs[at] += (byte) (isInRun ? 1 : LONE_TEST_COST);
         return pages.of(visits.ids[at]).limitAt(direction).orElse(0);
       }
       map = map(visits, at, pages);
@@ -66,21 +76,20 @@ final class ChipCache {
 
   ChipMap map(Visits visits, int at, Coverages pages) {
     long id = visits.ids[at];
-    ChipMap map = maps.get(id);
+    ChipMap map = (ChipMap) details.get(id);
     if (map == null) {
       map = new ChipMap(pages.of(id));
-      maps.put(id, map, map.bytes());
+      details.put(id, map, map.bytes());
     }
     visits.maps[at] = new WeakReference<>(map);
-    visits.tests[at] = 0;
+    visits.costs[at] = 0;
     return map;
   }
 
   Gaps gaps(Square square, Visits visits, int level, int index) {
     int end = (index + 1) * blockVisits(level);
     Block block = new Block(square, level, index, visits.ids[end - 1]);
-    BoundedCache<Block, Gaps> cache = level == 0 ? smallBlocks : largeBlocks;
-    Gaps gaps = cache.get(block);
+    Gaps gaps = level == 0 ? (Gaps) details.get(block) : largeBlocks.get(block);
     if (gaps == null && level > 0) {
       gaps = new Gaps(square);
       // Each thread starts elsewhere, so several that want one block share its parts.
@@ -91,14 +100,14 @@ final class ChipCache {
         parts[part] = gaps(square, visits, level - 1, index * PARTS + part);
       }
       Stream.of(parts).forEach(gaps::intersect);
-      cache.put(block, gaps, gaps.bytes());
+      largeBlocks.put(block, gaps, gaps.bytes());
     }
     return gaps == null ? read(block, visits, end) : gaps;
   }
 
   private Gaps read(Block block, Visits visits, int end) {
     synchronized (locks[Math.floorMod(block.hashCode(), locks.length)]) {
-      Gaps gaps = smallBlocks.get(block);
+      Gaps gaps = (Gaps) details.get(block);
       if (gaps == null) {
         gaps = new Gaps(block.square());
         try (Coverages pages = open()) {
@@ -106,7 +115,7 @@ final class ChipCache {
             gaps.subtract(pages.of(visits.ids[at]));
           }
         }
-        smallBlocks.put(block, gaps, gaps.bytes());
+        details.put(block, gaps, gaps.bytes());
       }
       return gaps;
     }

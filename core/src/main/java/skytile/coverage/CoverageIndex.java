@@ -33,8 +33,8 @@ public final class CoverageIndex {
 
   /** The supplier opens a reader of the exposures that were added. It costs nothing until read. */
   public CoverageIndex(Supplier<Coverages> coverages, long cacheBytes) {
-    lists = new BoundedCache<>(cacheBytes / 4);
-    chips = new ChipCache(coverages, cacheBytes - cacheBytes / 4);
+    lists = new BoundedCache<>(cacheBytes / 5);
+    chips = new ChipCache(coverages, cacheBytes - cacheBytes / 5);
   }
 
   /** The last exposure that was added, or 0. */

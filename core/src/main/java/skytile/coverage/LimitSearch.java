@@ -117,7 +117,7 @@ final class LimitSearch {
           return null;
         }
       } else {
-        double flux = chips.limitAt(visits, at, anchor, pages);
+        double flux = chips.limitAt(visits, at, anchor, pages, misses >= 4 * TESTED);
         if (flux > 0) {
           return visits.limit(at, flux);
         }

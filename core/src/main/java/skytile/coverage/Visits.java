@@ -26,8 +26,8 @@ final class Visits {
   /** A short cut to each exposure's map, for as long as the cache keeps it. */
   final @Nullable WeakReference<ChipMap>[] maps;
 
-  /** How often each exposure's chips were tested without a map. */
-  final byte[] tests;
+  /** What the tests of each exposure's chips without a map have cost. */
+  final byte[] costs;
 
   /** None. */
   Visits() {
@@ -44,7 +44,7 @@ final class Visits {
     balls = shared == null ? new long[room] : shared.balls;
     bands = shared == null ? new byte[room] : shared.bands;
     maps = shared == null ? (WeakReference<ChipMap>[]) new WeakReference<?>[room] : shared.maps;
-    tests = shared == null ? new byte[room] : shared.tests;
+    costs = shared == null ? new byte[room] : shared.costs;
   }
 
   /**

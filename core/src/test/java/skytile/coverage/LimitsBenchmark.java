@@ -55,7 +55,7 @@ public final class LimitsBenchmark {
         cone =
             new Footprint(
                 random.nextDouble(360), Math.toDegrees(Math.asin(-random.nextDouble())), 2.2);
-      } while (cone.cone().centre().separationArcsec(SKY.at(0, 0).vector()) < 6 * 3600);
+      } while (cone.cone().centre().separationArcsec(SKY.at(0, 0).vector()) < 14 * 3600);
       records.add(
           new ExposureRecord(
               id,
