@@ -74,7 +74,7 @@ final class ChipCache {
     return map.limitAt(direction);
   }
 
-  ChipMap map(Visits visits, int at, Coverages pages) {
+  private ChipMap map(Visits visits, int at, Coverages pages) {
     long id = visits.ids[at];
     ChipMap map = (ChipMap) details.get(id);
     if (map == null) {

@@ -23,8 +23,8 @@ import skytile.world.Invariants;
  * changes no answer. Any thread may use it.
  */
 public final class CoverageIndex {
-  /** Nearly every search ends within so many of the newest visits. */
-  private static final int PREPARED_MAPS = 8;
+  /** Searches on a grid of this side in each square make the maps that alerts will want. */
+  private static final int REHEARSED_ACROSS = 64;
 
   private final CoveredExposures exposures = new CoveredExposures();
   private final BoundedCache<Square, Visits> lists;
@@ -74,11 +74,11 @@ public final class CoverageIndex {
           chips.gaps(square, visits, level, done / size);
         }
       }
-      try (Coverages pages = chips.open()) {
-        for (int at = Math.max(0, visits.size - PREPARED_MAPS); at < visits.size; at++) {
-          chips.map(visits, at, pages);
-        }
-      }
+      LimitSearch search = new LimitSearch(square, visits, chips);
+      square
+          .grid(REHEARSED_ACROSS)
+          .filter(field::contains)
+          .forEach(place -> search.before(place, Long.MAX_VALUE, Double.MAX_VALUE, new long[0], 0));
     }
   }
 

@@ -2,6 +2,7 @@ package skytile.coverage;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skytile.sky.Vector;
 
 /**
@@ -60,6 +61,17 @@ record Square(int face, int column, int row) {
 
   Vector centre() {
     return at(leastU() + SIDE / 2, leastV() + SIDE / 2);
+  }
+
+  /** The centres of the cells of a grid on it. */
+  Stream<Vector> grid(int across) {
+    double step = SIDE / across;
+    return IntStream.range(0, across * across)
+        .mapToObj(
+            n ->
+                at(
+                    leastU() + step * (n % across + 0.5),
+                    leastV() + step * (Math.floorDiv(n, across) + 0.5)));
   }
 
   /** How far its furthest corner is from its centre. */

@@ -145,7 +145,11 @@ final class PageFile implements AutoCloseable {
     byte[] bytes = file.read(partsAt + start(from), start(to) - start(from));
     List<byte[]> parts = new ArrayList<>();
     for (int at = from; at < to; at++) {
-      byte[] part = Arrays.copyOfRange(bytes, start(at) - start(from), start(at + 1) - start(from));
+      int offset = start(at) - start(from);
+      byte[] part =
+          to - from == 1
+              ? bytes
+              : Arrays.copyOfRange(bytes, offset, offset + start(at + 1) - start(at));
       require(Checksum.of(part, 0, part.length) == index.checksums()[at], "fails its checksum");
       parts.add(part);
     }
