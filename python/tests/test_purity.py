@@ -10,7 +10,8 @@ import pytest
 import skytile
 from cluster import ROOT, Cluster, conditions
 
-PAGE = (ROOT / "docs/subscribers/recipes.md").read_text(encoding="utf-8").split("## How well they do")[1]
+RECIPES = (ROOT / "docs/subscribers/recipes.md").read_text(encoding="utf-8")
+PAGE = RECIPES.split("## How well they do")[1]
 SIMULATE = [ROOT / "skytile", *re.search(r"`(simulate .*?)`", PAGE)[1].split()]
 TABLE = re.findall(r"\| ([\d,]+) \| (\d+)% \| (\d+)% \|$", PAGE, re.MULTILINE)
 
