@@ -16,6 +16,9 @@ NAMES = ["#1", "β Pic"]
 COLUMNS = {"name": NAMES, "dec": [-0.25, -0.5], "ra": [86.5, 10.5]}
 AS_BYTES = COLUMNS | {"name": [name.encode() for name in NAMES]}
 ROWS = list(zip(*COLUMNS.values(), strict=True))
+IN_RADIANS = Table(
+    COLUMNS | {"ra": numpy.radians(COLUMNS["ra"])}, units={"ra": "rad", "dec": "deg"}
+)
 
 TABLES = {
     "astropy": Table(COLUMNS),
@@ -32,6 +35,16 @@ TABLES = {
     "columns": COLUMNS,
     "dicts": [dict(zip(COLUMNS, row, strict=True)) for row in ROWS],
     "named tuples": [namedtuple("Star", list(COLUMNS))(*row) for row in ROWS],
+    "named tuples in own words": [
+        namedtuple("Star", "x y r label")(ra, dec, None, name) for name, dec, ra in ROWS
+    ],
+    "astropy rows": list(IN_RADIANS),
+    "rows of two astropy tables": [IN_RADIANS[0], IN_RADIANS.copy()[1]],
+    "numpy rows": list(pandas.DataFrame(COLUMNS).to_records()),
+    "pandas iterrows": [row for _, row in pandas.DataFrame(COLUMNS).iterrows()],
+    "pandas itertuples": list(
+        pandas.DataFrame(ROWS, columns=["name", "DEJ2000", "RAJ2000"]).itertuples()
+    ),
     "tuples": [(ra, dec, None, name) for name, dec, ra in zip(*AS_BYTES.values(), strict=True)],
 }
 
@@ -67,3 +80,16 @@ def test_a_square_table_is_not_read_crosswise(matches, kind):
 def test_bytes_in_another_encoding_are_refused(matches):
     with pytest.raises(UnicodeDecodeError, match="utf-8"):
         matches(pandas.DataFrame(COLUMNS | {"name": [b"\xb5 Cep", b"B"]}))
+
+
+def test_a_long_number_as_a_name_keeps_its_digits_beside_a_missing_name(matches):
+    names = pandas.Series([4295806720123456789, None], dtype=object)
+    assert matches(pandas.DataFrame(COLUMNS | {"name": names}))[0][1] == "4295806720123456789"
+
+
+@pytest.mark.parametrize(
+    "watchlist", [["10", "20"], {"ra": "10", "dec": "20"}, pandas.DataFrame(COLUMNS).to_dict()]
+)
+def test_neither_letters_nor_keys_are_taken_for_values(matches, watchlist):
+    with pytest.raises(TypeError, match="is a list"):
+        matches(watchlist)

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol, TypeAlias, runtime_checkable
 
@@ -42,6 +43,7 @@ class ArrowTable(Protocol):
 Table: TypeAlias = DataFrame | AstropyTable | ArrowTable | Mapping[str, Any] | Cones
 
 _CONE = ("ra", "dec", "radius", "name")
+_RA = re.compile(r"(^|_)ra(deg|j2000|_|$)|ascension|alpha_?j2000", re.IGNORECASE)
 
 
 def table_bytes(source: Any) -> bytes:
@@ -52,23 +54,48 @@ def table_bytes(source: Any) -> bytes:
     if isinstance(source, ArrowTable):
         return _parquet(source)
     if isinstance(source, Mapping):
-        return _csv(list(source), zip(*source.values(), strict=True))
-    if names := getattr(getattr(source, "dtype", None), "names", None):
+        return _csv(list(source), zip(*map(_values, source.values()), strict=True))
+    if names := _field_names(source):
         return _csv(names, source.tolist())
     return _of_rows(list(source))
 
 
 def _of_rows(rows: list[Any]) -> bytes:
     """Rows that name their values are read by those names, and others by position."""
-    if rows and all(hasattr(row, "_asdict") for row in rows):
-        named = [row._asdict() for row in rows]
-        # Other names than these may be the user's own words for a cone's values.
-        if {"ra", "dec"} <= {name.lower() for name in named[0]}:
-            rows = named
-    if rows and all(isinstance(row, Mapping) for row in rows):
-        names = list(dict.fromkeys(name for row in rows for name in row))
-        return _csv(names, ([row.get(name) for name in names] for row in rows))
-    return _csv(_CONE, (row + ("",) * (len(_CONE) - len(row)) for row in map(tuple, rows)))
+    if rows and all(hasattr(row, "colnames") for row in rows):
+        from astropy.table import vstack
+
+        # An Astropy row's units and frame are in its table.
+        table = rows[0].table
+        is_one = all(row.table is table for row in rows)
+        return _ecsv(table[[row.index for row in rows]] if is_one else vstack(rows))
+    named = [_by_name(row) for row in rows]
+    if rows and all(named):
+        names = list(dict.fromkeys(name for row in named for name in row))
+        return _csv(names, ([row.get(name) for name in names] for row in named))
+    cones = (tuple(_values(row)) for row in rows)
+    return _csv(_CONE, (cone + ("",) * (len(_CONE) - len(cone)) for cone in cones))
+
+
+def _by_name(row: Any) -> dict[str, Any]:
+    """Empty unless the row has names, as a dict, a pandas Series and a database's row have."""
+    if hasattr(row, "_asdict"):
+        # A named tuple with no RA may have the user's own words for a cone's values.
+        return dict(row._asdict()) if any(map(_RA.search, row._fields)) else {}
+    names = row.keys() if hasattr(row, "keys") else _field_names(row)
+    return {name: row[name] for name in names if isinstance(name, str)}
+
+
+def _field_names(records: Any) -> Sequence[str]:
+    """Those of NumPy's records."""
+    return getattr(getattr(records, "dtype", None), "names", None) or ()
+
+
+def _values(row_or_column: Any) -> Any:
+    """Going through text would give its letters, and through a dict its keys."""
+    if isinstance(row_or_column, str | bytes | Mapping):
+        raise TypeError(f"a watchlist's row or column is a list, not {row_or_column!r:.40}")
+    return row_or_column
 
 
 def _of_pandas(frame: Any) -> bytes:
@@ -76,7 +103,9 @@ def _of_pandas(frame: Any) -> bytes:
     frame = frame.reset_index(levels) if levels else frame.copy(deep=False)
     for at, kind in enumerate(frame.dtypes):
         if kind.kind in "OS":
-            frame.isetitem(at, frame.iloc[:, at].astype(object).map(_text))
+            # Series.map would turn whole numbers beside a missing one into floats.
+            cells = frame.iloc[:, at].astype(object)
+            frame.isetitem(at, type(cells)(list(map(_text, cells)), cells.index, object))
     # In quotes, a name such as #1 does not start a comment.
     return str(frame.to_csv(index=False, quoting=csv.QUOTE_NONNUMERIC)).encode()
 
