@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -153,6 +154,14 @@ class MirrorEndToEndTest {
             "\nskytile_disk_free_bytes ",
             "\nskytile_disk_size_bytes ",
             "\nprocess_start_time_seconds ")
+        .contains(
+            Pattern.compile("skytile_mirror_\\w+")
+                .matcher(
+                    Files.readString(Path.of("deploy/alarms.yml"))
+                        + Files.readString(Path.of("docs/reference/mirrors.md")))
+                .results()
+                .map(name -> "\n" + name.group())
+                .toList())
         .containsPattern("\nskytile_mirror_age_seconds [0-9]")
         .doesNotContain("skytile_is_leader");
   }

@@ -139,7 +139,8 @@ class SecurityEndToEndTest {
         Files.readString(Path.of("deploy/alarms.yml"))
             + Files.readString(Path.of("docs/reference/monitoring.md"));
     List<String> names =
-        Pattern.compile("skytile_(?!watcher_)\\w+") // WatchEndToEndTest has the watcher's.
+        // WatchEndToEndTest and MirrorEndToEndTest have the others.
+        Pattern.compile("skytile_(?!watcher_|mirror_)\\w+")
             .matcher(named)
             .results()
             .map(match -> match.group())
