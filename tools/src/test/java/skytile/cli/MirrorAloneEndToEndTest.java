@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Reply;
 import skytile.exposure.Ids;
 import skytile.node.TestMirror;
-import skytile.wire.StoredFormat;
 import skytile.world.Folders;
 
 /**
@@ -120,9 +119,7 @@ class MirrorAloneEndToEndTest {
   @Test
   void itsFolderKeepsItsIdAndIsClosedToTheEarlierRelease() {
     assertThat(mirror.dir().toFile().list((_, name) -> name.startsWith("skytile-mirror-format")))
-        .containsExactly(
-            "skytile-mirror-format-%s-a8c974ab-6b8f-4a2a-9bad-4ef4716f2e3b"
-                .formatted(StoredFormat.CURRENT));
+        .containsExactly("skytile-mirror-format-3-a8c974ab-6b8f-4a2a-9bad-4ef4716f2e3b");
   }
 
   @Test
