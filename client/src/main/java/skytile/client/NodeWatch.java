@@ -24,7 +24,7 @@ final class NodeWatch {
   /** After this long without bytes the node is asked, and an answer holds for as long. */
   private static final long QUIET_NANOS = Duration.ofMillis(400).toNanos();
 
-  /** The time that it has to answer, as long as a leader has. Others are asked after half of it. */
+  /** The time that it has to answer. Others are asked after half of it. */
   private static final long GRACE_NANOS = Duration.ofMillis(600).toNanos();
 
   private static final int OTHERS_ASKED = 2;

@@ -244,8 +244,9 @@ final class LeaderDuties {
   }
 
   /**
-   * The lead goes only to a voter that passes the test which this one fails, so it never goes
-   * round. A node that answers this one's ping is merely late with its report.
+   * Hands over only to a voter that has what this leader lacks, so the lead cannot go round in a
+   * circle. The leader first puts the same question to itself, since a node that answers its ping
+   * is merely late with a heartbeat.
    */
   private void offerTheLead(Controller.HasAll needs) {
     List<Integer> heirs =

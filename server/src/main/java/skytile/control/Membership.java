@@ -16,7 +16,7 @@ import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
-/** The leader's side of an operator's changes to who is in the cluster. */
+/** Adds, changes and drops members on the leader, as an operator asks. */
 public final class Membership {
   private final LedgerStateMachine stateMachine;
   private final BooleanSupplier logHasTheMapsVoters;

@@ -154,7 +154,10 @@ final class NodeReports {
         .orElse(0);
   }
 
-  /** The time counts from before this term, but the node must have had its chance in this one. */
+  /**
+   * Whether the node has been absent for this long. Time under earlier leaders counts, but only
+   * once the node has had time to find this one.
+   */
   boolean silentFor(int node, Duration duration) {
     return hasListenedFor(Timeouts.SILENT) && health.isAbsentFor(node, duration);
   }

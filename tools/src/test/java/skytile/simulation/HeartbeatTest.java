@@ -42,11 +42,16 @@ class HeartbeatTest {
     timeline.rest(Duration.ofSeconds(1));
     assertThat(heartbeat.watermarks().lastSaved()).isEqualTo(1);
 
+    assertThat(heartbeat.isDiskNeeded()).isFalse();
+
     leader = -1;
     timeline.rest(Duration.ofSeconds(10));
+    assertThat(heartbeat.isDiskNeeded()).as("a slow vote must not wait behind upkeep").isTrue();
     leader = 2;
     timeline.rest(Duration.ofSeconds(1));
     assertThat(heartbeat.watermarks().lastSaved()).isEqualTo(2);
+    timeline.rest(Duration.ofSeconds(2));
+    assertThat(heartbeat.isDiskNeeded()).isFalse();
   }
 
   private Peers node(int id) {

@@ -115,6 +115,37 @@ class SlowVoterTest {
     assertThat(sound.services.ledger().lastWatermarks().lastPublished()).isEqualTo(id);
   }
 
+  @Test
+  void aSlowDiskThatUploadsWaitForFetchesNoOldFileUntilTheyEnd() {
+    slow.life.kill();
+    long missed = 40;
+    for (long id = 1; id <= missed; id++) {
+      save(id);
+    }
+    site.start(slow);
+    slow.life.slowDisk(SECOND);
+    doomed.life.kill();
+    rest(20);
+    for (long id = missed + 1; id <= missed + 4; id++) {
+      save(id);
+    }
+    long before = oldFilesOn(slow, missed);
+    for (long id = missed + 5; id <= missed + 12; id++) {
+      save(id);
+    }
+    assertThat(oldFilesOn(slow, missed)).isEqualTo(before);
+
+    rest(30);
+    assertThat(oldFilesOn(slow, missed)).isGreaterThan(before);
+  }
+
+  private static long oldFilesOn(Machine machine, long through) {
+    return machine.exposures.list().stream()
+        .filter(
+            name -> name.startsWith("rows") && Long.parseLong(name.split("-", -1)[1]) <= through)
+        .count();
+  }
+
   /** No log names the file, so no voter fetches it later. */
   private void write(QuorumWrites writes, int id) {
     byte[] bytes = new byte[60_000];

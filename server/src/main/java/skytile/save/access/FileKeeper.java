@@ -32,8 +32,8 @@ import skytile.world.Watch;
  */
 public final class FileKeeper {
   /**
-   * Asks a coming voter to fetch these files. It says whether it holds them all, after a short
-   * wait.
+   * Asks a node that is to become a voter to fetch these files. After a short wait it answers
+   * whether it holds them all.
    */
   public record KeepFiles(List<Payload.InFile> files) implements Request<Boolean> {}
 

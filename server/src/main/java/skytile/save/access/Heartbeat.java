@@ -36,7 +36,10 @@ public final class Heartbeat implements Supervision {
   private static final Duration ASK_VOTERS_AFTER = Timeouts.HEARTBEAT.multipliedBy(2);
   private static final Duration LONGEST_ELECTION = Duration.ofMinutes(2);
 
-  /** So many nodes may ask the voters at each tick, and a node asks so many others at each beat. */
+  /**
+   * In a cluster of up to this size, a node that misses the leader asks the voters at every tick.
+   * It is also the most other nodes that it asks in one round.
+   */
   private static final int FEW = 32;
 
   private final Scheduler loop;
@@ -120,7 +123,8 @@ public final class Heartbeat implements Supervision {
   }
 
   /**
-   * As a leader of this node's epoch last gave it. One of another epoch says nothing of its files.
+   * The delete watermark, or 0 while this node is unsure of the epoch: another epoch's watermark
+   * could delete files that are still needed.
    */
   long deleteWatermark() {
     return epoch() == Peers.UNSURE ? 0 : deleteWatermark;
@@ -161,7 +165,10 @@ public final class Heartbeat implements Supervision {
     return term;
   }
 
-  /** The epoch that this node has entered and has its map from, unless the leader is in another. */
+  /**
+   * This node's epoch. It is {@link Peers#UNSURE} until the node has that epoch's map, and while
+   * the leader announces another.
+   */
   int epoch() {
     return standing.forCalls(term);
   }
@@ -199,12 +206,18 @@ public final class Heartbeat implements Supervision {
     return map.filter(known -> !isLeftToOthers(known.replicas().get(shard))).isPresent();
   }
 
-  /** From a leader's falling silent until the uploads that waited have had time to come. */
+  /**
+   * Whether an election is under way. That begins when the leader has been silent for a second, and
+   * ends two seconds after the next one answers, so that waiting uploads reach the disk first.
+   */
   boolean awaitsNewLeader() {
     return !loop.hasPassed(Timeouts.SILENT, electionNanos);
   }
 
-  /** Whether uploads wait for this node's slow disk, because the others are no majority. */
+  /**
+   * Whether uploads wait for this node's slow disk, because the other voters that are present are
+   * no majority. Upkeep would then more than double each upload's time.
+   */
   boolean holdsUpCommits() {
     return isSlowAndAsked.getAsBoolean()
         && map.map(ClusterMap::voters)
@@ -323,7 +336,8 @@ public final class Heartbeat implements Supervision {
   }
 
   /**
-   * Once in an epoch, only its leaders are believed. Others may still tell where to look for one.
+   * Once this node is in an epoch, it takes a map only from that epoch's leaders. Other maps still
+   * give it addresses.
    */
   private void consider(ClusterMap next, long fromTerm) {
     boolean isFromLeader = standing.includes(fromTerm);

@@ -24,14 +24,14 @@ import skytile.world.World;
  * them. Its tiles would propose objects that no longer exist, and serve old alerts under ids that
  * are used again.
  *
- * <p>A node holds what it remembers against a quorum read when it starts, and again when the term
- * changes or the watermarks fall back. After a start, and in a new epoch, it neither asks nor
- * answers its peers until it has; and a node that has not yet heard of a new epoch is in another
- * than those that have.
+ * <p>A node compares its history with a quorum read when it starts, when the term changes and when
+ * the watermarks fall back. After a start, and in a new epoch, it makes and answers no calls until
+ * that check has passed. Calls pass only within one epoch, so a node that has not heard of the new
+ * one is fenced off too.
  *
- * <p>A leader carries on the {@linkplain Epochs epoch} that it was sure of, since a voter that ran
- * through vouches for the log. One that was sure of none, or whose log an operator has overruled,
- * begins another. The control thread owns this, but any thread may ask for the epoch.
+ * <p>A new leader that knew the current {@linkplain Epochs epoch} keeps it: it was running
+ * throughout, so it would have noticed a loss. A leader that knew none, or that follows a go-on,
+ * begins a new epoch. The control thread owns this, but any thread may ask for the epoch.
  */
 public final class HistoryCheck {
   /** Asks the leader whether it has decided all these exposures. */
@@ -69,7 +69,7 @@ public final class HistoryCheck {
   private final DecidedExposures decided;
   private final StoredHistory atStart;
   private final RegisterFollower register;
-  private final int chance;
+  private final int random;
   private final Set<Integer> awaited = new HashSet<>();
   private long confirmedTerm;
   private long heardDecided;
@@ -85,7 +85,7 @@ public final class HistoryCheck {
     this.register = register;
     this.atStart = atStart;
     this.loop = world.loop();
-    this.chance = world.random().nextInt();
+    this.random = world.random().nextInt();
     this.peers = peers;
     this.heartbeat = heartbeat;
     this.stateMachine = stateMachine;
@@ -105,7 +105,7 @@ public final class HistoryCheck {
     term = Epochs.afterCuts(term, stateMachine.cuts());
     int heard = heartbeat.epoch();
     boolean goesOn = heard != Peers.UNSURE && Epochs.mayHold(heard, term);
-    return Epochs.announced(goesOn ? heard : Epochs.begun(term, chance), term);
+    return Epochs.announced(goesOn ? heard : Epochs.begun(term, random), term);
   }
 
   private int epoch() {

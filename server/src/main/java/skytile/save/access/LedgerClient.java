@@ -20,7 +20,7 @@ import skytile.save.ledger.Watermarks;
  * from its copy, as of the last exposure that all its shards hold.
  */
 public interface LedgerClient {
-  /** A node or mirror that has had no word from a quorum for this long has lost touch. */
+  /** A node or mirror that has not heard from a quorum for this long has lost touch. */
   Duration IN_TOUCH = Timeouts.LOST;
 
   /** The status, after a quorum read. */

@@ -29,7 +29,10 @@ final class Saves {
 
   private record Packed(FileName name, byte[] bytes) {}
 
-  /** A voter that has just started refuses a file, or voids its receipt, and then is well. */
+  /**
+   * A voter that has just started may refuse a file or void its receipt, so a save is tried a few
+   * times.
+   */
   private static final int MAX_TRIES = 4;
 
   private final World world;

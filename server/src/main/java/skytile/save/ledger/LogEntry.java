@@ -49,7 +49,7 @@ public record LogEntry(long attempt, byte[] chunk, Optional<Seal> seal) {
     return StoredFormat.decode(versioned[0], type, versioned, 1, "the log");
   }
 
-  /** Reads a record that is a whole payload, and so has the format of the entry that seals it. */
+  /** Reads a payload that is one record. It has the format of the entry that seals it. */
   static <T> T readPayload(Class<T> type, byte[] payload, byte[] sealingEntry) {
     return StoredFormat.decode(sealingEntry[0], type, payload, 0, "the log");
   }

@@ -4,10 +4,10 @@ import java.util.List;
 import skytile.save.files.Receipt;
 
 /**
- * Nodes' word that they have synced shards up to an exposure.
+ * Receipts for shards that nodes have synced up to an exposure.
  *
- * @param mapVersion that they followed then. Under any other map the receipts are void, since a
- *     shard may have been taken from a node and given back
+ * @param mapVersion of the map that the nodes followed then. Under any other map the receipts are
+ *     void, since a shard may have been taken from a node and given back
  */
 public record TileReceipts(long mapVersion, long through, List<Holder> holders) {
   public static final TileReceipts NONE = new TileReceipts(0, 0, List.of());

@@ -15,11 +15,12 @@ public interface ReplicatedLog {
   int MAX_ENTRY_BYTES = (1 << 20) + 4096;
 
   /**
-   * Terms fall into epochs of this length. Within one, no committed entry is lost. An operator who
-   * accepts a loss starts the next.
+   * A go-on, by which an operator accepts a loss, raises the term to the next multiple of this. No
+   * committed entry is lost between two such multiples.
    */
   long TERMS_A_GO_ON = 1_000_000_000;
 
+  /** How many go-ons the log had had by this term. */
   static int goOns(long term) {
     return (int) (term / TERMS_A_GO_ON);
   }

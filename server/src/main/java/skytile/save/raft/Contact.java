@@ -7,10 +7,16 @@ import skytile.cluster.Timeouts;
 final class Contact {
   private static final Duration IN_TOUCH = Timeouts.ANSWER.plus(Timeouts.LATE);
 
-  /** A link that is full and loses packets has long silences. */
+  /**
+   * How long one slow reply makes a follower count as slow. A full link that loses packets has long
+   * silences.
+   */
   private static final Duration SLOW_FOR = Timeouts.LASTING;
 
-  /** Such a silence must not cost the lead: the voter behind that link might win it. */
+  /**
+   * The limit for a follower whose replies have lately been slow. If the leader resigned sooner,
+   * the voter behind the slow link might win the election.
+   */
   private static final Duration SLOWLY_IN_TOUCH = Timeouts.LOST;
 
   private long heardNanos;

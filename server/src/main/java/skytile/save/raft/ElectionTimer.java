@@ -3,7 +3,7 @@ package skytile.save.raft;
 import skytile.save.rejoin.LogPosition;
 
 /**
- * Tells a follower when to stand: 0.6 to 0.7 s after its leader's last call. Ratis looks only once
+ * Tells a follower when to stand: 0.8 to 0.9 s after its leader's last call. Ratis looks only once
  * in each timeout, so it takes up to 1.8 s. Its timer remains for every other election.
  *
  * <p>Time is counted in the watchdog's ticks, so a pause of this process counts as one. All
@@ -11,7 +11,8 @@ import skytile.save.rejoin.LogPosition;
  * way only to a longer log or a lower id. Any thread may call.
  */
 final class ElectionTimer {
-  private static final int FIRST_TICK = 7;
+  /** Collections have paused the nodes of an overloaded machine for up to 0.75 s. */
+  private static final int FIRST_TICK = 9;
 
   /** The others may have heard the leader a little later, and then refuse the first pre-vote. */
   private static final int LAST_TICK = FIRST_TICK + 3;
@@ -34,17 +35,16 @@ final class ElectionTimer {
     return isStanding();
   }
 
-  /**
-   * Whether a candidate's pre-vote is to be refused. Otherwise, if it could win, this one waits.
-   */
+  /** Whether a candidate's pre-vote is to be refused. Raft itself refuses a shorter log. */
   synchronized boolean outranks(int candidate, LogPosition theirs, LogPosition own) {
-    if (isStanding() && theirs.equals(own) && self < candidate) {
-      return true;
-    }
-    if (!theirs.isBelow(own) && quietTicks >= FIRST_TICK - 1) {
-      quietTicks = LAST_TICK + 1;
-    }
-    return false;
+    return isStanding() && theirs.equals(own) && self < candidate;
+  }
+
+  /**
+   * This voter has granted a vote or a pre-vote, so it does not stand until it has had a leader.
+   */
+  synchronized void stop() {
+    quietTicks = LAST_TICK + 1;
   }
 
   private boolean isStanding() {

@@ -165,6 +165,9 @@ final class InboundCalls {
           }
           long startNanos = System.nanoTime();
           RequestVoteReplyProto reply = ratis().requestVote(request);
+          if (reply.getServerReply().getSuccess()) {
+            session.timer().stop();
+          }
           session.promise(reply.getTerm(), LogPosition.NONE);
           if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
             session

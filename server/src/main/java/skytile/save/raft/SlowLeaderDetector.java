@@ -26,7 +26,7 @@ final class SlowLeaderDetector {
   private long linkTicks;
   private int calmTicksOwed;
 
-  /** A tick in which this voter leads nobody. */
+  /** A tick in which this voter is not the leader, or has no followers. */
   void idle() {
     flushed = 0;
     othersHeld = 0;

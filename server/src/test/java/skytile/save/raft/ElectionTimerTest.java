@@ -15,27 +15,23 @@ class ElectionTimerTest {
   private static final LogPosition LONG = new LogPosition(3, 11);
 
   @Test
-  void aFollowerStandsOnlyForAWhileAfterSixQuietTicksAndNeverBeforeItHasHadALeader() {
+  void aFollowerStandsOnlyForAWhileAfterEightQuietTicksAndNeverBeforeItHasHadALeader() {
     ElectionTimer timer = new ElectionTimer(0);
     assertThat(dueAmong(20, timer)).isEmpty();
     timer.reset();
-    assertThat(dueAmong(6, timer)).isEmpty();
+    assertThat(dueAmong(8, timer)).isEmpty();
     timer.reset();
-    assertThat(dueAmong(20, timer)).containsExactly(7, 8, 9, 10);
+    assertThat(dueAmong(20, timer)).containsExactly(9, 10, 11, 12);
   }
 
   @Test
   void ofTwoThatStandAtOnceTheLongerLogGoesOnAndThenTheLowerId() {
     ElectionTimer first = standing(0);
     ElectionTimer second = standing(1);
-    assertThat(second.outranks(0, SHORT, LONG)).as("Raft refuses that itself").isFalse();
     assertThat(first.outranks(1, LONG, SHORT)).isFalse();
-    assertThat(List.of(first.tick(), second.tick())).containsExactly(false, true);
-
-    first = standing(0);
-    second = standing(1);
     assertThat(first.outranks(1, LONG, LONG)).isTrue();
     assertThat(second.outranks(0, LONG, LONG)).isFalse();
+    second.stop();
     assertThat(List.of(first.tick(), second.tick())).containsExactly(true, false);
   }
 
@@ -58,7 +54,7 @@ class ElectionTimerTest {
   private static ElectionTimer standing(int self) {
     ElectionTimer timer = new ElectionTimer(self);
     timer.reset();
-    assertThat(dueAmong(7, timer)).containsExactly(7);
+    assertThat(dueAmong(9, timer)).containsExactly(9);
     return timer;
   }
 
