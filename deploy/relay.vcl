@@ -1,5 +1,5 @@
-# The cache of a relay, behind relay.conf. Run it as:
-#   varnishd -a 127.0.0.1:6081 -f /etc/varnish/relay.vcl -s malloc,1g
+# The cache of a relay, behind relay.conf. It goes to /etc/varnish/default.vcl.
+# Varnish's usual port, 6081, and its usual 256 MB of memory are right for it.
 vcl 4.1;
 
 backend nginx {

@@ -87,8 +87,10 @@ class MirrorFaultsEndToEndTest {
       mirror.start(List.of(one.url(), two.url()));
       observatory.listenTo("mirror", mirror.client());
       long deadline = System.nanoTime() + Duration.ofMinutes(3).toNanos();
+      // One of the observatory's filters passes nothing before a field's seventh visit.
       while (Stream.of(one, two).flatMap(it -> it.dealt().keySet().stream()).distinct().count()
-          < FaultyRelay.Fault.values().length) {
+              < FaultyRelay.Fault.values().length
+          || observatory.acknowledged() < 7L * SURVEY.fieldCount()) {
         assertThat(deadline - System.nanoTime()).as(mirror.log()).isPositive();
         Thread.sleep(100);
       }

@@ -256,7 +256,7 @@ final class Download {
       if (isSilent(request) && willing(all).stream().anyMatch(it -> !it.link.equals(link))) {
         silent.add(link);
         asked[slice] = null;
-      } else if (isLate(request)) {
+      } else if ((heard.contains(link) || hasOutwaited(request)) && isLate(request)) {
         hedge(slice, request, willing(all));
       }
     }
@@ -265,11 +265,20 @@ final class Download {
 
   private boolean isSilent(Request request) {
     UpstreamLink link = request.connection().link;
-    long limitNanos =
-        SILENT_NANOS * link.crowding() * (head.isEmpty() ? PATIENCE_FOR_FIRST_BYTE : 1);
     return !heard.contains(link)
-        && loop.nanoTime() - request.dueNanos() > limitNanos
-        && loop.nanoTime() - link.movedNanos() > limitNanos;
+        && hasOutwaited(request)
+        && loop.nanoTime() - link.movedNanos() > patienceNanos(link);
+  }
+
+  /**
+   * Upstreams get a file at slightly different times, so one that has not begun is not yet late.
+   */
+  private boolean hasOutwaited(Request request) {
+    return loop.nanoTime() - request.dueNanos() > patienceNanos(request.connection().link);
+  }
+
+  private long patienceNanos(UpstreamLink link) {
+    return SILENT_NANOS * link.crowding() * (head.isEmpty() ? PATIENCE_FOR_FIRST_BYTE : 1);
   }
 
   /** The time is relative to the file's own progress, since a fixed one worsens congestion. */
