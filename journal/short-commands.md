@@ -37,3 +37,16 @@ Not kept:
 - The quick compiler alone saves 0.3 s, but 2,000,000 rows take 8 s in place of 3.6.
 - An archive of classes saves 0.4 s, but it needs a training run in each build, and fits only the JDK that made it.
 - Reading the spool through plain buffers gained nothing that could be measured.
+
+## On a quiet machine
+
+As shipped, on 32 quiet cores that also ran the node, in three fresh clusters:
+
+| command | time | aim |
+| --- | --- | --- |
+| `listen --json`, six times | 3.5 to 4.5 s. curl took 2.2 to 2.8 s the first time, and 1.3 to 1.6 s the second | Missed: 1.5 to 1.9 times curl, and 2.7 to 3.0 times its second reading |
+| `ingest`, nine times | 1.27 to 1.64 s, median 1.49 | Met by the median only |
+| the same with `-XX:+AutoCreateSharedArchive` | 1.06 to 1.21 s, but 2.7 to 3.1 s for the run that writes the archive | Not kept: it needs a writable folder, and slows the first run |
+| a Python cone of 888,000 objects, six times | 2.1 to 2.9 s | Met: under 3 s |
+
+`ingest` loads 5,100 classes, of which 3,700 are not in the JDK's own archive. Its options take about a third of its time, reading and checking the rows half, and sending the rest.

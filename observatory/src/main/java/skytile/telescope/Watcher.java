@@ -37,6 +37,8 @@ public final class Watcher {
   /** The last arrivals sent are still examined, since no event reports a change in a subfolder. */
   private static final int STILL_WATCHED = 3;
 
+  private static final String TOO_LATE = "came too late, and is left out";
+
   /** Why the head of the queue cannot go. */
   private static final class Hold extends Exception {
     Hold(String state, Arrival at, String reason) {
@@ -242,7 +244,7 @@ public final class Watcher {
     boolean isLate =
         arrival.hasCoverageFile() && confirm(arrival, file -> !FileNames.isCoverage(file));
     if (isLate) {
-      noteLateCoverage(arrival);
+      noteLateCoverage(arrival, TOO_LATE);
     }
     return isLate;
   }
@@ -269,7 +271,7 @@ public final class Watcher {
       boolean isLate = isPassed || (lastSent.isEmpty() && !register.from(Long.MAX_VALUE).isEmpty());
       if (isLate) {
         index.retire(arrival.paths());
-        noteLateCoverage(arrival);
+        noteLateCoverage(arrival, isPassed ? TOO_LATE : "is left out, unless its detections come");
       }
       return isLate;
     } else if (!isPassed || lastCompared.equals(Optional.of(arrival))) {
@@ -280,8 +282,8 @@ public final class Watcher {
     return isSaved;
   }
 
-  private void noteLateCoverage(Arrival arrival) {
-    output.note(arrival.name() + ": the coverage came too late, and is left out");
+  private void noteLateCoverage(Arrival arrival, String fate) {
+    output.note(arrival.name() + ": the coverage " + fate);
     coverageWait.follow(true);
   }
 

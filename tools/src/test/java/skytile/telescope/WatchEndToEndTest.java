@@ -232,7 +232,18 @@ class WatchEndToEndTest {
     awaitOutput("waiting at e2.csv: it has no file of coverage yet");
     write(inbox, "e2-coverage.csv", COVERAGE);
     awaitOutput("e2.csv: saved 1");
-    assertThat(new SavedExposures(() -> client).haveCoverage()).containsExactly(true, true);
+
+    // With no log, a coverage that comes first looks like a late one.
+    watcher.destroyForcibly().waitFor();
+    for (String name : List.of("e2.csv", "e2-coverage.csv", ".skytile-sent")) {
+      Files.delete(inbox.resolve(name));
+    }
+    write(inbox, "e3-coverage.csv", COVERAGE);
+    startWatcher(SETTLE);
+    awaitOutput("e3-coverage.csv: the coverage is left out, unless its detections come");
+    write(inbox, "e3.csv", HEADER + row(3, 1));
+    awaitOutput("e3.csv: saved 1");
+    assertThat(new SavedExposures(() -> client).haveCoverage()).containsExactly(true, true, true);
   }
 
   @Test

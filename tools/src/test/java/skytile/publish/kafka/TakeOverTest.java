@@ -95,6 +95,18 @@ class TakeOverTest {
   }
 
   @Test
+  void batchesAreSizedByTheTopicsOwnPartitionsAndNotByTheSetting() throws Exception {
+    KafkaSettings made = TestWriter.settings(settings("wide").brokers(), "wide", 40);
+    new TestWriter(made).begin().close();
+    KafkaSettings later =
+        new KafkaSettings(
+            made.cluster(), made.brokers(), BatchSizes.PROPERTIES, made.topics(), 1, 1);
+    new TestWriter(later).begin().close();
+    // Each partition may hold two batches of the producer's buffer at once.
+    assertThat(2 * 40 * BatchSizes.latest).isBetween(1, KafkaSettings.MAX_RECORD_BYTES);
+  }
+
+  @Test
   void aFencedPublisherSendsNoNewExposureAndStoresNoPosition() throws Exception {
     KafkaSettings settings = settings("fenced");
     try (TestWriter old = new TestWriter(settings).begin()) {
