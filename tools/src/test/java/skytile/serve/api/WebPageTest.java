@@ -136,6 +136,17 @@ class WebPageTest {
     browser.awaitText("#health.bad", "in trouble");
   }
 
+  @Test
+  @Order(2)
+  void aNightThatIsNotYetReadIsNotCalledEmpty() {
+    proxy.edit("/v1/exposures", _ -> "cut short");
+    open("");
+    browser.awaitText("#promise", "Reading the exposures");
+    assertThat(browser.find("#figures").getText()).doesNotContain("0 exposures");
+    proxy.reset();
+    browser.awaitText("#promise", "Promise kept");
+  }
+
   /** Of two fields with one name, the page reads the later. */
   private static void openWithStatus(String fields) {
     proxy.edit(

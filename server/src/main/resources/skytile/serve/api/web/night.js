@@ -86,6 +86,7 @@ function marksOf(status) {
 
 export function showFigures(status) {
   const { exposures } = shown;
+  const isUnread = shown === NOTHING && status?.lastSaved !== 0;
   const slowest = d3.greatest(exposures, (exposure) => waitOf(exposure) ?? Number.NaN);
   const worst = (e) => [
     html("span", { class: isLate(e) ? "bad" : "" }, `${e.exposureId}`),
@@ -94,14 +95,13 @@ export function showFigures(status) {
   const values = {
     "Slowest exposure": slowest ? worst(slowest) : "–",
     "Median wait": seconds(d3.median(exposures, (exposure) => exposure.waitSeconds)),
-    Alerts: [
-      number(d3.sum(exposures, (e) => e.alerts)),
-      `in ${count(exposures.length, "exposure")}`,
-    ],
+    Alerts: isUnread
+      ? "–"
+      : [number(d3.sum(exposures, (e) => e.alerts)), `in ${count(exposures.length, "exposure")}`],
     ...marksOf(status),
   };
   patch(byId("figures"), figures(values));
-  showPromise(exposures, status);
+  showPromise(exposures, status, isUnread);
 }
 
 async function step(direction) {

@@ -21,7 +21,7 @@ export function waitText(exposure) {
 
 const alertsOf = (exposures) => d3.sum(exposures, (exposure) => exposure.alerts);
 
-function verdict(exposures, status) {
+function verdict(exposures, status, isUnread) {
   const isStale = !status || Boolean(status.error);
   const isOverdue = status?.oldestWaitSeconds > PROMISE_SECONDS;
   const late = exposures.filter(isLate);
@@ -55,7 +55,7 @@ function verdict(exposures, status) {
     return ["✕ Alerts are late", "bad", facts];
   }
   if (exposures.length === 0) {
-    return ["No exposures", "quiet", []];
+    return [isUnread ? "Reading the exposures" : "No exposures", "quiet", []];
   }
   if (untimed.length > 0) {
     return ["Promise not known", "quiet", facts];
@@ -65,8 +65,8 @@ function verdict(exposures, status) {
     : ["✓ Promise kept", late.length > 0 ? "fair" : "good", facts];
 }
 
-export function showPromise(exposures, status) {
-  const [headline, kind, facts] = verdict(exposures, status);
+export function showPromise(exposures, status, isUnread) {
+  const [headline, kind, facts] = verdict(exposures, status, isUnread);
   byId("promise").className = `narrow ${kind}`;
   patch(
     byId("promise"),
