@@ -46,7 +46,13 @@ A wrong guess: we let an old visit be tested 24 times from its raw bytes before 
 
 One node, 40,000 detections, 20,000 visits, no pointings. Seconds from the acknowledgment until a subscriber has all: the first exposure, and the median of the next five.
 
-TABLE
+| case | far away | in the field | next door | a light curve with its limits |
+| --- | --- | --- | --- | --- |
+| dithered | 0.18; 0.15 | 0.25; 0.15 | 0.23; 0.16 | 0.14 to 0.28 |
+| not dithered, `memory-mib=1024` | 0.17; 0.13 | 0.25; 0.15 | 0.19; 0.14 | 0.20 to 0.26 |
+| dithered, `memory-mib=1024`, before the rehearsal | 0.23; 0.16 | 0.18; 0.15 | 0.39; 0.19 | 0.24 to 0.38 |
+
+The rehearsal searches a grid of points when the gaps are made, which also makes the maps of the newest visits.
 
 `LimitsBenchmark`, in nanoseconds an alert with 1,000 visits, against the first search in the same minute:
 

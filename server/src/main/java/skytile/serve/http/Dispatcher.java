@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import skytile.cluster.security.Tokens;
 import skytile.limit.Limiter;
 import skytile.serve.http.Route.Access;
+import skytile.world.Futures;
 import skytile.world.Niceness;
 import skytile.world.Unavailable;
 
@@ -18,6 +19,9 @@ import skytile.world.Unavailable;
 final class Dispatcher implements AutoCloseable {
   /** Where a request's outcome goes. Any thread may call it. */
   interface Client {
+    /** The request has a valid token. Completes once its connection has left the public's. */
+    CompletableFuture<Void> showedToken();
+
     /** The request has a permit, so its connection is no longer idle. */
     void admitted();
 
@@ -76,8 +80,10 @@ final class Dispatcher implements AutoCloseable {
             "this route needs 'Authorization: Bearer TOKEN' with a valid " + role + " token",
             Map.of("WWW-Authenticate", "Bearer"));
       }
-      call.caller().showedToken();
-      enter(guarded, call, client);
+      Futures.listen(
+          client.showedToken().thenRun(() -> enter(guarded, call, client)),
+          _ -> {},
+          refusal -> client.answer(HttpError.of(refusal).response(), () -> {}));
     } catch (RuntimeException refusal) {
       client.answer(HttpError.of(refusal).response(), () -> {});
     }

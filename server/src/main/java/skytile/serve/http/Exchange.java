@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -21,6 +22,7 @@ import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import skytile.world.Futures;
 
 /**
@@ -123,6 +125,22 @@ final class Exchange implements Dispatcher.Client {
   }
 
   @Override
+  public CompletableFuture<Void> showedToken() {
+    caller.showedToken();
+    return moveTo(server.loops().withToken);
+  }
+
+  private CompletableFuture<Void> moveTo(EventLoopGroup loops) {
+    return EventLoops.move(context.channel(), loops)
+        .thenAccept(
+            isOpen -> {
+              if (!isOpen) {
+                abandon(); // A connection that closes between two loops tells neither.
+              }
+            });
+  }
+
+  @Override
   public void admitted() {
     connection.markBusy(caller);
   }
@@ -131,11 +149,12 @@ final class Exchange implements Dispatcher.Client {
   public void answer(Response response, Runnable done) {
     switch (response) {
       case Response.Whole whole -> HttpConnection.onLoop(context, () -> send(whole, done));
-      case Response.Pieces pieces -> HttpConnection.onLoop(context, () -> sendHead(pieces, done));
+      case Response.Pieces pieces -> {
+        moveTo(server.loops().live).join();
+        HttpConnection.onLoop(context, () -> sendHead(pieces, done));
+      }
       case Response.Streamed streamed -> {
-        if (!server.loops().move(context.channel(), streamed.isLive()).join()) {
-          caller.gone().complete(null); // A connection that closes between two loops tells neither.
-        }
+        moveTo(streamed.isLive() ? server.loops().live : server.loops().queries).join();
         HttpConnection.onLoop(context, () -> sendHead(streamed, done));
         ChunkedBody chunks = new ChunkedBody(belowCodec, caller);
         try {

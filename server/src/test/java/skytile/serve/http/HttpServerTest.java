@@ -258,6 +258,16 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void uploadsThatChangeTheirEventLoopHalfwayArriveWhole() throws Exception {
+    Random random = new Random(1);
+    for (int upload = 0; upload < 200; upload++) {
+      byte[] body = new byte[1 + random.nextInt(ProbeServer.MAX_BODY_BYTES)];
+      random.nextBytes(body);
+      assertThat(put(body, server.ingestHeader).body()).isEqualTo(body);
+    }
+  }
+
   private static ByteBuf text(String text) {
     return Unpooled.copiedBuffer(text, UTF_8);
   }
