@@ -9,7 +9,7 @@ history: 280 who had missed four crowded exposures never caught up. JSON was ren
 ## The design
 
 Scalar fields are cached by batch, apart from the histories, and every filter runs on them. A subscriber reads a shared window if it wants
-most of it or finds it cached, and otherwise has its own alerts built. [The manual](../docs/reference/streams.md#how-it-works) has the rest.
+most of it or finds it cached, and otherwise has its own alerts built. [The manual](../docs/internals/streaming.md) has the rest.
 
 Considered, and not built:
 
