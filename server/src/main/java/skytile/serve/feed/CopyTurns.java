@@ -11,8 +11,7 @@ import skytile.save.access.LedgerClient;
 
 /**
  * Paces the pages of all public copies together. Between exposures they may take half the cores.
- * While an exposure is on its way to subscribers they get one page at a time, and then rest for as
- * long as that took.
+ * While an exposure is on its way to subscribers they get one page at a time, and then rest several times as long as that took.
  */
 final class CopyTurns {
   /** Fewer than the threads of queries, so that a look-up finds one free. */
@@ -20,6 +19,9 @@ final class CopyTurns {
 
   /** Subscribers take a decided exposure within this time, unless their own links are the limit. */
   private static final Duration DELIVERY = Duration.ofSeconds(2);
+
+  /** Copies never stop altogether, or a long backlog would starve them. */
+  private static final int RESTS = 7;
 
   private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(20);
   private static final Duration LONGEST_REST = Duration.ofSeconds(1);
@@ -54,7 +56,7 @@ final class CopyTurns {
     try {
       return page.get();
     } finally {
-      long restNanos = Math.min(System.nanoTime() - startNanos, LONGEST_REST.toNanos());
+      long restNanos = Math.min(RESTS * (System.nanoTime() - startNanos), LONGEST_REST.toNanos());
       CompletableFuture.delayedExecutor(restNanos, TimeUnit.NANOSECONDS).execute(turn::close);
     }
   }
