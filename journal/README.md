@@ -86,6 +86,9 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [The write path](write-path.md) | Idle feeds are padded, slices are cut early, and a backlog is decided one batch ahead. The padding is **overtaken** by [the pulled feed](pulled-feed.md) |
 | [Mirrors](mirrors.md) | A far site takes only the rows and decisions, and builds the alerts itself. Its pushed feed is **overtaken** by [the pulled one](pulled-feed.md) |
 | [The pulled feed](pulled-feed.md) | A mirror pulls each file in slices from several upstreams, and hedges the late ones |
+| [A mirror without its cluster](mirror-as-a-service.md) | It answers as of what all its shards hold, and dates its readiness from its own questions |
+| [One follower](one-follower.md) | Nodes and mirrors share all that comes after a decision, and differ in its source |
+| [A mirror's intake and first copy](mirror-intake-and-first-copy.md) | A decision is decoded once, and copies run at full speed between exposures |
 | [Who gives way](who-gives-way.md) | A full node evicts stalled requests first, and then those of the client that holds the most |
 | [Evaluating filters](filter-evaluation.md) | Conditions run as passes over columns, watchlists as ball trees, and regions as sorted ranges |
 | [Where filters run](filters-where.md) | An earlier design, which sent short conditions to the tile owners and ran other filters on light alerts. **Overtaken** by [work follows delivery](work-follows-delivery.md) |

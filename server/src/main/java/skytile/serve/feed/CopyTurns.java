@@ -11,7 +11,8 @@ import skytile.save.access.LedgerClient;
 
 /**
  * Paces the pages of all public copies together. Between exposures they may take half the cores.
- * While an exposure is on its way to subscribers they get one page at a time, and then rest several times as long as that took.
+ * While an exposure is on its way to subscribers they get one page at a time, and then rest several
+ * times as long as that took.
  */
 final class CopyTurns {
   /** Fewer than the threads of queries, so that a look-up finds one free. */
