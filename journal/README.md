@@ -53,6 +53,7 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Three sums for the outburst score](outburst-refit.md) | The least of three sums of ramps finds 45% by half rise, where one sum found 35% |
 | [Recipe 2](recipe-2.md) | Histories are read in order of time, new fields are unions with null, and a stream is cut where the recipe changes |
 | [Upper limits](upper-limits.md) | They are searched for in the register and never stored; the rest of the survey costs nothing, and they do not sharpen the trigger |
+| [Deep fields](deep-fields.md) | A block of visits is passed by the sky that it left uncovered, kept as polygons. It replaces the gaps of [upper limits](upper-limits.md) |
 | [Recipes against the truth](recipes-against-the-truth.md) | Each filter's purity and completeness, the hours in which a place is visible, and counting new objects |
 | [Backlogs](backlog.md) | Waiting exposures are decided as one batch, on one answer from the tiles |
 | [Matching early](early-resolution.md) | The leader starts to match an exposure while the log commits it |
@@ -90,6 +91,7 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [One follower](one-follower.md) | Nodes and mirrors share all that comes after a decision, and differ in its source |
 | [A mirror's intake and first copy](mirror-intake-and-first-copy.md) | A decision is decoded once, and copies run at full speed between exposures |
 | [Who gives way](who-gives-way.md) | A full node evicts stalled requests first, and then those of the client that holds the most |
+| [Three classes of work](classes-of-work.md) | Saving and deciding have their own pools, connections and event loops, and the processors first |
 | [Evaluating filters](filter-evaluation.md) | Conditions run as passes over columns, watchlists as ball trees, and regions as sorted ranges |
 | [Where filters run](filters-where.md) | An earlier design, which sent short conditions to the tile owners and ran other filters on light alerts. **Overtaken** by [work follows delivery](work-follows-delivery.md) |
 | [One budget for memory](memory-budget.md) | Caches, limits and threads follow `memory-mib`, and connections leave descriptors for storage |

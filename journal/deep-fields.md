@@ -50,7 +50,8 @@ One node, 40,000 detections, 20,000 visits, no pointings. Seconds from the ackno
 | --- | --- | --- | --- | --- |
 | dithered | 0.18; 0.15 | 0.25; 0.15 | 0.23; 0.16 | 0.14 to 0.28 |
 | not dithered, `memory-mib=1024` | 0.17; 0.13 | 0.25; 0.15 | 0.19; 0.14 | 0.20 to 0.26 |
-| dithered, `memory-mib=1024`, before the rehearsal | 0.23; 0.16 | 0.18; 0.15 | 0.39; 0.19 | 0.24 to 0.38 |
+| dithered, `memory-mib=1024` | 0.21; 0.14 | 0.17; 0.14 | 0.20; 0.16 | 0.19 to 0.30 |
+| the same, before the rehearsal | 0.23; 0.16 | 0.18; 0.15 | 0.39; 0.19 | 0.24 to 0.38 |
 
 The rehearsal searches a grid of points when the gaps are made, which also makes the maps of the newest visits.
 
@@ -75,3 +76,4 @@ of the coverage. Many light curves share each read among the objects of a page.
 
 Each page of a cone asked every shard for a whole page of ids, so it listed nearly all that was left of the cone. A step now covers only as many tiles as seem to hold it. With that and pages of 10,000, Python took 3.5 to 3.7 s for 795,000
 objects, where 888,000 had taken 21 s. Parsing JSON was 1.7 µs an object and Avro is 0.8, so Avro pages made it 1.9 to 2.3 s.
+On a busier machine 877,000 took 2.5 to 2.9 s. The first cone after a start takes 0.5 to 0.6 s more.
