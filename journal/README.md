@@ -25,6 +25,8 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Table declarations](table-declarations.md) | Every unit, frame or time scale that a table declares is converted or refused, never ignored |
 | [Sending files](sending-files.md) | `ingest` checks every file before it sends any, and then keeps several uploads in flight, in order. Its test of a finished file is **overtaken** by [whole and next](whole-and-next.md) |
 | [Whole and next](whole-and-next.md) | The watcher sends an entry only on evidence that it is complete and that none comes before it |
+| [False limits](false-limits.md) | A chip whose rows may be incomplete gives no limits, and the watcher asks the cluster whether to wait for coverage |
+| [Short commands](short-commands.md) | `listen --json` renders on four threads, and `ingest` overlaps its start; neither gives up the optimizing compiler |
 | [The HTTP server](http-server.md) | Netty moves the bytes, handlers block on threads, and public requests cannot use up what ingest needs |
 
 ## The log
@@ -86,7 +88,7 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Far links](far-links.md) | A far client reads one stream as stripes on several connections |
 | [The write path](write-path.md) | Idle feeds are padded, slices are cut early, and a backlog is decided one batch ahead. The padding is **overtaken** by [the pulled feed](pulled-feed.md) |
 | [Mirrors](mirrors.md) | A far site takes only the rows and decisions, and builds the alerts itself. Its pushed feed is **overtaken** by [the pulled one](pulled-feed.md) |
-| [The pulled feed](pulled-feed.md) | A mirror pulls each file in slices from several upstreams, and hedges the late ones |
+| [The pulled feed](pulled-feed.md) | A mirror pulls slices from three upstreams and hedges the late ones; relays are nginx and Varnish; 19 bytes a detection is missed |
 | [A mirror without its cluster](mirror-as-a-service.md) | It answers as of what all its shards hold, and dates its readiness from its own questions |
 | [One follower](one-follower.md) | Nodes and mirrors share all that comes after a decision, and differ in its source |
 | [A mirror's intake and first copy](mirror-intake-and-first-copy.md) | A decision is decoded once, and copies run at full speed between exposures |
