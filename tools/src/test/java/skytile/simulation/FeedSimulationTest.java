@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.cluster.Timeouts;
 import skytile.publish.feed.SliceRange;
 
 /** How long the feed keeps a far mirror waiting, on the simulation's clock. */
@@ -150,7 +151,35 @@ class FeedSimulationTest {
 
     assertThat(slow.lastTaken()).isPositive();
     assertThat(slow.path.connectionsMade).as("one for news, and four for slices").isEqualTo(5);
+
+    slow.path.isCut = true;
+    site.timeline.rest(Timeouts.SLOW.plusSeconds(2));
+    assertThat(slow.path.connectionsMade).as("once all are silent").isGreaterThan(5);
     slow.close();
+  }
+
+  /** If the path stays slow for new connections too, every file must still come in the end. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOnlyConnectionThatTricklesIsReplaced(boolean areNewOnesQuick) {
+    telescope.observeUpTo(EXPOSURES, MILLI);
+    site.timeline.rest(Duration.ofSeconds(5));
+    SimulatedMirror late = new SimulatedMirror(site, "late", 1);
+    late.upstreams.add(mirror::asSender);
+    late.path.trickling.add(0);
+    site.timeline.rest(Duration.ofSeconds(3));
+    assertThat(late.lastTaken()).isZero();
+
+    if (areNewOnesQuick) {
+      late.path.heal();
+    }
+
+    assertThat(
+            site.timeline.runUntil(
+                () -> late.lastTaken() == telescope.lastAcknowledged(),
+                Duration.ofSeconds(areNewOnesQuick ? 20 : 20 * EXPOSURES)))
+        .isTrue();
+    late.close();
   }
 
   @Test

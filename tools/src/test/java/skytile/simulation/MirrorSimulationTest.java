@@ -173,17 +173,21 @@ class MirrorSimulationTest {
           heard.addAll(news.pointings());
           return news;
         };
+    List<Pointing> announced = new ArrayList<>();
+    for (SimulatedMirror mirror : List.of(pair.getFirst(), pair.getLast(), third)) {
+      var _ = mirror.mirror().follower().pointings().listen(announced::add);
+    }
     site.timeline.rest(Duration.ofSeconds(20));
 
     site.machines.getLast().services.pointings().announce(new Pointing(10, 20, 1.75));
     site.timeline.rest(Duration.ofSeconds(8));
 
-    // Each poll of a few seconds repeats it, but a mirror announces it once, and it does not
-    // circle.
+    // Each poll repeats it for a few seconds.
     assertThat(heard).containsOnly(new Pointing(10, 20, 1.75)).hasSizeLessThanOrEqualTo(3);
     heard.clear();
     site.timeline.rest(PROMISE);
     assertThat(heard).isEmpty();
+    assertThat(announced).as("once by each mirror").hasSize(3);
   }
 
   @Test

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import skytile.cluster.ReplicaCalls;
@@ -114,14 +113,12 @@ final class SimulatedUpstream implements Upstream {
    * good, or the sender has died without a reset, it is silent.
    */
   private final class Pipe implements Connection {
-    private record Packet(long arrivesNanos, LongSupplier extraNanos, Runnable arrival) {}
-
     private final int upstream;
-    private final Deque<Packet> inFlight = new ArrayDeque<>();
     private final Deque<Runnable> unserved = new ArrayDeque<>();
     private final Deque<CompletableFuture<?>> unanswered = new ArrayDeque<>();
     private Optional<Sender> sender = Optional.empty();
     private Life senderLife = life;
+    private long clearNanos;
     private boolean isServing;
     private boolean isSilent;
     private boolean isClosed;
@@ -140,7 +137,7 @@ final class SimulatedUpstream implements Upstream {
                   .thenAccept(
                       news -> {
                         FeedNews sent = path.tamperNews.apply(news);
-                        send(() -> answer.complete(sent));
+                        send(0, () -> answer.complete(sent));
                       }));
     }
 
@@ -166,10 +163,10 @@ final class SimulatedUpstream implements Upstream {
       switch (found) {
         case Feed.Answer.NotYet _ -> {
           path.emptyAnswers++;
-          send(() -> answer.complete(new Ending.NotYet()));
+          send(0, () -> answer.complete(new Ending.NotYet()));
         }
         case Feed.Answer.Gone(long through) ->
-            send(() -> answer.complete(new Ending.Gone(through)));
+            send(0, () -> answer.complete(new Ending.Gone(through)));
         case Feed.Answer.Found(var head, var file) -> {
           return file.get()
               .thenAccept(
@@ -190,15 +187,15 @@ final class SimulatedUpstream implements Upstream {
       int to = SliceRange.offset(range.to(), copy.bytes().length);
       int middle = timeline.random.nextInt(from, to + 1);
       path.sentSlices += range.to() - range.from();
-      send(() -> receiver.begin(copy.head()));
+      send(0, () -> receiver.begin(copy.head()));
       for (byte[] piece :
           List.of(
               Arrays.copyOfRange(copy.bytes(), from, middle),
               Arrays.copyOfRange(copy.bytes(), middle, to))) {
         isSilent |= path.losesPiece();
-        send(() -> path.delayOfPiece(upstream), () -> receiver.take(piece));
+        send(path.delayOfPiece(upstream), () -> receiver.take(piece));
       }
-      send(() -> answer.complete(new Ending.Sent()));
+      send(0, () -> answer.complete(new Ending.Sent()));
     }
 
     private <T> CompletableFuture<T> request(
@@ -242,37 +239,17 @@ final class SimulatedUpstream implements Upstream {
     }
 
     private void reset(String why) {
-      send(() -> unanswered.forEach(it -> it.completeExceptionally(new Unavailable(why))));
+      send(0, () -> unanswered.forEach(it -> it.completeExceptionally(new Unavailable(why))));
     }
 
-    private void send(Runnable arrival) {
-      send(() -> 0, arrival);
-    }
-
-    /**
-     * The extra delay is that of the path when the packet's turn comes, as in a socket's buffer.
-     */
-    private void send(LongSupplier extraNanos, Runnable arrival) {
+    /** An extra delay stays with this connection, even if the path heals, as a bad route would. */
+    private void send(long extraNanos, Runnable arrival) {
       isSilent |= path.isCut;
       if (!isSilent) {
         long arrivesNanos = timeline.now() + path.oneWayNanos + timeline.delay(5 * MILLI);
-        inFlight.add(new Packet(arrivesNanos, extraNanos, arrival));
-        if (inFlight.size() == 1) {
-          deliverFirst();
-        }
+        clearNanos = Math.max(clearNanos + 1, arrivesNanos) + extraNanos;
+        timeline.after(clearNanos - timeline.now(), () -> life.execute(arrival));
       }
-    }
-
-    private void deliverFirst() {
-      Packet first = inFlight.getFirst();
-      timeline.after(
-          Math.max(0, first.arrivesNanos() - timeline.now()) + first.extraNanos().getAsLong(),
-          () -> {
-            life.execute(inFlight.remove().arrival());
-            if (!inFlight.isEmpty()) {
-              deliverFirst();
-            }
-          });
     }
 
     @Override

@@ -97,6 +97,9 @@ final class DataConnection {
         owed.remove(this);
         answeredNanos = loop.nanoTime();
         download.end(this, ending);
+        if (isTrickling()) {
+          link.replace(DataConnection.this);
+        }
         link.advance();
       }
     }
@@ -211,12 +214,26 @@ final class DataConnection {
     return loop.hasPassed(hold.plus(Timeouts.SLOW), later(first.startNanos(), movedNanos));
   }
 
+  /**
+   * Whether its next answer is long overdue. The fault may be this connection's alone, and there
+   * may be no other to hedge on. This is asked only between two answers, where a new connection
+   * loses nothing, so a link that is slow for all still gets every file across.
+   */
+  private boolean isTrickling() {
+    Request next = owed.peekFirst();
+    return next != null
+        && next.download.isDue()
+        && loop.hasPassed(Timeouts.SLOW.multipliedBy(link.crowding()), next.dueNanos());
+  }
+
+  /** Tells the downloads that it still owes to turn to other upstreams. */
+  void blameUpstream() {
+    owed.forEach(request -> request.download.failedAt(link));
+  }
+
   void close() {
     connection.close();
-    for (Request request : owed) {
-      request.isOver = true;
-      request.download.failedAt(link);
-    }
+    owed.forEach(request -> request.isOver = true);
     owed.clear();
   }
 

@@ -234,6 +234,12 @@ final class UpstreamLink {
       failedNanos = loop.nanoTime();
       reader.trouble(this, why);
     }
+    connection.blameUpstream();
+    replace(connection);
+  }
+
+  /** Closes a connection. Its successor is made when slices are next dealt. */
+  void replace(DataConnection connection) {
     connections.remove(connection);
     connection.close();
   }
