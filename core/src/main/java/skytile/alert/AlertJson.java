@@ -28,8 +28,8 @@ public final class AlertJson {
               each ->
                   new Field(new SerializedString(each.fieldName()), each.type(), each.isOptional()))
           .toList();
-  private static final List<Field> IDS = fields(AlertField.ALERT_ID, AlertField.EXPOSURE_ID);
-  private static final List<Field> DETECTION = fields(AlertField.DETECTION_ID, AlertField.FLAGS);
+  private static final Field[] IDS = fields(AlertField.ALERT_ID, AlertField.EXPOSURE_ID);
+  private static final Field[] DETECTION = fields(AlertField.DETECTION_ID, AlertField.FLAGS);
 
   private AlertJson() {}
 
@@ -40,7 +40,7 @@ public final class AlertJson {
 
   /** The same, for alerts that may each be a {@link MatchedAlert}. */
   public static byte[] lines(int recipe, boolean hasMatches, byte[] alerts, int length) {
-    List<Field> summary = summary(recipe);
+    Field[] summary = summary(recipe);
     ByteArrayOutputStream out = new ByteArrayOutputStream(4 * length);
     try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, 0, length, null);
@@ -83,7 +83,7 @@ public final class AlertJson {
   }
 
   private static void writeAlert(
-      JsonGenerator json, BinaryDecoder in, List<Field> summary, boolean hasMatches)
+      JsonGenerator json, BinaryDecoder in, Field[] summary, boolean hasMatches)
       throws IOException {
     json.writeStartObject();
     write(json, in, IDS);
@@ -123,7 +123,7 @@ public final class AlertJson {
     json.writeEndObject();
   }
 
-  private static void write(JsonGenerator json, BinaryDecoder in, List<Field> fields)
+  private static void write(JsonGenerator json, BinaryDecoder in, Field[] fields)
       throws IOException {
     for (Field field : fields) {
       json.writeFieldName(field.name());
@@ -157,11 +157,11 @@ public final class AlertJson {
     }
   }
 
-  private static List<Field> summary(int recipe) {
+  private static Field[] summary(int recipe) {
     return fields(AlertField.IS_PRIMARY, Recipe.of(recipe).fields().getLast());
   }
 
-  private static List<Field> fields(AlertField first, AlertField last) {
-    return FIELDS.subList(AlertField.ALL.indexOf(first), AlertField.ALL.indexOf(last) + 1);
+  private static Field[] fields(AlertField first, AlertField last) {
+    return FIELDS.subList(AlertField.ALL.indexOf(first), AlertField.ALL.indexOf(last) + 1).toArray(Field[]::new);
   }
 }

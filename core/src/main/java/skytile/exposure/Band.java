@@ -13,6 +13,8 @@ public enum Band {
   Z(4),
   Y(5);
 
+  private final String letter = name().toLowerCase(Locale.ROOT);
+
   private static final List<Band> BY_CODE = List.of(values());
   private final int code;
 
@@ -26,7 +28,7 @@ public enum Band {
   }
 
   public String letter() {
-    return name().toLowerCase(Locale.ROOT);
+    return letter;
   }
 
   public static Band ofCode(int code) {
