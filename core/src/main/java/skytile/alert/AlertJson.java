@@ -162,6 +162,8 @@ public final class AlertJson {
   }
 
   private static Field[] fields(AlertField first, AlertField last) {
-    return FIELDS.subList(AlertField.ALL.indexOf(first), AlertField.ALL.indexOf(last) + 1).toArray(Field[]::new);
+    return FIELDS
+        .subList(AlertField.ALL.indexOf(first), AlertField.ALL.indexOf(last) + 1)
+        .toArray(Field[]::new);
   }
 }
