@@ -11,6 +11,7 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.Mapping;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import skytile.world.BadInput;
 import skytile.world.TrustedCertificates;
 
@@ -91,8 +92,10 @@ public final class Tls {
     } catch (DecoderException refused) {
       return false;
     } finally {
-      var _ = from.pipeline().close();
-      var _ = to.pipeline().close();
+      for (EmbeddedChannel end : List.of(from, to)) {
+        var _ = end.pipeline().close();
+        end.releaseOutbound(); // the notice of the close, which nobody reads
+      }
     }
   }
 }
