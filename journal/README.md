@@ -82,7 +82,7 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 
 | entry | what it decided |
 | --- | --- |
-| [Streaming](streaming.md) | Tile owners keep nothing for a stream, and subscribers share slices of one cache |
+| [Streaming](streaming.md) | Tile owners keep nothing for a stream, and subscribers share slices of one cache. **Partly overtaken** by [chunks and cursors](chunks-and-cursors.md) |
 | [Stream positions](stream-positions.md) | A position carries a digest of the survey's history, and a mistyped time ends no later range |
 | [Arrow streams](arrow-streams.md) | The node renders Arrow from its Avro blocks, with NaN as null |
 | [Far links](far-links.md) | A far client reads one stream as stripes on several connections |
@@ -97,8 +97,9 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Evaluating filters](filter-evaluation.md) | Conditions run as passes over columns, watchlists as ball trees, and regions as sorted ranges |
 | [Where filters run](filters-where.md) | An earlier design, which sent short conditions to the tile owners and ran other filters on light alerts. **Overtaken** by [work follows delivery](work-follows-delivery.md) |
 | [One budget for memory](memory-budget.md) | Caches, limits and threads follow `memory-mib`, and connections leave descriptors for storage |
-| [Work follows delivery](work-follows-delivery.md) | Every filter runs on cached scalar fields at the node, and only alerts that are delivered are built |
-| [Many subscribers](fan-out.md) | Filters near each other share one pass; a node with few filters pushes them down to the tile owners; streams that share rendering are kept together |
+| [Work follows delivery](work-follows-delivery.md) | Every filter runs on cached scalar fields at the node, and only alerts that are delivered are built. **Partly overtaken** by [chunks and cursors](chunks-and-cursors.md) |
+| [Many subscribers](fan-out.md) | Filters near each other share one pass; a node with few filters pushes them down to the tile owners; streams that share rendering are kept together. **Partly overtaken** by [chunks and cursors](chunks-and-cursors.md) |
+| [Chunks and cursors](chunks-and-cursors.md) | Each subscriber is a cursor over shared chunks, and nothing forecasts where the others will be |
 | [Skipping other fields](skipping.md) | A filtered stream does not read an exposure whose footprint it cannot touch |
 | [Slow replicas](slow-replicas.md) | A second replica is asked after a delay, and not at once. **Partly overtaken** by [one judge of health](one-judge-of-health.md) |
 | [Look-ups](look-ups.md) | Every look-up begins with a quorum read, and has threads apart from exposures |
