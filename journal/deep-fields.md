@@ -65,7 +65,21 @@ The rehearsal searches a grid of points when the gaps are made, which also makes
 | new, and half of them never covered | 7,143 | 674 |
 | seen whenever it was on a chip | 49,000 | 45,000 |
 
-So an ordinary exposure's limits cost 3 ms of one core. **The last row is still a miss.** Such an object must be tested against each visit that did not detect it, and its own history costs about as much.
+So an ordinary exposure's limits cost 3 ms of one core. The last row is an object that must be tested against each visit that did not detect it. We guessed that its own history costs about as much.
+
+## Steady stars
+
+That guess was wrong beside a deep field. There the history is short and the walk is not. An independent check put one visit to the next field after every 99 deep ones, and 2,000 stars that each of those 202 visits detected.
+No block had such a star in its gaps, since its own field's chips held it. So each was tested against 20,000 visits whose maps did not fit the cache. The exposure had not come after 200 s, at `memory-mib=1024` on five shared cores.
+
+| option | outcome |
+| --- | --- |
+| Gaps for each block and set of visits to leave out | Not built: they cannot be made at the pointing, which knows no star's history |
+| A list of visits for each cell of half a degree, walked side by side | It cured the stall. But a cell's border cut one field in two, so a star that was seen at every visit could no longer be passed by comparing ids: 17,400 ns an alert for 420 |
+| **A list for each field: the visits within 0.6 degrees of its first** | 1.4 s for the first such exposure after a start. The benchmark's rows are as before, within its noise |
+
+A star within a dithered deep field is missed whenever it falls between chips, and no gap can show that. So a long search now leaves the range of visits that it found to be no limits, and the star's next alert passes that range.
+In a test with 3,000 visits, that is under 20 coverages read for over 400. **Its first alert after a start is still a miss**, at one read for each visit that did not detect it.
 
 ## Light curves
 

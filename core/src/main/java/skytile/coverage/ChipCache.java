@@ -3,12 +3,13 @@ package skytile.coverage;
 import java.lang.ref.WeakReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skytile.sky.Vector;
 import skytile.world.BoundedCache;
 
 /**
- * What is worked out from chips and kept: a map of each exposure that is often tested, and the gaps
- * of blocks of visits. A block has 64 visits, or 16 blocks of the level below. Any thread may use
+ * What is worked out from chips and kept: a map of each exposure that is often tested, the gaps
+ * of blocks of visits, and what long searches found. A block has 64 visits, or 16 blocks of the level below. Any thread may use
  * it.
  */
 final class ChipCache {
@@ -26,7 +27,14 @@ final class ChipCache {
   private static final int RECENT_VISITS = 96;
 
   /** A list of visits only gains entries, so the last one and its place name all before it. */
-  private record Block(Square square, int level, int index, long lastId) {}
+  private record Block(Square square, long list, int level, int index, long lastId) {}
+
+  private record Search(Vector anchor, long list) {}
+
+  /** A range of a list's visits that are no limits of an object, and the id of the last. */
+  record NoLimits(int from, int to, long lastId) {}
+
+  private static final int SEARCH_BYTES = 200;
 
   private final Supplier<Coverages> coverages;
 
@@ -36,13 +44,16 @@ final class ChipCache {
   /** They have their own bound, so that the many details push out none of them. */
   private final BoundedCache<Block, Gaps> largeBlocks;
 
+  private final BoundedCache<Search, NoLimits> searches;
+
   /** Threads that want the same small block wait for the first. */
   private final Object[] locks = Stream.generate(Object::new).limit(64).toArray();
 
   ChipCache(Supplier<Coverages> coverages, long bytes) {
     this.coverages = coverages;
     largeBlocks = new BoundedCache<>(bytes / 12);
-    details = new BoundedCache<>(bytes - bytes / 12);
+    searches = new BoundedCache<>(bytes / 12);
+    details = new BoundedCache<>(bytes - bytes / 6);
   }
 
   static int blockVisits(int level) {
@@ -86,9 +97,22 @@ final class ChipCache {
     return map;
   }
 
+  /** What a search for this object found, unless a visit has since come between those. */
+  @Nullable NoLimits noLimits(Visits visits, Vector anchor) {
+    NoLimits kept = searches.get(new Search(anchor, visits.name));
+    return kept != null && kept.to() <= visits.size && visits.ids[kept.to() - 1] == kept.lastId()
+        ? kept
+        : null;
+  }
+
+  void keepNoLimits(Visits visits, Vector anchor, int from, int to) {
+    searches.put(
+        new Search(anchor, visits.name), new NoLimits(from, to, visits.ids[to - 1]), SEARCH_BYTES);
+  }
+
   Gaps gaps(Square square, Visits visits, int level, int index) {
     int end = (index + 1) * blockVisits(level);
-    Block block = new Block(square, level, index, visits.ids[end - 1]);
+    Block block = new Block(square, visits.name, level, index, visits.ids[end - 1]);
     Gaps gaps = level == 0 ? (Gaps) details.get(block) : largeBlocks.get(block);
     if (gaps == null && level > 0) {
       gaps = new Gaps(square);

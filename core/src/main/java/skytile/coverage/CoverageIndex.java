@@ -27,7 +27,7 @@ public final class CoverageIndex {
   private static final int REHEARSED_ACROSS = 64;
 
   private final CoveredExposures exposures = new CoveredExposures();
-  private final BoundedCache<Square, Visits> lists;
+  private final BoundedCache<Square, SquareVisits> lists;
   private final ChipCache chips;
   private volatile long through;
 
@@ -67,18 +67,22 @@ public final class CoverageIndex {
   /** Does now the work that the alerts of a field might otherwise wait for. It blocks. */
   public void prepare(Cone field) {
     for (Square square : Square.near(field.centre(), field.chord())) {
-      Visits visits = visits(square);
-      for (int level = ChipCache.LEVELS - 1, done = 0; level >= 0; level--) {
-        int size = ChipCache.blockVisits(level);
-        for (; done + size <= visits.size; done += size) {
-          chips.gaps(square, visits, level, done / size);
-        }
-      }
+      List<Visits> visits = visits(square);
+      visits.forEach(list -> findGaps(square, list));
       LimitSearch search = new LimitSearch(square, visits, chips);
       square
           .grid(REHEARSED_ACROSS)
           .filter(field::contains)
           .forEach(place -> search.before(place, Long.MAX_VALUE, Double.MAX_VALUE, new long[0], 0));
+    }
+  }
+
+  private void findGaps(Square square, Visits visits) {
+    for (int level = ChipCache.LEVELS - 1, done = 0; level >= 0; level--) {
+      int size = ChipCache.blockVisits(level);
+      for (; done + size <= visits.size; done += size) {
+        chips.gaps(square, visits, level, done / size);
+      }
     }
   }
 
@@ -104,7 +108,7 @@ public final class CoverageIndex {
     List<LimitScan.Group> groups = new ArrayList<>();
     bySquare.forEach(
         (square, objects) ->
-            groups.add(new LimitScan.Group(objects, new Visits().with(near(square, asOf), asOf))));
+            groups.add(new LimitScan.Group(objects, new Visits(0).with(near(square, asOf)))));
     return new LimitScan(chips::open, anchors, groups);
   }
 
@@ -112,12 +116,10 @@ public final class CoverageIndex {
     return exposures.near(square, 0, lastId);
   }
 
-  private synchronized Visits visits(Square square) {
-    Visits visits = Objects.requireNonNullElseGet(lists.get(square), Visits::new);
-    if (visits.through < through) {
-      visits = visits.with(exposures.near(square, visits.through, through), through);
-      lists.put(square, visits, visits.bytes());
-    }
+  private synchronized List<Visits> visits(Square square) {
+    SquareVisits all = Objects.requireNonNullElseGet(lists.get(square), () -> new SquareVisits(square));
+    List<Visits> visits = all.upTo(through, exposures);
+    lists.put(square, all, all.bytes());
     return visits;
   }
 

@@ -90,12 +90,17 @@ final class CoveredExposures {
         inUse.add(byIndex[index]);
       }
       Cell cell = byIndex[index];
-      cell.reach = Math.max(cell.reach, Math.sqrt(centre.chordSquared(cell.centre)) + radius(ball));
+      cell.reach = Math.max(cell.reach, reach(ball, cell.centre));
       cell.exposures.addElements(cell.exposures.size(), packed, at, LONGS);
     }
   }
 
-  private static Vector centre(long ball) {
+  /** No point of a ball is further from a direction than this chord. */
+  static double reach(long ball, Vector from) {
+    return Math.sqrt(centre(ball).chordSquared(from)) + radius(ball);
+  }
+
+  static Vector centre(long ball) {
     return new Vector(coordinate(ball, 0), coordinate(ball, 1), coordinate(ball, 2));
   }
 

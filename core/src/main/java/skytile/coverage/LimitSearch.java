@@ -1,15 +1,18 @@
 package skytile.coverage;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skytile.sky.Vector;
 import skytile.world.Bisection;
 
 /**
- * Walks back through one square's visits to an object's last limit. For one thread.
+ * Walks back through one square's lists of visits to an object's last limit, always in the list
+ * whose next visit is the latest. For one thread.
  *
- * <p>Most walks end within a few visits. A long one passes whole blocks of them: by comparing ids
- * where the object was detected in them all, and by their {@link Gaps} where none covered it.
+ * <p>Most walks end within a few visits. A long one skips many at a time: by comparing ids where
+ * the object was detected in them all, by their {@link Gaps} where none covered it, and otherwise
+ * by what the search for its last alert found.
  */
 final class LimitSearch {
   private static final int BLOCK = ChipCache.blockVisits(0);
@@ -17,114 +20,74 @@ final class LimitSearch {
   /** What a visit adds to the misses if its chips were tested. One that lay apart adds 1. */
   private static final int TESTED = 4;
 
+  /** After so many tests, the walk of an object with a history asks what an earlier one found. */
+  private static final int TESTS_BEFORE_RECALL = 4;
+
+  /** More than a walk by gaps needs, so that those push out no finding that was costly. */
+  private static final int TESTS_WORTH_KEEPING = 128;
+
+  /** An object with fewer detections interrupts so few blocks that their gaps suffice. */
+  private static final int LEAST_HISTORY = 8;
+
   private final Square square;
-  private final Visits visits;
   private final ChipCache chips;
-
-  /** By level and block. They spare this thread the cache's lock. */
-  private final @Nullable Gaps[] @Nullable [] gaps = new Gaps[ChipCache.LEVELS][];
-
+  private final Walk[] walks;
   private double startMjd = Double.NaN;
-  private int start;
 
   // The object at hand.
+  private final Walk[] near;
   private long[] detectedIn = {};
   private int detections;
 
   /** The last detection that is not after the visit at hand, or -1. */
   private int detection;
 
-  /** Grows with each visit in a row that has neither detected nor covered it. */
-  private int misses;
-
-  LimitSearch(Square square, Visits visits, ChipCache chips) {
+  LimitSearch(Square square, List<Visits> lists, ChipCache chips) {
     this.square = square;
-    this.visits = visits;
     this.chips = chips;
+    walks = lists.stream().map(Walk::new).toArray(Walk[]::new);
+    near = new Walk[walks.length];
   }
 
   /** As {@link LastLimits#before}. */
   @Nullable UpperLimit before(
       Vector anchor, long exposureId, double mjd, long[] detectedIn, int detections) {
-    if (mjd != startMjd) {
-      startMjd = mjd;
-      start = Bisection.first(visits.size, at -> visits.isAfter(at, mjd));
+    int count = 0;
+    for (Walk walk : walks) {
+      if (mjd != startMjd) {
+        walk.start = Bisection.first(walk.visits.size, at -> walk.visits.isAfter(at, mjd));
+      }
+      if (walk.visits.mayCover(anchor)) {
+        walk.begin();
+        near[count++] = walk;
+      }
     }
+    startMjd = mjd;
     this.detectedIn = detectedIn;
     this.detections = detections;
     detection = detections - 1;
-    misses = 0;
+    UpperLimit limit = null;
     try (Coverages pages = chips.open()) {
-      UpperLimit limit = null;
-      for (int end = start; end > 0 && limit == null; ) {
-        int missed = missedBefore(end, anchor);
-        if (missed > 0) {
-          misses += TESTED * missed;
-          end -= missed;
-        } else {
-          int first = (end - 1) & -BLOCK;
-          limit = walk(first, end, anchor, exposureId, pages);
-          end = first;
-        }
+      for (Walk next; limit == null && (next = latest(count)) != null; ) {
+        limit = next.step(anchor, exposureId, pages);
       }
-      return limit;
     }
+    for (int each = 0; each < count; each++) {
+      near[each].keepFindings(anchor);
+    }
+    return limit;
   }
 
-  /**
-   * The size of the largest block that ends here and has the anchor in its gaps, or 0. Finding gaps
-   * reads all of a block, so a walk asks only once it has missed a good part of as many visits.
-   */
-  private int missedBefore(int end, Vector anchor) {
-    for (int level = ChipCache.LEVELS - 1; level >= 0; level--) {
-      int size = ChipCache.blockVisits(level);
-      if (misses >= size && (end & size - 1) == 0 && gaps(level, end / size - 1).holds(anchor)) {
-        return size;
+  private @Nullable Walk latest(int count) {
+    Walk latest = null;
+    for (int each = 0; each < count; each++) {
+      Walk walk = near[each];
+      if (walk.end > 0
+          && (latest == null || walk.visits.isAfter(walk.end - 1, latest.visits, latest.end - 1))) {
+        latest = walk;
       }
     }
-    return 0;
-  }
-
-  private Gaps gaps(int level, int block) {
-    @Nullable Gaps[] known = gaps[level];
-    if (known == null) {
-      known = gaps[level] = new Gaps[visits.size / ChipCache.blockVisits(level)];
-    }
-    Gaps found = known[block];
-    if (found == null) {
-      found = known[block] = chips.gaps(square, visits, level, block);
-    }
-    return found;
-  }
-
-  /** Tests each visit of a range, from the last. */
-  private @Nullable UpperLimit walk(
-      int first, int end, Vector anchor, long exposureId, Coverages pages) {
-    long[] ids = visits.ids;
-    for (int at = end - 1; at >= first; at--) {
-      if (ids[at] >= exposureId) {
-        continue;
-      }
-      if (!visits.mayCover(at, anchor)) {
-        misses++;
-      } else if (isDetectedIn(ids[at])) {
-        misses = 0;
-        int from = detection - (at - first);
-        if (from >= 0
-            && detectedIn[from] == ids[first]
-            && Arrays.equals(ids, first, at, detectedIn, from, detection)) {
-          detection = from;
-          return null;
-        }
-      } else {
-        double flux = chips.limitAt(visits, at, anchor, pages, misses >= 4 * TESTED);
-        if (flux > 0) {
-          return visits.limit(at, flux);
-        }
-        misses += TESTED;
-      }
-    }
-    return null;
+    return latest;
   }
 
   /** It is quickest when each id is just below the one before. */
@@ -137,5 +100,132 @@ final class LimitSearch {
       detection = Bisection.first(detections, at -> detectedIn[at] > id) - 1;
     }
     return detection >= 0 && detectedIn[detection] == id;
+  }
+
+  /** The way of the object at hand through one list. */
+  private final class Walk {
+    final Visits visits;
+
+    /** By level and block. They spare this thread the cache's lock. */
+    private final @Nullable Gaps[] @Nullable [] gaps = new Gaps[ChipCache.LEVELS][];
+
+    /** The visits before this place are not after the exposure's time. */
+    int start;
+
+    /** The visits before this place are still to be looked at. */
+    int end;
+
+    /** The visits from {@link #end} to this place are no limits, for any exposure's alert. */
+    private int top;
+
+    /** Grows with each visit in a row that has neither detected nor covered it. */
+    private int misses;
+
+    private int tests;
+    private ChipCache.@Nullable NoLimits recalled;
+
+    Walk(Visits visits) {
+      this.visits = visits;
+    }
+
+    void begin() {
+      end = start;
+      top = start;
+      misses = 0;
+      tests = 0;
+      recalled = null;
+    }
+
+    /** Gives the next visit if it is a limit, or else passes one visit or more. */
+    @Nullable UpperLimit step(Vector anchor, long exposureId, Coverages pages) {
+      if (recalled != null && recalled.from() < end && end <= recalled.to()) {
+        end = recalled.from();
+        return null;
+      }
+      int missed = end % BLOCK == 0 ? missedBlock(anchor) : 0;
+      if (missed > 0) {
+        misses += TESTED * missed;
+        end -= missed;
+        return null;
+      }
+      int latest = end - 1;
+      for (int first = latest & -BLOCK; end > first; end--) {
+        int at = end - 1;
+        if (visits.ids[at] >= exposureId) {
+          top = at;
+        } else if (!visits.mayCover(at, anchor)) {
+          misses++;
+        } else if (isDetectedIn(visits.ids[at])) {
+          misses = 0;
+          end = firstOfDetected(at) + 1;
+        } else {
+          // Another list may have a later visit by now, and that must be tested first.
+          return at == latest ? test(at, anchor, pages) : null;
+        }
+      }
+      return null;
+    }
+
+    private @Nullable UpperLimit test(int at, Vector anchor, Coverages pages) {
+      double flux = chips.limitAt(visits, at, anchor, pages, misses >= 4 * TESTED);
+      if (flux > 0) {
+        return visits.limit(at, flux);
+      }
+      end = at;
+      misses += TESTED;
+      if (++tests == TESTS_BEFORE_RECALL && detections >= LEAST_HISTORY) {
+        recalled = chips.noLimits(visits, anchor);
+      }
+      return null;
+    }
+
+    /** The first visit of this one's block if all since then detected it, or else this one. */
+    private int firstOfDetected(int at) {
+      int first = at & -BLOCK;
+      int from = detection - (at - first);
+      if (from >= 0
+          && detectedIn[from] == visits.ids[first]
+          && Arrays.equals(visits.ids, first, at, detectedIn, from, detection)) {
+        detection = from;
+        return first;
+      }
+      return at;
+    }
+
+    /**
+     * The size of the largest block that ends here and has the anchor in its gaps, or 0. Finding
+     * gaps reads all of a block, so a walk asks only once it has missed a good part of as many
+     * visits.
+     */
+    private int missedBlock(Vector anchor) {
+      for (int level = ChipCache.LEVELS - 1; level >= 0; level--) {
+        int size = ChipCache.blockVisits(level);
+        if (misses >= size && end % size == 0 && gaps(level, end / size - 1).holds(anchor)) {
+          return size;
+        }
+      }
+      return 0;
+    }
+
+    private Gaps gaps(int level, int block) {
+      @Nullable Gaps[] known = gaps[level];
+      if (known == null) {
+        known = gaps[level] = new Gaps[visits.size / ChipCache.blockVisits(level)];
+      }
+      Gaps found = known[block];
+      if (found == null) {
+        found = known[block] = chips.gaps(square, visits, level, block);
+      }
+      return found;
+    }
+
+    /** A replay's findings do not replace those of a later exposure. */
+    void keepFindings(Vector anchor) {
+      if (recalled == null
+          ? tests >= TESTS_WORTH_KEEPING && detections >= LEAST_HISTORY && end < top
+          : top > recalled.to() && end <= recalled.from()) {
+        chips.keepNoLimits(visits, anchor, end, top);
+      }
+    }
   }
 }

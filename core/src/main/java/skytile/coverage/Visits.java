@@ -8,18 +8,23 @@ import skytile.exposure.Band;
 import skytile.sky.Vector;
 
 /**
- * The exposures whose chips may touch a square, by rising time and then id. A longer list shares
+ * Exposures whose chips may touch a square, by rising time and then id. A longer list shares
  * its arrays with this one, and writes only past this one's size. Any thread may read it.
  */
 final class Visits {
-  /** It has all of them up to this id. */
-  final long through;
+  /** Of two lists of a square with one name, the longer has all visits of the other. */
+  final long name;
 
   final int size;
   final long[] ids;
   private final double[] mjds;
   private final long[] balls;
   private final byte[] bands;
+
+  /** A ball that holds all of their balls. */
+  private Vector centre = new Vector(0, 0, 0);
+
+  private double reach;
 
   // These two only save work, so threads race for them freely.
 
@@ -30,13 +35,13 @@ final class Visits {
   final byte[] costs;
 
   /** None. */
-  Visits() {
-    this(0, 0, null);
+  Visits(long name) {
+    this(name, 0, null);
   }
 
   @SuppressWarnings("unchecked") // An array of a generic type.
-  private Visits(long through, int size, @Nullable Visits shared) {
-    this.through = through;
+  private Visits(long name, int size, @Nullable Visits shared) {
+    this.name = name;
     this.size = size;
     int room = size + size / 16;
     ids = shared == null ? new long[room] : shared.ids;
@@ -48,11 +53,11 @@ final class Visits {
   }
 
   /**
-   * With the exposures that have come since, up to an id. It may be called once on each list.
+   * With the exposures that have come since. It may be called once on each list.
    *
    * @param later as {@link CoveredExposures} packs them, in any order
    */
-  Visits with(long[] later, long lastId) {
+  Visits with(long[] later) {
     int[] order = new int[later.length / CoveredExposures.LONGS];
     Arrays.setAll(order, each -> each * CoveredExposures.LONGS);
     IntArrays.mergeSort(
@@ -65,7 +70,9 @@ final class Visits {
     boolean fits =
         size + order.length <= ids.length
             && (order.length == 0 || !isAfter(size - 1, CoveredExposures.mjd(later, order[0])));
-    Visits all = new Visits(lastId, size + order.length, fits ? this : null);
+    Visits all = new Visits(name, size + order.length, fits ? this : null);
+    all.centre = centre;
+    all.reach = reach;
     int old = fits ? size : 0;
     for (int at = old, next = 0; at < all.size; at++) {
       if (old < size
@@ -87,6 +94,8 @@ final class Visits {
   }
 
   private void set(int at, long id, double mjd, long ball, int band) {
+    centre = reach == 0 ? CoveredExposures.centre(ball) : centre;
+    reach = Math.max(reach, CoveredExposures.reach(ball, centre));
     ids[at] = id;
     mjds[at] = mjd;
     balls[at] = ball;
@@ -95,6 +104,17 @@ final class Visits {
 
   boolean isAfter(int at, double mjd) {
     return at >= 0 && mjds[at] > mjd;
+  }
+
+  boolean isAfter(int at, Visits other, int otherAt) {
+    return mjds[at] == other.mjds[otherAt]
+        ? ids[at] > other.ids[otherAt]
+        : mjds[at] > other.mjds[otherAt];
+  }
+
+  /** False if none of them can cover a direction. */
+  boolean mayCover(Vector direction) {
+    return centre.chordSquared(direction) <= reach * reach;
   }
 
   /** Whether the ball round an exposure's chips holds a direction. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -236,6 +237,104 @@ class CoverageIndexTest {
             .count();
     assertThat(uncovered).isBetween(1000L, 3000L);
     assertThat(reads).isLessThan(4000);
+  }
+
+  /** No block of the two fields' visits together has such a star in its gaps. */
+  @Test
+  void steadyStarsBesideADeepFieldReadFewOfItsVisits() {
+    SplittableRandom random = new SplittableRandom(1);
+    Cameras sky = new Cameras(150, 2);
+    CoverageIndex index = index(1 << 20);
+    for (long id = 1; id <= 3000; id++) {
+      double east = id % 50 == 0 ? 1.2 : 0.01 * random.nextDouble();
+      add(index, id, 61_000, sky.mosaic(4, 0.3, 1, east, 0, 0, random));
+    }
+    index.prepare(new Cone(sky.at(1.2, 0).vector(), 3600));
+
+    reads = 0;
+    long[] seen = LongStream.rangeClosed(1, 60).map(visit -> 50 * visit).toArray();
+    LastLimits limits = index.lastLimits();
+    for (int star = 0; star < 100; star++) {
+      long object = sky.objectAt(random.nextDouble(0.65, 0.8), random.nextDouble(-0.1, 0.1));
+      assertThat(last(limits, object, 3001, 61_000, seen)).isNull();
+    }
+    assertThat(reads).isLessThan(3000);
+  }
+
+  @Test
+  void aStarThatEveryChipDetectsDoesNotReadItsOldVisitsForEachAlert() {
+    SplittableRandom random = new SplittableRandom(1);
+    Cameras sky = new Cameras(150, 2);
+    CoverageIndex index = index(1 << 18);
+    long star = sky.objectAt(0.2, 0.2);
+    LongStream.Builder seen = LongStream.builder();
+    for (long id = 1; id <= 3000; id++) {
+      Coverage coverage = sky.mosaic(4, 0.1, 0.8, 0.1 * random.nextDouble() + 0.05, 0.06, 0, random);
+      add(index, id, 61_000, coverage);
+      if (coverage.limitAt(Healpix.centreVector(star)).isPresent()) {
+        seen.add(id);
+      }
+    }
+    long[] all = seen.build().toArray();
+    LastLimits limits = index.lastLimits();
+    List<Integer> costs = new ArrayList<>();
+    for (int back : new int[] {30, 20, 1000, 10}) {
+      reads = 0;
+      int known = all.length - back;
+      assertThat(last(limits, star, all[known], 61_000, Arrays.copyOf(all, known))).isNull();
+      costs.add(reads);
+    }
+    assertThat(costs.getFirst()).isGreaterThan(400);
+    assertThat(costs.subList(1, 4)).allMatch(count -> count < 20);
+  }
+
+  /** Overlapping fields, late times and replays, for stars that nearly every chip detects. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void steadyStarsHaveTheLimitsOfTestingEveryChip(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Cameras sky = PLACES.get(seed % PLACES.size());
+    CoverageIndex index = index(seed == 5 ? 1 << 30 : 1 << 18);
+    Map<Long, List<Quadrilateral>> outlines = new HashMap<>();
+    Map<Long, List<Long>> stars = new LinkedHashMap<>();
+    while (stars.size() < 12) {
+      stars.put(
+          sky.objectAt(random.nextDouble(-0.6, 1.4), random.nextDouble(-0.6, 0.6)),
+          new ArrayList<>());
+    }
+    int found = 0;
+    for (long id = 1; id <= 1500; id++) {
+      double east = 0.8 * random.nextInt(1 + seed % 3) + 0.1 * random.nextDouble();
+      Coverage coverage = sky.mosaic(2, 0.6, 0.7, east, 0.1 * random.nextDouble(), 0, random);
+      boolean isLate = seed % 2 == 1 && id % 170 == 0 && id < 1400;
+      add(index, id, 61_000 + Math.floor((isLate ? random.nextLong(id) : id) / 3.0), coverage);
+      outlines.put(id, coverage.chips().stream().map(Coverage.Chip::outline).toList());
+      for (var star : stars.entrySet()) {
+        if (coverage.limitAt(Healpix.centreVector(star.getKey())).isPresent()
+            && random.nextInt(600) > 0) {
+          star.getValue().add(id);
+        }
+      }
+      if (id % 100 == 0) {
+        for (ExposureRecord now : List.of(records.get(random.nextInt((int) id)), records.getLast())) {
+          for (var star : stars.entrySet()) {
+            long[] seen =
+                star.getValue().stream().mapToLong(it -> it).filter(it -> it < now.id()).toArray();
+            UpperLimit due =
+                plainly(outlines, star.getKey(), now.id() - 1, seen).stream()
+                    .filter(limit -> limit.mjd() <= now.mjd())
+                    .max(
+                        Comparator.comparingDouble(UpperLimit::mjd)
+                            .thenComparingLong(UpperLimit::exposureId))
+                    .orElse(null);
+            assertThat(last(index.lastLimits(), star.getKey(), now.id(), now.mjd(), seen))
+                .isEqualTo(due);
+            found += due == null ? 0 : 1;
+          }
+        }
+      }
+    }
+    assertThat(found).isPositive();
   }
 
   @Test
