@@ -170,7 +170,7 @@ public final class AlertStream implements AutoCloseable {
     }
     if (cause instanceof StreamConnector.SurveyBehind) {
       if (!isWaitingForTheSurvey) {
-        LOG.warn("waiting for the survey to catch up: {}", what);
+        LOG.warn("waiting for the survey to catch up: {}", cause.getMessage());
       }
       isWaitingForTheSurvey = true;
     } else if (tries == 1) {

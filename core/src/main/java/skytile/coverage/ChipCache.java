@@ -8,9 +8,9 @@ import skytile.sky.Vector;
 import skytile.world.BoundedCache;
 
 /**
- * What is worked out from chips and kept: a map of each exposure that is often tested, the gaps
- * of blocks of visits, and what long searches found. A block has 64 visits, or 16 blocks of the level below. Any thread may use
- * it.
+ * What is worked out from chips and kept: a map of each exposure that is often tested, the gaps of
+ * blocks of visits, and what long searches found. A block has 64 visits, or 16 blocks of the level
+ * below. Any thread may use it.
  */
 final class ChipCache {
   static final int LEVELS = 3;

@@ -117,7 +117,8 @@ public final class CoverageIndex {
   }
 
   private synchronized List<Visits> visits(Square square) {
-    SquareVisits all = Objects.requireNonNullElseGet(lists.get(square), () -> new SquareVisits(square));
+    SquareVisits all =
+        Objects.requireNonNullElseGet(lists.get(square), () -> new SquareVisits(square));
     List<Visits> visits = all.upTo(through, exposures);
     lists.put(square, all, all.bytes());
     return visits;

@@ -8,8 +8,8 @@ import skytile.exposure.Band;
 import skytile.sky.Vector;
 
 /**
- * Exposures whose chips may touch a square, by rising time and then id. A longer list shares
- * its arrays with this one, and writes only past this one's size. Any thread may read it.
+ * Exposures whose chips may touch a square, by rising time and then id. A longer list shares its
+ * arrays with this one, and writes only past this one's size. Any thread may read it.
  */
 final class Visits {
   /** Of two lists of a square with one name, the longer has all visits of the other. */

@@ -269,7 +269,8 @@ class CoverageIndexTest {
     long star = sky.objectAt(0.2, 0.2);
     LongStream.Builder seen = LongStream.builder();
     for (long id = 1; id <= 3000; id++) {
-      Coverage coverage = sky.mosaic(4, 0.1, 0.8, 0.1 * random.nextDouble() + 0.05, 0.06, 0, random);
+      Coverage coverage =
+          sky.mosaic(4, 0.1, 0.8, 0.1 * random.nextDouble() + 0.05, 0.06, 0, random);
       add(index, id, 61_000, coverage);
       if (coverage.limitAt(Healpix.centreVector(star)).isPresent()) {
         seen.add(id);
@@ -316,7 +317,8 @@ class CoverageIndexTest {
         }
       }
       if (id % 100 == 0) {
-        for (ExposureRecord now : List.of(records.get(random.nextInt((int) id)), records.getLast())) {
+        for (ExposureRecord now :
+            List.of(records.get(random.nextInt((int) id)), records.getLast())) {
           for (var star : stars.entrySet()) {
             long[] seen =
                 star.getValue().stream().mapToLong(it -> it).filter(it -> it < now.id()).toArray();

@@ -36,15 +36,16 @@ public final class Refounding {
   }
 
   /**
-   * Refuses to fill a node that has lost the log of a cluster that ran. It would wait for that log
-   * for ever, so the cluster needs a new id first.
+   * Refuses to fill or found a node that has lost the log of a cluster that ran. It would wait for
+   * that log for ever, so the cluster needs a new id first.
    */
   public static void requireNewCluster(Settings node) throws IOException {
     if (!holdsFiles(DataFolder.logOf(node)) && Wiring.hasVotedHere(node)) {
       throw new BadInput(
           "these settings are of a cluster that has run here, and a new one needs a new cluster-id."
               + " Run 'skytile cluster replan --dir PLAN', which keeps the certificates and tokens."
-              + " Then copy each node.properties to its machine, and empty the data folders.");
+              + " Then copy each node.properties to its machine, and empty the data folders."
+              + " A node that alone has lost its data needs none of this: just start it.");
     }
   }
 

@@ -144,7 +144,9 @@ final class ClusterCommand extends Subcommand {
         "Never run it for a node that has lost its disk: such a node just starts, and catches up."
       })
   void found(@Mixin SettingsOption settings) throws IOException {
-    Wiring.found(settings.read());
+    Settings node = settings.read();
+    Refounding.requireNewCluster(node);
+    Wiring.found(node);
     out().println("Done. A new cluster begins once its first voters have all started.");
   }
 

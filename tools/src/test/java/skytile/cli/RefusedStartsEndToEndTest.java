@@ -89,6 +89,7 @@ class RefusedStartsEndToEndTest {
         PathUtils.deleteDirectory(folder);
       }
       onNode(files.getFirst(), "restore", backup.toString()).failsSaying("cluster replan");
+      onNode(files.getFirst(), "cluster", "found").failsSaying("cluster replan");
 
       CommandRun.of("cluster replan", plan).succeeds();
       for (String file : files) {
