@@ -41,6 +41,8 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [The register on disk](register-on-disk.md) | Ten years of exposures are pages on every node, and the ledger holds only the newest |
 | [One judge of health](one-judge-of-health.md) | One table of peers and a few named times; the count of rules and lines, five stalls, and a thousand nodes |
 | [Five voters, one slow](five-voters-one-slow.md) | A slow voter keeps no queue of files, and a shard's last replica catches up in memory |
+| [A shorter election](shorter-election.md) | Three voters have a timer of our own; what a slow voter still costs, and why its two rests stay |
+| [Health that is observed](observed-health.md) | A node tries its disk and times its alerts; a restore makes subscribers wait, and needs a new cluster id |
 | [Backpressure from a slow voter](brake.md) | While the log carried the exposures, the leader paced a burst to its slowest voter and replica. **Overtaken** by [exposure files](exposure-files.md) |
 | [Narrow links](narrow-links.md) | While the log carried the exposures, they were compressed for a voter on a narrow link, and its other traffic waited. **Overtaken** by [exposure files](exposure-files.md) |
 

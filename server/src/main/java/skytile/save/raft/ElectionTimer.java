@@ -3,7 +3,7 @@ package skytile.save.raft;
 import skytile.save.rejoin.LogPosition;
 
 /**
- * Tells a follower when to stand: 0.8 to 0.9 s after its leader's last call. Ratis looks only once
+ * Tells a follower when to stand: 0.7 to 0.8 s after its leader's last call. Ratis looks only once
  * in each timeout, so it takes up to 1.8 s. Its timer remains for every other election.
  *
  * <p>Time is counted in the watchdog's ticks, so a pause of this process counts as one. All
@@ -11,8 +11,8 @@ import skytile.save.rejoin.LogPosition;
  * way only to a longer log or a lower id. Any thread may call.
  */
 final class ElectionTimer {
-  /** Collections have paused the nodes of an overloaded machine for up to 0.75 s. */
-  private static final int FIRST_TICK = 9;
+  /** Most collections are shorter than this, even on an overloaded machine. */
+  private static final int FIRST_TICK = 8;
 
   /** The others may have heard the leader a little later, and then refuse the first pre-vote. */
   private static final int LAST_TICK = FIRST_TICK + 3;

@@ -123,9 +123,14 @@ final class Session {
     rpc.forgetPreVotes();
   }
 
-  /** Called at each tick of the watchdog. It does not block. */
+  /**
+   * Called at each tick of the watchdog. It does not block. Among five voters, several that stand
+   * at once would split the others' pre-votes, and one of Ratis's four timers fires soon enough.
+   */
   void standIfDue() {
-    if (timer.tick() && division.getInfo().isFollower()) {
+    if (division.getRaftConf().getCurrentPeers().size() <= 3
+        && timer.tick()
+        && division.getInfo().isFollower()) {
       rpc.stand();
     }
   }

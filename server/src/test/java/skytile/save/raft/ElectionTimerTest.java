@@ -15,13 +15,13 @@ class ElectionTimerTest {
   private static final LogPosition LONG = new LogPosition(3, 11);
 
   @Test
-  void aFollowerStandsOnlyForAWhileAfterEightQuietTicksAndNeverBeforeItHasHadALeader() {
+  void aFollowerStandsOnlyForAWhileAfterSevenQuietTicksAndNeverBeforeItHasHadALeader() {
     ElectionTimer timer = new ElectionTimer(0);
     assertThat(dueAmong(20, timer)).isEmpty();
     timer.reset();
-    assertThat(dueAmong(8, timer)).isEmpty();
+    assertThat(dueAmong(7, timer)).isEmpty();
     timer.reset();
-    assertThat(dueAmong(20, timer)).containsExactly(9, 10, 11, 12);
+    assertThat(dueAmong(20, timer)).containsExactly(8, 9, 10, 11);
   }
 
   @Test
@@ -54,7 +54,7 @@ class ElectionTimerTest {
   private static ElectionTimer standing(int self) {
     ElectionTimer timer = new ElectionTimer(self);
     timer.reset();
-    assertThat(dueAmong(9, timer)).containsExactly(9);
+    assertThat(dueAmong(8, timer)).containsExactly(8);
     return timer;
   }
 
