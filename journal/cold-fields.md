@@ -34,3 +34,9 @@ Three machines had disks of 250 MiB/s and 6,000 operations, and the whole crowde
 | announced 20 s ahead, on other machines | 2.9, 3.1 s, against 2.9 warm and 7.3 not announced |
 
 Spreading wins as long as the links between nodes are faster than a disk. The 7.3 s were bound by a link of 42 MB/s.
+
+## A backlog's next fields
+
+An exposure that waits says where it is, so in a backlog each node treats the next three as pointings, for its own share alone. A field that one of the last three covers is skipped, so a backlog
+of one warm field walks it once. **Its gain on ordinary disks has not been measured.** It can only fill the time in which a disk would wait for deciding or for a stream, since the same bytes are read either way. With no
+subscriber the histories are read for nothing.

@@ -22,6 +22,7 @@ import skytile.store.replica.Pointings;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.TileOwner;
 import skytile.store.replica.TileSettings;
+import skytile.store.replica.WaitingFields;
 import skytile.store.shard.Store;
 import skytile.world.World;
 
@@ -91,6 +92,8 @@ public final class SurveyFollower {
             disks.history(),
             settings);
     pointings = new Pointings(world, peers, ledger::map, tiles.shards());
+    WaitingFields waiting = new WaitingFields(world.loop(), ledger, pointings::expect);
+    ledger.decided().onAdvance(() -> waiting.advance(ledger.decided().last()));
     TileLookups.serve(peers, tiles.shards(), world.queries());
     new AlertSource(world, peers, tiles.shards());
     streams = new Streams(world, ledger, replicas, limits);

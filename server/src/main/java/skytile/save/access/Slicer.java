@@ -1,6 +1,5 @@
 package skytile.save.access;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -90,16 +89,18 @@ public final class Slicer {
 
   /** The rows rise, and so do their chips. */
   private static int[] chipShifts(Exposure exposure, Decision decision, int[] rows) {
-    IntArrayList listed = new IntArrayList();
+    int[] listed = new int[Math.min(4 * rows.length, decision.shifts().length / 3 * 4)];
+    int end = 0;
     int last = -1;
     for (int row : rows) {
       int chip = Ids.chipOf(exposure.keys()[row]);
       if (chip != last && 3 * chip < decision.shifts().length) {
-        listed.add(chip);
-        listed.addElements(listed.size(), decision.shifts(), 3 * chip, 3);
+        listed[end] = chip;
+        System.arraycopy(decision.shifts(), 3 * chip, listed, end + 1, 3);
+        end += 4;
       }
       last = chip;
     }
-    return listed.toIntArray();
+    return Arrays.copyOf(listed, end);
   }
 }

@@ -31,7 +31,7 @@ public final class Pointings {
   private static final double MAX_RADIUS_DEG = 10;
 
   /** A telescope is a field or two ahead. Of any more, the oldest are dropped. */
-  private static final int MAX_FIELDS = 3;
+  static final int MAX_FIELDS = 3;
 
   /** By then the exposure has come, or was cancelled. */
   private static final Duration LIFETIME = Duration.ofSeconds(90);
@@ -82,6 +82,20 @@ public final class Pointings {
 
   private void hear(Pointing pointing) {
     listeners.forEach(listener -> listener.accept(pointing));
+    read(pointing, true);
+  }
+
+  /**
+   * Reads this node's share of a field whose exposure waits in a backlog, unless one of the last
+   * fields covers its centre. For the control thread.
+   */
+  public void expect(Pointing field) {
+    if (fields.stream().noneMatch(last -> last.pointing().cone().contains(field.cone().centre()))) {
+      read(field, false);
+    }
+  }
+
+  private void read(Pointing pointing, boolean hasTimeToSpare) {
     if (pointing.radiusDeg() > MAX_RADIUS_DEG
         || parts.stream().anyMatch(part -> part.field().pointing().equals(pointing))) {
       return;
@@ -96,7 +110,10 @@ public final class Pointings {
         .ifPresent(
             known -> {
               for (int shard : known.shardsOf(peers.self())) {
-                parts.add(new Part(field, shard, known.firstReplica(shard) == peers.self(), 0));
+                boolean isFirstReplica = known.firstReplica(shard) == peers.self();
+                if (isFirstReplica || hasTimeToSpare) {
+                  parts.add(new Part(field, shard, isFirstReplica, 0));
+                }
               }
             });
     readNext();

@@ -2,6 +2,8 @@ package skytile.store.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Charter;
@@ -18,11 +21,16 @@ import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Placement;
 import skytile.exposure.Band;
+import skytile.exposure.ContentHash;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.Footprint;
 import skytile.exposure.Slice;
+import skytile.save.access.LedgerClient;
 import skytile.save.access.Slicer;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Watermarks;
 import skytile.save.register.Registers;
 import skytile.sky.Healpix;
 import skytile.sky.Pointing;
@@ -110,6 +118,42 @@ class PointingsTest {
     assertThat(order.stream().map(MAP::firstReplica)).isSorted().contains(0, 1);
     assertThat(order).contains(0, 1, 2, 3);
     assertThat(readBytes()).isBetween(stored / 12, stored / 4);
+  }
+
+  @Test
+  void aBacklogHasItsOwnShareOfTheNextFieldsReadOnceEach() {
+    disks.forEach(SimulatedDisk::keepCold);
+    assertThat(backlog(2, 20)).as("the next exposure is being decided already").isEmpty();
+    List<Integer> one = backlog(3, 20, 20.1, 20.2);
+    assertThat(one.stream().map(MAP::firstReplica)).containsOnly(0);
+    assertThat(backlog(4, 40, 60, 80, 90)).hasSize(3 * one.size());
+  }
+
+  /** Exposures wait at these right ascensions. */
+  private List<Integer> backlog(int count, double... ras) {
+    List<ExposureRecord> saved =
+        IntStream.range(0, ras.length)
+            .mapToObj(
+                at ->
+                    new ExposureRecord(
+                        2 + at,
+                        61_000,
+                        Band.R,
+                        9,
+                        new ContentHash(0, 0),
+                        new Footprint(ras[at], 0, 2),
+                        2))
+            .toList();
+    InvocationHandler answers =
+        (_, method, arguments) ->
+            method.getName().equals("exposures")
+                ? CompletableFuture.completedFuture(saved.subList(0, (int) arguments[2]))
+                : new Watermarks(1 + count, 1, 1, count);
+    Object ledger =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {LedgerClient.class}, answers);
+    new WaitingFields(clock, (LedgerClient) ledger, here::expect).advance(1);
+    return announce();
   }
 
   @Test

@@ -183,6 +183,28 @@ class FlushDamageTest {
     checkAll(open(new SegmentStore(good, TINY)));
   }
 
+  /**
+   * A first merge fails at a sync, the process restarts, and the power is cut in the next merge.
+   */
+  @Test
+  void aFirstOwnRunNeverOutlivesItsShardsOwnManifest() {
+    for (int trial = 0; trial < 400; trial++) {
+      SimulatedDisk disk = good.copy();
+      for (boolean isFirst : List.of(true, false)) {
+        try (ShardStore shard = new SegmentStore(disk, TINY).open(0)) {
+          disk.failSome(isFirst ? Set.of(SimulatedDisk.Call.SYNC) : Set.of(), 2);
+          disk.failAfter(isFirst ? Long.MAX_VALUE : trial % 12);
+          shard.merge();
+        } catch (UncheckedIOException _) {
+          // The process dies here.
+        }
+        disk.heal();
+      }
+      disk.powerCut();
+      models.getFirst().checkAll(new SegmentStore(disk, TINY).open(0));
+    }
+  }
+
   @Test
   void aShardThatIsNotOpenKeepsItsSectionsWhileTheOthersAreFlushedAndMerged() {
     Store store = new SegmentStore(good, TINY);
