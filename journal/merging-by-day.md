@@ -42,3 +42,9 @@ The middle row was our first try. When a shard's large levels were nearly due, a
 
 At 46 bytes, ten years write about 640 bytes for each detection, with the flush and the exposure files. The largest merge is three quarters of a shard, so twice the largest shard is still enough free space. It goes in steps
 of 8 MiB, and no read or append waits for one. A cold read opens as many levels that hold its field as before, and none of the others.
+
+## A crowded backlog
+
+`bench crowded --backlog 120` was not timed to its end. Its loading is a backlog too: three nodes on a quiet machine of 32 cores took 105 exposures in 27.7 and 29.2 s, with the benchmark's own generator and
+reference on the same cores. Those were 70% busy, and the disk wrote 220 to 630 MB a second with at most 3% of the time spent waiting. So the cores are the limit, and 120 in 12 s is most likely missed by far. Proposing and
+the rule are two thirds of [one thread's time](one-flush-file.md#columns-by-themselves), and proposing grows with the levels that a backlog leaves.
