@@ -69,8 +69,10 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 
 | entry | what it decided |
 | --- | --- |
-| [The history store](history-store.md) | Each shard is immutable sorted runs, which beat tile blobs in RocksDB. Its layout is **overtaken** by [format 2](store-format-2.md) |
+| [The history store](history-store.md) | Each shard is immutable sorted runs, which beat tile blobs in RocksDB. Its layout is **overtaken** by [format 2](store-format-2.md). Its flushes and merges are **overtaken** by [one flush file](one-flush-file.md) and [merging by day](merging-by-day.md) |
 | [Store format 2](store-format-2.md) | Light curves are packed, at 30 bytes a detection and a fifth more CPU when warm, in runs that can be copied alone |
+| [One flush file](one-flush-file.md) | A flush writes one file of sections and one list of manifests for all of a node's shards, which is format 3 |
+| [Merging by day](merging-by-day.md) | Reads skip the runs of other fields, so most merges wait for idle time |
 | [What format 2 and recipe 2 cost](cost-of-format-2-and-recipe-2.md) | The crowded case takes 80% more CPU than before, and its profile is flat, so small changes do not win that back. **Overtaken** by [the read path](read-path.md) |
 | [From the store to an alert's bytes](read-path.md) | Alerts are built from the packed blocks, within 2.5 times the floor and faster than one socket takes them |
 | [Long histories](long-histories.md) | A long history is left out of its window, and read in pages as it is sent |
