@@ -13,7 +13,7 @@ These are from three or five real logs in one process, on three cores of a busy 
 | option | three voters: median; worst | five voters | verdict |
 | --- | --- | --- | --- |
 | Ratis's timer alone | 0.94 s; 1.28 | 0.86; 1.30 | **Kept for five** |
-| our own timer, at 0.6 to 0.7 s | 0.66; 0.76 | 0.63; 1.49 | Dropped. In one of seven bursts with a core for each node, the lead moved. That log was lost, but the same load showed collections of 0.5 to 0.75 s |
+| our own timer, at 0.6 to 0.7 s | 0.66; 0.76 | 0.63; 1.49 | Dropped. In one of eight bursts with at most a core for each node, the lead moved. That log was lost, but the same load showed collections of 0.5 to 0.75 s |
 | at 0.8 to 0.9 s | 0.83; 1.37 | 0.78; 2.08 | Dropped. It gains little |
 | at 0.7 to 0.8 s | 0.74; 0.81 | 0.74; 2.01 | **Chosen for three** |
 | shorter timeouts in Ratis | not tried | | The same number limits a slow disk's vote, and says when a pre-vote is refused |

@@ -102,6 +102,23 @@ class NodeReportsTest {
         .hasMessageContaining("Upgrade this node");
   }
 
+  @Test
+  void aNodeThatCatchesUpSaysHowFarItHasCome() {
+    ClusterMap map = map(3, 2);
+    Member member = new Member(0, "", 0, "", true);
+    for (long applied : List.of(10, 250)) {
+      List<NodeReport.Replica> replicas =
+          List.of(
+              new NodeReport.Replica(0, applied, 0, false),
+              new NodeReport.Replica(1, 300, 0, false));
+      nodeReports.add(
+          new NodeReport(0, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "3.0.0", 0, 0));
+
+      assertThat(nodeReports.node(map, member, 0, 400).waitingFor())
+          .contains("2 of its shards", "exposure " + applied + " of 400");
+    }
+  }
+
   private long best(ClusterMap map, int shard) {
     return map.replicas().get(shard).stream()
         .flatMap(node -> nodeReports.replica(node, shard).stream())
