@@ -117,9 +117,14 @@ final class SharedCache<K, V> {
 
   /** The load may be dropped: its requester has left once all who share it have. */
   Lease lease(K key, Requester requester, Function<Requester, CompletableFuture<V>> load) {
+    return leaseIfPresent(key, requester).orElseGet(() -> leaseOrLoad(key, requester, load));
+  }
+
+  private Lease leaseOrLoad(
+      K key, Requester requester, Function<Requester, CompletableFuture<V>> load) {
     Lease entry;
     synchronized (this) {
-      Optional<Lease> present = leaseIfPresent(key, requester);
+      Optional<Lease> present = leaseOwn(key, requester);
       if (present.isPresent()) {
         return present.get();
       }
@@ -149,11 +154,17 @@ final class SharedCache<K, V> {
     return entry;
   }
 
-  synchronized Optional<Lease> leaseIfPresent(K key, Requester requester) {
+  /**
+   * The other cache is never asked under this one's lock. It takes that lock under its own, when it
+   * asks whether a load here has left.
+   */
+  Optional<Lease> leaseIfPresent(K key, Requester requester) {
+    Optional<Lease> own = leaseOwn(key, requester);
+    return own.isPresent() || other == null ? own : other.leaseIfPresent(key, requester);
+  }
+
+  private synchronized Optional<Lease> leaseOwn(K key, Requester requester) {
     Lease entry = contents.get().entries.get(key);
-    if (entry == null && other != null) {
-      return other.leaseIfPresent(key, requester);
-    }
     if (entry != null) {
       entry.holders++;
       if (entry.loaded == null) {
@@ -164,8 +175,12 @@ final class SharedCache<K, V> {
   }
 
   /** Whether the value is cached or on its way. */
-  synchronized boolean has(K key) {
-    return contents.get().entries.containsKey(key) || (other != null && other.has(key));
+  boolean has(K key) {
+    return hasOwn(key) || (other != null && other.has(key));
+  }
+
+  private synchronized boolean hasOwn(K key) {
+    return contents.get().entries.containsKey(key);
   }
 
   /** For values that need no freeing, or to load one ahead of its use. */

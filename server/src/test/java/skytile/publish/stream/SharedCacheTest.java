@@ -91,6 +91,31 @@ class SharedCacheTest {
   }
 
   @Test
+  void theOtherCacheIsNeverAskedUnderOnesOwnLock() {
+    SharedCache<Object, String> first = new SharedCache<>(() -> 4, String::length);
+    SharedCache<Object, String> second = new SharedCache<>(() -> 4, String::length);
+    second.alsoRead(first);
+    List<Boolean> heldBoth = new ArrayList<>();
+    class Key {
+      @Override
+      public int hashCode() {
+        heldBoth.add(Thread.holdsLock(first) && Thread.holdsLock(second));
+        return 0;
+      }
+
+      @Override
+      public boolean equals(Object other) {
+        return other instanceof Key;
+      }
+    }
+    assertThat(first.get(new Key(), () -> completedFuture("a"))).isDone();
+
+    assertThat(second.has(new Key())).isTrue();
+    assertThat(second.get(new Key(), () -> completedFuture("b"))).isCompletedWithValue("a");
+    assertThat(heldBoth).containsOnly(false);
+  }
+
+  @Test
   void aCacheThatReadsAnotherTakesNothingFromIt() {
     SharedCache<Integer, String> second = new SharedCache<>(() -> 4, String::length);
     second.alsoRead(cache);
