@@ -101,13 +101,17 @@ final class Figures {
               + (isContinuous
                   ? String.format(Locale.ROOT, "mean %.3f", cores.median() / timings.size())
                   : cores.in("")));
-      lines.add(
-          String.format(
-              Locale.ROOT,
-              "core-seconds in the wait: nodes %.3f, mirror %.3f, subscribers %.3f",
-              inTheWait(timings, Processes.Usage::coreSeconds),
-              inTheWait(timings, Processes.Usage::mirrorCoreSeconds),
-              inTheWait(timings, Processes.Usage::ownCoreSeconds)));
+      if (timings.stream().allMatch(timing -> timing.round().waitUsage().isPresent())) {
+        double mirror = inTheWait(timings, Processes.Usage::mirrorCoreSeconds);
+        lines.add(
+            String.format(
+                Locale.ROOT,
+                "core-seconds in the wait: nodes %.3f, %ssubscribers %.3f%s",
+                inTheWait(timings, Processes.Usage::coreSeconds),
+                mirror > 0 ? String.format(Locale.ROOT, "mirror %.3f, ", mirror) : "",
+                inTheWait(timings, Processes.Usage::ownCoreSeconds),
+                isContinuous ? ", with the uploads and the time between exposures" : ""));
+      }
       long read = used.stream().mapToLong(Processes.Usage::diskBytesRead).sum();
       lines.add(
           String.format(

@@ -29,6 +29,11 @@ record Timing(
     return (receipt.savedNanos() - receipt.sentNanos()) / 1e9;
   }
 
+  /** NaN if it shared its round, since a node reports only its last decision. */
+  double decisionSeconds() {
+    return round.receipts().size() == 1 ? round.decisionSeconds() : Double.NaN;
+  }
+
   double firstAlertSeconds() {
     return (firstNanos - receipt.savedNanos()) / 1e9;
   }

@@ -40,7 +40,7 @@ final class WaitTimeline {
         syncSeconds(folder, rows * DECISION_BYTES_A_ROW) + syncSeconds(folder, ENTRY_BYTES);
     double first = decided + PlainSockets.seconds(1, FIRST_ALERT_BYTES);
     List<String> lines = new ArrayList<>();
-    add(lines, "decided", timings, timing -> timing.round().decisionSeconds(), decided);
+    add(lines, "decided", timings, Timing::decisionSeconds, decided);
     add(lines, "published", timings, Timing::publishedSeconds, decided);
     add(lines, "first alert", timings, Timing::firstAlertSeconds, first);
     add(lines, "99%", timings, Timing::waitSeconds, first + socketSeconds);
