@@ -24,7 +24,7 @@ Our own clients ask for checkpoints, which put a byte before each alert, so thei
 | Stripes' matches | A stripe counts a fixed amount for each alert, from the watchlist's size | Sharing the lengths among stripes: one stripe alone would still have worked them all out |
 | Padding | Only the last mark in a connection's queue has it. A run of skipped exposures has one mark | Leaving out marks of exposures that were read: programs may count them |
 | Deflate for filters | By the block, as Zstandard | Each alert on its own, shared among filters, as before. 280 filters of 1% now compress 2.8 exposures and not one |
-| Pile-ups | Cut like any alerts | Keeping twins together for their columns. These now read a history once a chunk, as a whole stream does |
+| Pile-ups | One chunk for their columns and light alerts, which a cursor takes in pieces if it wants histories | Cutting them like any alerts, which was tried first. It read the history once a chunk: 3,000 twins with 39,000 earlier detections took 8.3 s with `history=false`, against 0.02 s before |
 
 **A wrong guess.** We first ran the cursors on the threads that read tiles. A simulation with a stuck disk showed that such a node could then neither serve nor cut
 its streams. They have a pool of their own, which never waits for a disk.

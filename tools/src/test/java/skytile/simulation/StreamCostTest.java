@@ -201,6 +201,26 @@ class StreamCostTest {
   }
 
   @Test
+  void aPileUpIsReadOnceForItsScalarFieldsAndInPiecesWithItsHistories() {
+    expose(200, _ -> 10);
+    site.timeline.rest(Duration.ofSeconds(1));
+
+    take("flux > 1e9");
+    site.timeline.rest(Duration.ofSeconds(5));
+    assertThat(builds).isOne();
+
+    List<Long> most = take("alertId != " + Ids.alertId(1, 7));
+    site.timeline.rest(Duration.ofSeconds(30));
+    assertThat(most)
+        .containsExactlyElementsOf(
+            IntStream.range(0, 200)
+                .filter(row -> row != 7)
+                .mapToObj(row -> Ids.alertId(1, row))
+                .toList());
+    assertThat(builds).isGreaterThan(100);
+  }
+
+  @Test
   void aStripeWorksOutOnlyItsOwnMatches() throws IOException {
     expose(64, row -> 10 + row * 0.002);
     byte[] cones = ("ra,dec,radius\n" + "10,0,600\n".repeat(20_000)).getBytes(UTF_8);

@@ -57,13 +57,19 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return some.take();
   }
 
-  /** Cuts them into chunks of a bounded {@link #cost}; one alert may be larger. */
+  /**
+   * Cuts them into chunks of a bounded {@link #cost}; one alert may be larger. A pile-up counts as
+   * one alert and stays together, so that its light alerts take one reading of their history.
+   */
   List<AlertKeys> cut(long maxBytes) {
     List<AlertKeys> chunks = new ArrayList<>();
     for (int from = 0, to = 1; from < size(); from = to++) {
       long bytes = cost(from);
-      while (to < size() && to - from < MAX_CHUNK_ROWS && bytes + cost(to) <= maxBytes) {
-        bytes += cost(to++);
+      while (to < size()
+          && to - from < MAX_CHUNK_ROWS
+          && (isPiled(to) || bytes + cost(to) <= maxBytes)) {
+        bytes += isPiled(to) ? 0 : cost(to);
+        to++;
       }
       chunks.add(
           new AlertKeys(
@@ -72,6 +78,14 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
               Arrays.copyOfRange(curveBytes, from, to)));
     }
     return chunks;
+  }
+
+  /** Whether it follows the first of three or more alerts of one object. */
+  private boolean isPiled(int row) {
+    long object = objectIds[row];
+    return objectIds[row - 1] == object
+        && ((row >= 2 && objectIds[row - 2] == object)
+            || (row + 1 < size() && objectIds[row + 1] == object));
   }
 
   int longestCurveBytes() {

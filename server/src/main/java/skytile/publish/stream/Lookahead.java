@@ -37,6 +37,9 @@ final class Lookahead {
   /** Those of the first unfiltered chunk. */
   private @Nullable CompletableFuture<AlertColumns> columns;
 
+  /** Whether the filter has run on that chunk, which is a pile-up that moves on in pieces. */
+  private boolean isSplitting;
+
   Lookahead(OpenStream stream, SpanPlanner spans) {
     this.stream = stream;
     this.spans = spans;
@@ -76,7 +79,7 @@ final class Lookahead {
       while (hasMore && filtered.size() + unfiltered.size() < depth) {
         hasMore = addChunk();
       }
-    } while (filterChunk() && hasTime.getAsBoolean());
+    } while (filtered.size() < depth && filterChunk() && hasTime.getAsBoolean());
   }
 
   private boolean addChunk() {
@@ -139,7 +142,7 @@ final class Lookahead {
     if (pick == null) {
       return false;
     }
-    if (filter.isPresent() && !pick.isEnd()) {
+    if (filter.isPresent() && !pick.isEnd() && !isSplitting) {
       if (isMissing(columns)) {
         columns = stream.lane().columns(stream, pick, scope);
       }
@@ -150,12 +153,18 @@ final class Lookahead {
       columns = null;
       pick.rows().wanted.and(filter.get().passing(known));
     }
-    unfiltered.remove();
+    StreamLane lane = stream.lane();
+    isSplitting = !pick.rows().wanted.isEmpty() && !lane.fits(pick.rows().chunk);
+    if (isSplitting) {
+      pick = new Pick(pick.span(), pick.index(), pick.rows().splitOff(lane.chunkBytes()));
+    } else {
+      unfiltered.remove();
+    }
     if (pick.isEnd()) {
       filtered.add(pick);
     } else if (!pick.rows().wanted.isEmpty()) {
       filtered.add(pick);
-      stream.lane().alerts(stream, pick).release();
+      lane.alerts(stream, pick).release();
     }
     return true;
   }

@@ -24,6 +24,23 @@ final class Rows {
     return (double) chunk.keys().cost(wanted) / chunk.keys().cost(chunk.keys().all());
   }
 
+  /** Moves the first of them, at least one, to a chunk of their own that has a bounded cost. */
+  Rows splitOff(long maxBytes) {
+    AlertKeys keys = chunk.keys();
+    BitSet first = new BitSet();
+    long bytes = 0;
+    for (int row = wanted.nextSetBit(0); row >= 0; row = wanted.nextSetBit(row + 1)) {
+      bytes += keys.cost(row);
+      if (bytes > maxBytes && !first.isEmpty()) {
+        break;
+      }
+      first.set(row);
+    }
+    wanted.andNot(first);
+    AlertKeys some = keys.select(first);
+    return new Rows(new Chunk(some, chunk.recipe(), chunk.history()), some.all());
+  }
+
   /** Returns the origin. */
   Rows narrow() {
     if (origin == null) {

@@ -146,6 +146,16 @@ final class StreamLane {
     return Math.clamp(alertCacheBytes.getAsLong() / bytes / 2, 1, maxFetches);
   }
 
+  int chunkBytes() {
+    return chunkBytes;
+  }
+
+  /** Whether it may be built at once. With their histories, a pile-up's alerts may not. */
+  boolean fits(Chunk chunk) {
+    AlertKeys keys = chunk.keys();
+    return !chunk.history() || keys.size() == 1 || keys.cost(keys.all()) <= 2L * chunkBytes;
+  }
+
   /** What is listed of a span for a stream. */
   ListScope scope(OpenStream stream, Span span) {
     ListScope own = new ListScope(stream.selection().share(), span.patch(), List.of());
@@ -211,7 +221,8 @@ final class StreamLane {
         whole.keys(),
         stream::isClosed,
         all -> {
-          boolean history = alerts.has(new Product(whole, false)) || wantsWhole(stream, scope);
+          boolean history =
+              alerts.has(new Product(whole, false)) || (fits(whole) && wantsWhole(stream, scope));
           Chunk source = new Chunk(whole.keys(), whole.recipe(), history);
           return read(
               whole(new Product(source, false), rank(stream, pick), all),

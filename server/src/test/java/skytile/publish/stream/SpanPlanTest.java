@@ -24,7 +24,7 @@ class SpanPlanTest {
   private record Row(long objectId, long alertId, int curveBytes) {}
 
   @Test
-  void anyShardingMergesIntoTheStreamsOrderInBoundedChunkes() {
+  void anyShardingMergesIntoTheStreamsOrderInBoundedChunks() {
     for (int seed = 0; seed < 100; seed++) {
       Random random = new Random(seed);
       List<Row> rows = randomRows(random);
@@ -41,18 +41,24 @@ class SpanPlanTest {
         AlertKeys chunk = plan.keys(index);
         Row row = rows.get(position);
         assertThat(chunk.alertIds()[position - plan.startOf(index)]).isEqualTo(row.alertId);
-        assertThat(chunk.cost(chunk.all()) <= CHUNK_BYTES || chunk.size() == 1).isTrue();
+        assertThat(costOfObjects(chunk) <= CHUNK_BYTES || firstRows(chunk).count() == 1).isTrue();
         assertThat(plan.positionAfter(row.objectId, row.alertId)).isEqualTo(position + 1);
       }
     }
   }
 
   @Test
-  void aPileUpIsCutByItsBytes() {
+  void aPileUpIsCutByItsBytesButItsLightAlertsReadTheHistoryOnce() {
     List<AlertKeys> twins =
         List.of(
             of(IntStream.range(0, 3000).mapToObj(i -> new Row(5, 1L << 28 | i, 900_000)).toList()));
-    assertThat(SpanPlan.merge(twins, CHUNK_BYTES).indexOf(2999)).isEqualTo(2999);
+    SpanPlan plan = SpanPlan.merge(twins, CHUNK_BYTES);
+    assertThat(plan.indexOf(2999)).isZero();
+    Rows rows = new Rows(new Chunk(plan.keys(0), 1, true), plan.keys(0).all());
+    for (long alertId : twins.getFirst().alertIds()) {
+      assertThat(rows.splitOff(CHUNK_BYTES).chunk.keys().alertIds()).containsExactly(alertId);
+    }
+    assertThat(rows.wanted.cardinality()).isZero();
   }
 
   /** A chunk that a filter does not reach is never read, so a field too small loses alerts. */
@@ -78,6 +84,16 @@ class SpanPlanTest {
         assertThat(field.contains(seen.vector())).as("seed %d", seed).isTrue();
       }
     }
+  }
+
+  /** What is read for its scalar fields: an object's neighbouring alerts share one history. */
+  private static long costOfObjects(AlertKeys chunk) {
+    return firstRows(chunk).mapToLong(chunk::cost).sum();
+  }
+
+  private static IntStream firstRows(AlertKeys chunk) {
+    long[] ids = chunk.objectIds();
+    return IntStream.range(0, ids.length).filter(row -> row == 0 || ids[row - 1] != ids[row]);
   }
 
   private static List<Row> randomRows(Random random) {
