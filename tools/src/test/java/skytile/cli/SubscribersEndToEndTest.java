@@ -150,8 +150,14 @@ class SubscribersEndToEndTest {
     assertThat(feed.head("GET /v1/feed/news?atOnce=true&held=" + last).answer().status())
         .isEqualTo(200);
     assertThat(subscribers().getFirst().get("completeThrough").asLong()).isEqualTo(last);
+    RawClient pooled = request(CARELESS, "/v1/feed/news?atOnce=true");
+    assertThat(pooled.answer().status()).isEqualTo(200);
+    assertThat(subscribers()).hasSize(2);
+    assertThat(pooled.head("GET /v1/feed/slices?of=rows&after=" + (last - 1)).answer().status())
+        .isEqualTo(200);
+    assertThat(subscribers()).as("without a proxy's connection that went on to slices").hasSize(1);
     assertThat(CommandRun.of("subscribers list", dir).succeeds())
-        .containsPattern("127.0.0.2 +feed +[0-9]+ +0.0");
+        .containsPattern("127.0.0.2 +feed +[1-9][0-9]+ +0.0");
 
     CommandRun.of("subscribers limit 127.0.0.2 1", dir).succeeds();
     RawClient.assertRefused(request(CARELESS, "/v1/feed/news").answer(), 503, "operator limits");

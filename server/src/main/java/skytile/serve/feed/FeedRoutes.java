@@ -99,12 +99,16 @@ public final class FeedRoutes {
   }
 
   private Response slices(Call call) {
-    subscribers.requireNotBarred(call.caller());
+    followers.pulled(call.caller());
     SliceRange wanted = SliceRoute.wanted(call);
-    return SliceRoute.response(
-        wanted,
+    Feed.Answer answer =
         Call.await(
-            feed.file(wanted, followers.count(), forgetsWindows, call.caller().gone()::isDone)));
+            feed.file(wanted, followers.count(), forgetsWindows, call.caller().gone()::isDone));
+    Response response = SliceRoute.response(wanted, answer);
+    if (response instanceof Response.Pieces pieces) {
+      followers.sent(call.caller().origin(), pieces.length());
+    }
+    return response;
   }
 
   private static boolean hasBbr() {

@@ -1,5 +1,8 @@
 package skytile.serve.feed;
 
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import skytile.limit.Origin;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.Map;
@@ -40,19 +43,33 @@ final class Followers {
       Follower added = new Follower(caller);
       subscribers.add(caller, "", added);
       open.put(connection, added);
-      connection
-          .closeFuture()
-          .addListener(
-              _ -> {
-                open.remove(connection);
-                added.closed.complete(null);
-              });
+      connection.closeFuture().addListener(added);
       follower = added;
     }
     follower.held = held;
   }
 
-  private final class Follower implements Subscribers.Reading {
+  /**
+   * Notes a request for slices. A mirror never sends one on its connection for news, so this is one
+   * that a proxy has put to other use, and it would count the same mirror twice.
+   */
+  void pulled(Caller caller) {
+    subscribers.requireNotBarred(caller);
+    Follower earlier = open.get(caller.connection());
+    if (earlier != null) {
+      caller.connection().closeFuture().removeListener(earlier);
+      earlier.forget();
+    }
+  }
+
+  /** Only their address tells whose slices these are, so mirrors that share one share a count. */
+  void sent(Origin to, long bytes) {
+    open.values().stream()
+        .filter(follower -> follower.caller.origin().equals(to))
+        .forEach(follower -> follower.caller.sent(bytes));
+  }
+
+  private final class Follower implements Subscribers.Reading, ChannelFutureListener {
     private final Caller caller;
     private final long openedNanos = System.nanoTime();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -60,6 +77,16 @@ final class Followers {
 
     Follower(Caller caller) {
       this.caller = caller;
+    }
+
+    @Override
+    public void operationComplete(ChannelFuture connectionClosed) {
+      forget();
+    }
+
+    void forget() {
+      open.remove(caller.connection(), this);
+      closed.complete(null);
     }
 
     @Override

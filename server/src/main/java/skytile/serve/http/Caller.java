@@ -114,7 +114,7 @@ public final class Caller implements Holder {
     return context.channel();
   }
 
-  /** How much of a streamed answer the socket has taken. */
+  /** How much of a streamed answer the socket has taken, or of the feed's slices. */
   public long sentBytes() {
     return sentBytes.get();
   }
@@ -123,7 +123,7 @@ public final class Caller implements Holder {
     return stall;
   }
 
-  void sent(long bytes) {
+  public void sent(long bytes) {
     sentBytes.addAndGet(bytes);
   }
 
