@@ -43,11 +43,13 @@ final class Frontend {
   Frontend(
       World world,
       SurveyFollower follower,
+      ProcessMetrics metrics,
       DataFolder data,
       Optional<KafkaSettings> kafka,
       boolean warmsUp) {
     this.world = world;
     this.follower = follower;
+    this.metrics = metrics;
     Streams streams = follower.streams();
     warm =
         warmsUp
@@ -58,12 +60,12 @@ final class Frontend {
             : CompletableFuture.completedFuture(null);
     publisher =
         kafka.map(chosen -> new Publisher(chosen, follower.peers(), follower.ledger(), streams));
-    metrics = new ProcessMetrics(data.root().toFile(), streams, publisher);
+    metrics.gauge("streams.open", "This node's subscribers", streams::openStreams);
+    metrics.gauge(
+        "kafka.stopped",
+        "1 on a leader that cannot publish to Kafka",
+        () -> publisher.filter(Publisher::isStopped).isPresent() ? 1 : 0);
     publisher.ifPresent(Publisher::start);
-  }
-
-  ProcessMetrics metrics() {
-    return metrics;
   }
 
   /** Before a planned stop. */

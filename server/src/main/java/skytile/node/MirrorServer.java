@@ -66,6 +66,7 @@ public final class MirrorServer {
   public static void start(DataFolder folder, Options options) throws IOException {
     Ports.requireFree("the mirror", options.address());
     Tokens tokens = tokens(folder.root().resolve("secrets"));
+    ProcessMetrics metrics = new ProcessMetrics(folder.root().toFile());
     World world = new RealWorld("", NodeMain::halt).world();
     HttpUpstream upstream =
         new HttpUpstream(options.upstreams(), options.trust(), new FolderDisk(folder.register()));
@@ -86,9 +87,9 @@ public final class MirrorServer {
                 options.address()));
     mirror.start();
     Frontend frontend =
-        new Frontend(world, mirror.follower(), folder, options.kafka(), options.warmsUp());
+        new Frontend(world, mirror.follower(), metrics, folder, options.kafka(), options.warmsUp());
     Runtime.getRuntime().addShutdownHook(new Thread(frontend::standDown, "stand-down"));
-    addMetrics(frontend.metrics(), mirror);
+    addMetrics(metrics, mirror);
     List<Route> routes =
         frontend.routes(
             List.of(MirrorRoutes.refusingUploads()),

@@ -63,6 +63,7 @@ final class Node {
     data.requireNoLoadUnderWay();
     Disk shards = new FolderDisk(data.shards());
     Member self = settings.self();
+    ProcessMetrics metrics = new ProcessMetrics(data.root().toFile());
     world = new RealWorld("", onBug).world();
     log = new RatisLog(world, network(self.logPort()), Wiring.log(settings, data));
     services =
@@ -75,8 +76,8 @@ final class Node {
             _ -> log,
             Wiring.services(settings, shards));
     services.start(LoadCheck.start(world, services.ledger(), shards));
-    frontend = new Frontend(world, services.follower(), data, kafka, settings.get(Setting.WARM_UP));
-    new NodeMetrics(frontend.metrics(), settings, world.loop(), services);
+    frontend = new Frontend(world, services.follower(), metrics, data, kafka, settings.get(Setting.WARM_UP));
+    new NodeMetrics(metrics, settings, world.loop(), services);
     world.loop().execute(this::checkCharter);
     new HttpServer(
         settings.listenAt(self.port()), https, settings.tokens(), routes(), HttpLimits.DEFAULT);

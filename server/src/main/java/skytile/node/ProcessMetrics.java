@@ -27,7 +27,8 @@ final class ProcessMetrics {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
-  ProcessMetrics(File disk, Streams streams, Optional<Publisher> publisher) {
+  /** It is made before the parts that count, whose earlier counts it would miss. */
+  ProcessMetrics(File disk) {
     Metrics.addRegistry(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new JvmGcMetrics().bindTo(registry);
@@ -38,11 +39,6 @@ final class ProcessMetrics {
         .description("This node's release")
         .tag("version", Version.NUMBER)
         .register(registry);
-    gauge("streams.open", "This node's subscribers", streams::openStreams);
-    gauge(
-        "kafka.stopped",
-        "1 on a leader that cannot publish to Kafka",
-        () -> publisher.filter(Publisher::isStopped).isPresent() ? 1 : 0);
     gauge("disk.free.bytes", "Free space on the data disk", disk::getUsableSpace);
     gauge("disk.size.bytes", "The size of the data disk", disk::getTotalSpace);
   }

@@ -164,6 +164,7 @@ class MirrorEndToEndTest {
                 .toList())
         .containsPattern("\nskytile_mirror_age_seconds [0-9]")
         .doesNotContain("skytile_is_leader");
+    assertThat(mirror.log()).doesNotContain("MeterRegistry");
   }
 
   @Test
