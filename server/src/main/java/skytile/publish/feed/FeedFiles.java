@@ -1,5 +1,6 @@
 package skytile.publish.feed;
 
+import skytile.exposure.Stripe;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.lang.ref.SoftReference;
@@ -37,6 +38,9 @@ final class FeedFiles {
 
   private static final int ENTRIES = 8 * DecidedExposures.PAGE;
 
+  /** A read stays queued when its client leaves, so the limit on requests does not bound them. */
+  private static final int MAX_OLDER_READS = 1024;
+
   private final World world;
   private final Scheduler loop;
   private final DecidedExposures decided;
@@ -50,6 +54,7 @@ final class FeedFiles {
   private long last;
   private long advancedNanos;
   private int waitingForRows;
+  private int olderQueued;
   private boolean isLookingAhead;
 
   FeedFiles(World world, DecidedExposures decided, ExposureFiles files) {
@@ -189,13 +194,15 @@ final class FeedFiles {
   /** Rows that are not cached are read outside their own turn, which would wait for this one. */
   private CompletableFuture<Stored> codedDecision(DecidedExposure entry) {
     ExposureRecord exposure = entry.exposure();
+    boolean isLive = isLive(exposure);
     return held(new RowsKey(exposure.id(), exposure.hash()))
         .filter(CompletableFuture::isDone)
         .orElseGet(() -> files.rows(exposure))
         .thenCombineAsync(
             files.decision(entry),
-            FeedFiles::coded,
-            isLive(exposure) ? world.delivery() : world.queries());
+            (rows, decision) ->
+                isLive ? coded(rows, decision) : Stripe.serially(() -> coded(rows, decision)),
+            isLive ? world.delivery() : world.queries());
   }
 
   private static Stored coded(Stored rows, Stored decision) {
@@ -242,7 +249,14 @@ final class FeedFiles {
   /** Older files are read one at a time, so that mirrors that catch up delay nothing live. */
   private CompletableFuture<Stored> inTurn(
       ExposureRecord exposure, Supplier<CompletableFuture<Stored>> read) {
-    return isLive(exposure) ? read.get() : olderReads.run(1, 0, loop, read);
+    if (isLive(exposure)) {
+      return read.get();
+    }
+    if (olderQueued == MAX_OLDER_READS) {
+      return Futures.unavailable("too many older files of the feed are wanted here; try later");
+    }
+    olderQueued++;
+    return olderReads.run(1, 0, loop, read).whenCompleteAsync((_, _) -> olderQueued--, loop);
   }
 
   private boolean isLive(ExposureRecord exposure) {

@@ -36,6 +36,9 @@ final class NewsDesk {
   /** An exposure that has no wait by the time that this many follow it will never have one. */
   private static final int WAITS_AWAITED = 64;
 
+  /** No request waits for its read of the waits, so the limit on requests does not bound them. */
+  private static final int MAX_OLDER_READS = 64;
+
   private final Scheduler loop;
   private final LedgerClient ledger;
   private final Deque<Announced> pointings = new ArrayDeque<>();
@@ -85,7 +88,10 @@ final class NewsDesk {
   }
 
   private CompletableFuture<FeedNews.Waits> waitsAfter(long after) {
-    if (after >= ledger.decided().last()) {
+    long behind = ledger.decided().last() - after;
+    boolean isOneTooMany =
+        behind > WAITS_AWAITED && waits.size() >= MAX_OLDER_READS && !waits.containsKey(after);
+    if (behind <= 0 || isOneTooMany) {
       return completedFuture(FeedNews.Waits.NONE);
     }
     return waits.computeIfAbsent(
