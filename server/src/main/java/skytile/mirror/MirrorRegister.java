@@ -1,5 +1,6 @@
 package skytile.mirror;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -41,6 +42,7 @@ final class MirrorRegister {
   private final Disk disk;
   private final DiskWrites writes;
   private final RegisterKeeper keeper;
+  private final Predicate<Charter> fitsData;
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile Optional<ClusterMap> map = Optional.empty();
   private Optional<CompletableFuture<Void>> charterWritten = Optional.empty();
@@ -51,7 +53,9 @@ final class MirrorRegister {
     this.writes = writes;
     load(storage.register());
     keeper = new RegisterKeeper(world, storage.register(), upstream);
-    Notes.read(disk, CHARTER, Charter.class).ifPresent(this::found);
+    Optional<Charter> stored = Notes.read(disk, CHARTER, Charter.class);
+    fitsData = stored.isPresent() ? _ -> true : CharterEvidence.read(storage);
+    stored.ifPresent(this::found);
   }
 
   /** A tail that cannot be read stays in place until the upstream has given rows past the pages. */
@@ -130,6 +134,11 @@ final class MirrorRegister {
     Charter wanted =
         new Charter(theirs.tileOrder(), theirs.matchRadiusArcsec(), theirs.shards(), 1);
     if (map.isEmpty()) {
+      BadInput.require(
+          fitsData.test(wanted),
+          ("this mirror has lost its charter, and what it holds does not fit its upstream's, which"
+                  + " is %s. Nothing was deleted. Check --url, or give another --dir.")
+              .formatted(wanted));
       List<Integer> self = List.of(SELF.id());
       map =
           Optional.of(

@@ -1,5 +1,6 @@
 package skytile.simulation;
 
+import skytile.cluster.Charter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.simulation.Timeline.SECOND;
@@ -160,6 +161,32 @@ class MirrorSimulationTest {
         .isEqualTo(telescope.lastAcknowledged());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"tile order", "radius", "shards"})
+  void aLostCharterIsNotReplacedByOneThatTheDataDoesNotFit(String other) {
+    Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
+    new Telescope(site, 10).observeUpTo(10, SECOND);
+    site.timeline.rest(Duration.ofSeconds(40));
+    Charter own = site.first.charter();
+    Charter theirs =
+        new Charter(
+            own.tileOrder() - (other.equals("tile order") ? 1 : 0),
+            own.matchRadiusArcsec() / (other.equals("radius") ? 2 : 1),
+            own.shards() + (other.equals("shards") ? 1 : 0),
+            1);
+    mirror.path.tamperNews = news -> changed(news, theirs, news.decided());
+
+    mirror.spoil("charter");
+
+    assertThatThrownBy(() -> site.timeline.rest(PROMISE))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining("does not fit its upstream's");
+    mirror.path.tamperNews = news -> news;
+    mirror.restart();
+    assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).isTrue();
+  }
+
   @Test
   void aPointingPassesDownAChainOnce() {
     Site site = Site.where(each -> each.machines.size() == 3);
@@ -225,22 +252,29 @@ class MirrorSimulationTest {
     SimulatedMirror mirror = SimulatedMirror.of(site, 2);
     mirror.path.tamperNews =
         news ->
-            new FeedNews(
+            changed(
+                news,
                 news.charter(),
-                news.addresses(),
-                news.word(),
-                news.heldMillis(),
-                news.last(),
-                news.decided().stream().map(MirrorSimulationTest::withNextRecipe).toList(),
-                news.waits(),
-                news.pointings(),
-                news.connections());
+                news.decided().stream().map(MirrorSimulationTest::withNextRecipe).toList());
     new Telescope(site, 1).observeUpTo(1, SECOND);
 
     assertThatThrownBy(() -> site.timeline.rest(PROMISE))
         .isInstanceOf(BadInput.class)
         .hasMessageContainingAll("recipe " + (Recipe.CURRENT + 1), "Upgrade this mirror");
     assertThat(mirror.mirror().ledger().lastWatermarks().lastDecided()).isZero();
+  }
+
+  private static FeedNews changed(FeedNews news, Charter charter, List<DecidedExposure> decided) {
+    return new FeedNews(
+        charter,
+        news.addresses(),
+        news.word(),
+        news.heldMillis(),
+        news.last(),
+        decided,
+        news.waits(),
+        news.pointings(),
+        news.connections());
   }
 
   private static DecidedExposure withNextRecipe(DecidedExposure decided) {
