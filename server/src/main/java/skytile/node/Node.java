@@ -76,7 +76,9 @@ final class Node {
             _ -> log,
             Wiring.services(settings, shards));
     services.start(LoadCheck.start(world, services.ledger(), shards));
-    frontend = new Frontend(world, services.follower(), metrics, data, kafka, settings.get(Setting.WARM_UP));
+    frontend =
+        new Frontend(
+            world, services.follower(), metrics, data, kafka, settings.get(Setting.WARM_UP));
     new NodeMetrics(metrics, settings, world.loop(), services);
     world.loop().execute(this::checkCharter);
     new HttpServer(

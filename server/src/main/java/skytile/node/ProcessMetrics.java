@@ -14,11 +14,8 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.File;
 import java.lang.management.ManagementFactory;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import skytile.publish.kafka.Publisher;
-import skytile.publish.stream.Streams;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 

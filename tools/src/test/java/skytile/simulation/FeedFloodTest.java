@@ -19,13 +19,13 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
-import skytile.save.ledger.Lineage;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
 import skytile.publish.feed.FeedNews;
 import skytile.publish.feed.SliceRange;
 import skytile.save.access.DecidedExposures;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Lineage;
 import skytile.world.World;
 
 /** What requests for the feed of a long survey leave behind, where no read ever ends. */
@@ -40,7 +40,9 @@ class FeedFloodTest {
       new DecidedExposures(
           world.loop(),
           after ->
-              after < LAST ? completedFuture(List.of(entry(after + 1))) : new CompletableFuture<>());
+              after < LAST
+                  ? completedFuture(List.of(entry(after + 1)))
+                  : new CompletableFuture<>());
   private final Feed feed =
       new Feed(
           world,

@@ -1,6 +1,5 @@
 package skytile.simulation;
 
-import skytile.cluster.Charter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.simulation.Timeline.SECOND;
@@ -24,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Recipe;
 import skytile.bench.ForVerifier;
+import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;

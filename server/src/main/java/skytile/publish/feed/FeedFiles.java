@@ -1,6 +1,5 @@
 package skytile.publish.feed;
 
-import skytile.exposure.Stripe;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.lang.ref.SoftReference;
@@ -16,6 +15,7 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.DecisionOffsets;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Stripe;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
 import skytile.publish.feed.ExposureFiles.Stored;

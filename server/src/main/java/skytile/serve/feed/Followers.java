@@ -1,13 +1,13 @@
 package skytile.serve.feed;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
-import skytile.limit.Origin;
-import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import skytile.limit.Origin;
 import skytile.save.access.LedgerClient;
 import skytile.serve.api.Subscribers;
 import skytile.serve.http.Caller;
