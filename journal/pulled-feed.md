@@ -111,4 +111,9 @@ mirror that catches up needs the decision's file anyway.
 - **Three upstreams were met at once,** and each wrote the mirror's charter through the same draft file. Only real disks showed it.
 - **A hedge went to a connection that was itself late with one,** so two dead connections could pass a slice between them. The simulation found it.
 - **A connection that trickled on with a finished file was kept,** and new requests queued behind it. It is now replaced after 2 s.
+- **That mended only half.** We also let the simulated link's delays end with the fault, which hid the rest. With delays that stay with their connection, 7 seeds of 716 still failed: a mirror
+  with few connections and one upstream had nothing to hedge on, and took 16 s for each exposure in its window. A connection whose next answer is 10 s overdue is now replaced too. That is done only
+  between two answers and blames no upstream, since on a link that is slow for all, a plain time limit would let no slice finish.
+- **A relay's pool of connections made one mirror count as four,** since each connection that had once polled stayed listed. A request for slices now takes it off the list.
+- **A relay whose node froze kept its mirror waiting for 15 s,** because its pooled connections lead there. That remains, so mirrors should name several relays.
 - **A follower that had the decision 50 ms after the leader was hedged,** for 2% more bytes and no gain. An upstream that has not begun now gets its 0.1 s.
