@@ -1,5 +1,6 @@
 package skytile.serve.feed;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -11,9 +12,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -62,7 +67,7 @@ public final class HttpUpstream implements Upstream {
   private final ExecutorService writer = Executors.newSingleThreadExecutor(threads());
   private List<URI> learnt;
   private volatile Optional<URI> preferred = Optional.empty();
-  private CompletableFuture<Void> preferredChanged = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> preferredChanged = new CompletableFuture<>();
 
   /** With no URL, it never answers. */
   public HttpUpstream(List<URI> given, SSLContext tls, Disk disk) {
@@ -172,15 +177,47 @@ public final class HttpUpstream implements Upstream {
    */
   private byte[] page(String target, boolean isPatient) {
     for (int refusals = 0; ; LockSupport.parkNanos(PAUSE.toNanos())) {
+      CompletableFuture<Void> changed = preferredChanged;
       Optional<URI> from = preferred;
-      try (InputStream in = get(from, FeedRoutes.pageTarget(target), PAGE_LIMIT).getInputStream()) {
-        return in.readAllBytes();
+      try {
+        return download(from, FeedRoutes.pageTarget(target), changed);
       } catch (IOException e) {
         if (!isPatient
             || (from.isPresent() && from.equals(preferred) && ++refusals == PAGE_REFUSALS)) {
           throw new Unavailable(
               from.map(URI::toString).orElse("the upstream") + " gives no page: " + e.getMessage());
         }
+      }
+    }
+  }
+
+  /**
+   * A page may wait long for its turn, so silence alone proves little. But once the feed has turned
+   * from its upstream too, the page is given up, unless its bytes still come.
+   */
+  private byte[] download(Optional<URI> from, String target, Future<Void> turnedAway)
+      throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    Future<Long> whole =
+        threads.submit(
+            () -> {
+              try (InputStream in = get(from, target, PAGE_LIMIT).getInputStream()) {
+                return in.transferTo(body);
+              }
+            });
+    for (int had = 0; ; had = body.size()) {
+      try {
+        whole.get(Timeouts.ANSWER.toMillis(), TimeUnit.MILLISECONDS);
+        return body.toByteArray();
+      } catch (TimeoutException _) {
+        if (turnedAway.isDone() && body.size() == had) {
+          throw new IOException("it is silent");
+        }
+      } catch (ExecutionException e) {
+        throw new IOException(Futures.cause(e).getMessage(), e);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new Unavailable("the mirror is stopping");
       }
     }
   }
