@@ -39,7 +39,7 @@ public final class LimitScan {
     limits = Stream.<List<UpperLimit>>generate(ArrayList::new).limit(anchors.length).toList();
   }
 
-  /** At least how many exposures covered each object. It reads no chips. */
+  /** An upper bound on how many exposures covered each object. It reads no chips. */
   public int[] mostLimits() {
     int[] counts = new int[anchors.length];
     for (Group group : groups) {

@@ -22,9 +22,12 @@ public final class Notes {
 
   /** Blocks. It is empty if the file is absent, damaged or unreadable. */
   public static <T> Optional<T> read(Disk disk, String name, Class<T> type) {
-    return attempt(
-        name,
-        () -> disk.read(name).flatMap(bytes -> Envelope.decode(type, bytes, "the file " + name)));
+    Optional<byte[]> bytes = attempt(name, () -> disk.read(name));
+    Optional<T> note = bytes.flatMap(it -> Envelope.decode(type, it, "the file " + name));
+    if (bytes.isPresent() && note.isEmpty()) {
+      LOG.warn("the register's file {} is damaged, so the upstream must give it again", name);
+    }
+    return note;
   }
 
   static <T> Optional<T> attempt(String name, Supplier<Optional<T>> read) {
