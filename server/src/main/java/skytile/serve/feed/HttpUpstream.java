@@ -214,7 +214,7 @@ public final class HttpUpstream implements Upstream {
           throw new IOException("it is silent");
         }
       } catch (ExecutionException e) {
-        throw new IOException(Futures.cause(e).getMessage(), e);
+        throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         throw new Unavailable("the mirror is stopping");
