@@ -27,7 +27,9 @@ class BenchCasesEndToEndTest {
             run[0].contains("--filtered") ? "" : " --filtered 4 --exposures 2 --warm-ups 1";
         String after = " --interval 0 --after-exposure " + client.status().lastSaved();
         assertThat(CommandRun.of("bench " + run[0] + usual + after, dir).succeeds())
-            .contains(run[1], "check: all right");
+            .contains(run[1], "check: all right")
+            .doesNotContain("mirror 0.000")
+            .doesNotContainPattern("(?s)s old.*timeline: decided");
       }
     }
   }

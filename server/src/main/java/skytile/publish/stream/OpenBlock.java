@@ -1,6 +1,8 @@
 package skytile.publish.stream;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +58,17 @@ final class OpenBlock {
 
   /** Gives what was added, and starts again. */
   Body take() {
-    lendCopies();
-    Body body = new Body(slices, weight + copies.capacity());
+    if (slices.isEmpty() && copies.length() < LEND_BYTES) {
+      // A page for each small block would let a crowd of narrow filters fill a small node.
+      ByteBuffer small = ByteBuffer.allocate(copies.length());
+      copies.copy(0, copies.length(), small);
+      slices.add(Unpooled.wrappedBuffer(small.array()));
+      weight = copies.length();
+    } else {
+      lendCopies();
+      weight += copies.capacity();
+    }
+    Body body = new Body(slices, weight);
     copies.release();
     copiesLent = 0;
     slices = new ArrayList<>();

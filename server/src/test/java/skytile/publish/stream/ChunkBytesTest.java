@@ -65,6 +65,20 @@ class ChunkBytesTest {
   }
 
   @Test
+  void aSmallBlockKeepsNoPageAndWeighsItsOwnBytes() {
+    PagePool pool = new PagePool(1 << 16, 1 << 20);
+    OpenBlock block = new OpenBlock(pool);
+    block.add(new byte[] {1, 2, 3}, 1);
+
+    OpenBlock.Body body = block.take();
+
+    assertThat(pool.takenBytes()).isZero();
+    assertThat(body.weight()).isEqualTo(4);
+    assertThat(ByteBufUtil.getBytes(body.slices().getFirst())).containsExactly(0, 1, 2, 3);
+    pool.close();
+  }
+
+  @Test
   void aSelectionHasThoseRowsAlerts() {
     PagePool pool = new PagePool(512, 1 << 20);
     for (int seed = 0; seed < 50; seed++) {
