@@ -54,6 +54,7 @@ final class Assignments {
     if (!followed.equals(Optional.of(map))) {
       followed = Optional.of(map);
       assigned = map.shardsOf(self);
+      store.expect(assigned);
       openMissing();
     }
   }

@@ -40,6 +40,12 @@ final class Manifests {
    */
   private final Set<Integer> unsettled = new TreeSet<>();
 
+  /** The shards that this process has written a durable manifest of, or has deleted. */
+  private final Set<Integer> settled = new HashSet<>();
+
+  /** Empty until the node knows which shards it is meant to hold. */
+  private volatile Optional<List<Integer>> expected = Optional.empty();
+
   private final Set<Long> inherited = new HashSet<>();
   private final Set<Long> flushFiles = new TreeSet<>();
   private final Set<String> listFiles = new TreeSet<>();
@@ -63,6 +69,10 @@ final class Manifests {
 
   void noteNumber(long number) {
     lastNumber.accumulateAndGet(number, Math::max);
+  }
+
+  void expect(List<Integer> shards) {
+    expected = Optional.of(List.copyOf(shards));
   }
 
   private void survey() {
@@ -149,7 +159,7 @@ final class Manifests {
   synchronized Optional<Long> beginFlush() {
     survey();
     if (shards().isEmpty()) {
-      if (!unsettled.isEmpty()) {
+      if (!unsettled.isEmpty() || expected.filter(settled::containsAll).isEmpty()) {
         return Optional.empty();
       }
       entries = Optional.of(Map.of());
@@ -193,16 +203,23 @@ final class Manifests {
     }
   }
 
-  /** Takes a shard out of the list, so that its old sections stay dead if it comes back. */
-  synchronized void forget(int shard) {
-    if (shards().isPresent() && lastList > 0) {
+  /**
+   * Takes a shard out of the list, so that its old sections stay dead if it comes back. False if
+   * the list cannot be read.
+   */
+  synchronized boolean forget(int shard) {
+    if (shards().isEmpty()) {
+      return false;
+    }
+    if (lastList > 0) {
       Map<Integer, Manifest> others = new TreeMap<>(entries());
       others.remove(shard);
       write(others, Map.of());
     }
+    return true;
   }
 
-  /** The shard has no file left. */
+  /** No manifest of the shard that counts names a file any more. */
   synchronized void deleted(int shard) {
     settle(shard, Manifest.EMPTY);
     sweep();
@@ -222,6 +239,7 @@ final class Manifests {
     needed.remove(shard);
     mayNeed(shard, durable);
     unsettled.remove(shard);
+    settled.add(shard);
   }
 
   private void sweep() {

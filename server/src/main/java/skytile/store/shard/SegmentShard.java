@@ -19,7 +19,7 @@ import skytile.world.Invariants;
 import skytile.world.Unavailable;
 
 /**
- * One shard: runs on disk, then batches in memory. Locks are taken in the order {@code merges}, *
+ * One shard: runs on disk, then batches in memory. Locks are taken in the order {@code merges},
  * {@code manifestLock}, {@code this}. Reads and appends take only the last, which is never held
  * over a disk call.
  */

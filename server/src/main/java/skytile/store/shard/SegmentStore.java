@@ -47,6 +47,11 @@ public final class SegmentStore implements Store {
   }
 
   @Override
+  public void expect(List<Integer> shards) {
+    manifests.expect(shards);
+  }
+
+  @Override
   public ShardStore open(int shard) {
     ShardFiles files = files(shard);
     Manifest manifest = files.recover();

@@ -329,8 +329,11 @@ final class ShardFiles {
         dropProgress();
         onDisk.stream().sorted().forEach(number -> disk.delete(runName(number)));
         disk.syncFolder();
-        manifests.forget(shard);
-        disk.delete(manifestName);
+        if (manifests.forget(shard)) {
+          disk.delete(manifestName);
+        } else {
+          commit(Manifest.EMPTY); // a tombstone, which outranks any entry that the list may have
+        }
         survey();
         manifests.deleted(shard);
       }

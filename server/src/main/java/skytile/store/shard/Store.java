@@ -14,6 +14,12 @@ public interface Store {
   List<Integer> shards();
 
   /**
+   * Says which shards the node is meant to hold. A list of manifests that cannot be read may be all
+   * that names one of them, so it is kept until each has been written anew. This does not block.
+   */
+  void expect(List<Integer> shards);
+
+  /**
    * Opens a shard, which is empty if nothing of it is on disk.
    *
    * @throws CorruptData if it is too damaged to open; its files stay until they are replaced

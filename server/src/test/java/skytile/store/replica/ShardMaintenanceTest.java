@@ -30,6 +30,47 @@ import skytile.world.SimulatedDisk;
 import skytile.world.World;
 
 class ShardMaintenanceTest {
+  /** Large shards, and all beside a list that cannot be read, are flushed into their own runs. */
+  @Test
+  void aShardThatCannotBeFlushedKeepsNoOtherFromIt() throws InterruptedException {
+    SimulatedDisk full = new SimulatedDisk(1);
+    ShardStore failing = new SegmentStore(full).open(0);
+    ShardStore sound = new SegmentStore(new SimulatedDisk(2)).open(1);
+    failing.append(List.of(), Lineage.unstamped(1));
+    full.fillUp(0);
+    Store oneByOne =
+        Watched.fake(
+            Store.class,
+            (_, method, arguments) -> {
+              if (!method.getName().equals("flush")) {
+                return null;
+              }
+              ((ShardStore) ((List<?>) arguments[0]).getFirst()).flush();
+              return 1;
+            });
+    List<Throwable> bugs = new CopyOnWriteArrayList<>();
+    try (RealWorld threads = new RealWorld("", bugs::add)) {
+      World world = threads.world();
+      Shards shards = new Shards(world.loop(), Registers.empty(world.loop()));
+      serve(shards.add(0), failing);
+      serve(shards.add(1), sound);
+      TileSettings settings = new TileSettings(1 << 20, Duration.ZERO, 1 << 20);
+      world
+          .loop()
+          .execute(
+              new ShardMaintenance(world, oneByOne, shards, settings, () -> 0, () -> false)::start);
+
+      for (long id = 1; id <= 2; id++) {
+        sound.append(List.of(), Lineage.unstamped(id));
+        awaitSynced(sound, id);
+      }
+      assertThat(failing.synced()).isZero();
+      full.heal();
+      awaitSynced(failing, 1);
+    }
+    assertThat(bugs).isEmpty();
+  }
+
   @Test
   void aShardThatCannotBeMergedKeepsNoOtherFromItAndAFailedFlushIsTriedAgain() {
     Watched upkeep = new Watched(Duration.ZERO);

@@ -146,6 +146,7 @@ class FlushDamageTest {
       Store store = new SegmentStore(disk, TINY);
       for (int shard = 0; shard < 3; shard++) {
         store = new SegmentStore(disk, TINY);
+        store.expect(List.of(0, 1, 2));
         assertThat(store.history().isPartial()).isTrue();
         replaced.clear();
         for (int other = 0; other < 3; other++) {
@@ -181,6 +182,48 @@ class FlushDamageTest {
 
     checkAll(open(store));
     checkAll(open(new SegmentStore(good, TINY)));
+  }
+
+  @Test
+  void aListIsNotGivenUpBeforeEveryShardOfTheNodeHasDoneWithoutIt() {
+    for (boolean knowsItsShards : List.of(false, true)) {
+      SimulatedDisk disk = good.copy();
+      Store store = new SegmentStore(disk, TINY);
+      if (knowsItsShards) {
+        store.expect(List.of(0, 1, 2));
+      }
+      try (Store.Replacement copy = store.replace(0)) {
+        models.getFirst().copyInto(copy);
+        ShardStore copied = copy.commit(models.getFirst().lineage());
+        disk.failSome(Set.of(SimulatedDisk.Call.READ), 1);
+        store.flush(List.of(copied));
+        copied.close();
+      }
+      disk.heal();
+
+      checkAll(open(store));
+      disk.powerCut();
+      checkAll(open(new SegmentStore(disk, TINY)));
+    }
+  }
+
+  @Test
+  void aShardThatIsDeletedWhileTheListCannotBeReadStaysEmpty() {
+    Store store = new SegmentStore(good, TINY);
+    good.failSome(Set.of(SimulatedDisk.Call.READ), 1);
+    store.delete(0);
+    good.heal();
+    SimulatedDisk restarted = good.copy();
+    restarted.powerCut();
+
+    for (Store later : List.of(store, new SegmentStore(restarted, TINY))) {
+      try (ShardStore deleted = later.open(0)) {
+        assertThat(deleted.applied()).isZero();
+      }
+      models.get(1).checkAll(later.open(1));
+      later.delete(0);
+      assertThat(later.shards()).containsExactly(1, 2);
+    }
   }
 
   /**
