@@ -31,3 +31,11 @@ Equal streams from one address, of which none is stalled, cannot be told apart. 
 
 A stream counted as having reached the last exposure of a span as it began that span. Small exposures share spans, so a replay of 125 small
 ones counted as caught up before it had sent anything, and left the limit on replays. It now counts from the span's first.
+
+## Readers that never read, on a small node
+
+At `memory-mib=1024`, 900 live readers that never read queue one block each, and that is the whole budget of 224 MiB. It is full within the first exposure, before any of them counts as stalled.
+So a reader that keeps up was cut in 2 runs of 2, and had that exposure after 2 to 4 s by resuming. Later exposures took their usual time.
+
+We let a reader count as stalled there after 0.1 s, and the fast one was cut in 4 runs of 4. With half of the longest wait as the bound, it was 3 of 5. Most blocks are still being built or rendered when the memory fills, so nobody has waited yet.
+Neither was kept. The cause is that the limit of 1,024 streams does not shrink with the memory.

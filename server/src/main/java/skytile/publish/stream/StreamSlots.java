@@ -130,24 +130,18 @@ final class StreamSlots {
     /** Evicts others whose connections have queued this much, and says whether any had to go. */
     boolean displaceQueued(long bytes) {
       synchronized (StreamSlots.this) {
-        List<Claim<Slot>> claims = open.stream().map(this::claimOf).toList();
+        List<Claim<Slot>> claims =
+            open.stream()
+                .map(
+                    s ->
+                        Claim.of(
+                            s, s.equals(this) ? Holder.pinned(origin()) : s, s.queuedBytes.get()))
+                .toList();
         long all = claims.stream().mapToLong(Claim::amount).sum();
         List<Slot> victims = new FairShare(origin(), bytes, all).victims(claims, bytes);
         victims.forEach(Slot::evict);
         return !victims.isEmpty();
       }
-    }
-
-    /**
-     * One exposure fills the memory in less time than a reader takes to count as stalled. So here a
-     * slow one counts, or else the reader that keeps up would be the one to be cut.
-     */
-    private Claim<Slot> claimOf(Slot slot) {
-      long waitedNanos = slot.waitedNanos();
-      State state = slot.equals(this) ? State.PINNED : slot.state();
-      boolean isSlow = state == State.ACTIVE && waitedNanos >= OpenStream.SLOW_NANOS;
-      return new Claim<>(
-          slot, slot.origin(), isSlow ? State.STALLED : state, waitedNanos, slot.queuedBytes.get());
     }
 
     void caughtUp() {

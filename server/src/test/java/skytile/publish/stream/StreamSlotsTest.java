@@ -2,12 +2,9 @@ package skytile.publish.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import skytile.limit.Holder;
-import skytile.limit.Origin;
 
 class StreamSlotsTest {
   private final StreamSlots slots = new StreamSlots(StreamLimits.at(4096));
@@ -34,39 +31,6 @@ class StreamSlotsTest {
 
     enter(true, StreamPart.WHOLE, true).isTagged = true;
     assertThat(slots.wantsTags(true)).isTrue();
-  }
-
-  @Test
-  void whenQueuesFillTheMemoryASlowReaderGoesAndNoFastOne() {
-    List<Integer> evicted = new ArrayList<>();
-    List<StreamSlots.Slot> readers = new ArrayList<>();
-    for (int millis : new int[] {0, 0, 400, 900, 200}) {
-      Reader client = new Reader(readers.size(), millis * 1_000_000L, evicted);
-      Selection all =
-          new Selection(Selection.Bounds.between(1, 9), StreamPart.WHOLE, Optional.empty(), true);
-      readers.add(slots.enter(all, true, false, client));
-      readers.getLast().queue(millis == 0 ? 4 << 20 : 256 << 10);
-    }
-
-    assertThat(readers.getFirst().displaceQueued(128 << 10)).isTrue();
-    assertThat(evicted).singleElement().isIn(2, 3, 4);
-  }
-
-  private record Reader(int number, long waitedNanos, List<Integer> evicted) implements Holder {
-    @Override
-    public Origin origin() {
-      return new Origin("198.51.100." + number, "");
-    }
-
-    @Override
-    public State state() {
-      return State.ACTIVE;
-    }
-
-    @Override
-    public void evict() {
-      evicted.add(number);
-    }
   }
 
   private StreamSlots.Slot enter(boolean isLive, StreamPart part, boolean history) {
