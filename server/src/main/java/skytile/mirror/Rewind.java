@@ -59,7 +59,10 @@ public final class Rewind {
         "this mirror has no exposure in common with its upstream, so nothing was rewound. Check"
             + " --url, or give another --dir.");
     Lineage common = Lineage.of(last.getFirst());
-    storage.shards().shards().forEach(shard -> rewind(world, storage.shards(), shard, common));
+    // The map names them, since the store leaves out those in a list that it fails to read.
+    for (int shard : register.map().orElseThrow().allShards()) {
+      rewind(world, storage.shards(), shard, common);
+    }
     register.store().cutAfter(common.exposureId());
     LOG.info("rewound to exposure {}, from {}", common.exposureId(), end);
   }

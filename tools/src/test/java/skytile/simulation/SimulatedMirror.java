@@ -98,17 +98,22 @@ final class SimulatedMirror {
     return mirror().ledger().lastStatus().nodes().getFirst().reachable();
   }
 
+  /** Its register and exposures, beside these shards. */
+  Mirror.Storage storageWith(SimulatedDisk shards) {
+    return new Mirror.Storage(
+        disks.get(0),
+        new RegisterStore(disks.get(0), site.pageRows),
+        disks.get(1),
+        new SegmentStore(shards));
+  }
+
   private void start() {
     machine.life = new Life(timeline);
     try {
       started.add(
           new Mirror(
               machine.life.world(),
-              new Mirror.Storage(
-                  disks.get(0),
-                  new RegisterStore(disks.get(0), site.pageRows),
-                  disks.get(1),
-                  new SegmentStore(disks.get(2))),
+              storageWith(disks.get(2)),
               new SimulatedUpstream(
                   site, machine.life, upstreams, path, () -> hasCopiedPages = true),
               config));
