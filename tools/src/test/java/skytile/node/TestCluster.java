@@ -41,8 +41,6 @@ public final class TestCluster implements AutoCloseable {
       throws IOException {
     Map<String, String> all =
         new HashMap<>(Map.of(Setting.WARM_UP.key(), "false", Setting.MARKS_DIR.key(), "marks"));
-    all.put(
-        Setting.SHARDS.key(), "64"); // Each flush syncs every shard, which adds up over the suite.
     all.putAll(settings);
     LocalSetup.create(dir, nodes, Ports.freeBase(nodes), all);
     return new TestCluster(LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS));

@@ -90,7 +90,7 @@ class WebPageTest {
     browser.awaitCount("#waits circle", SmallSurvey.EXPOSURES);
     browser.awaitCount("#exposures tbody tr", SmallSurvey.EXPOSURES);
     browser.awaitCount("#sky .field", 2);
-    browser.awaitCount("#shards .good", 64);
+    browser.awaitCount("#shards .good", 256);
     browser.awaitText("#figures", "1,206");
     browser.awaitCount("#feed tbody tr", 100);
     browser.awaitText("#night-title", "Night of 2027-01-03");
