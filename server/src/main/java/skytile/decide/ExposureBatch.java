@@ -48,12 +48,12 @@ public final class ExposureBatch {
 
   /** Each exposure's decision, given each shard's objects as of the exposure before the first. */
   public List<Decision> decide(List<KnownObjects> proposed) {
-    return decide(proposed, KnownObjects.NONE);
+    return decide(KnownObjects.sum(proposed), KnownObjects.NONE);
   }
 
-  /** The same from older proposals, given what the exposures in between have added. */
-  public List<Decision> decide(List<KnownObjects> proposed, KnownObjects addedSince) {
-    KnownObjects known = KnownObjects.sum(proposed).plus(area.select(addedSince));
+  /** The same from the sum of older proposals, given what the exposures in between have added. */
+  public List<Decision> decide(KnownObjects proposed, KnownObjects addedSince) {
+    KnownObjects known = proposed.plus(area.select(addedSince));
     List<Decision> decisions = new ArrayList<>();
     for (Association next : exposures) {
       decisions.add(next.decide(known));

@@ -90,7 +90,8 @@ final class Proposals {
       ExposureBatch batch, long asOf, CompletableFuture<KnownObjects> added) {
     return replicas
         .ask(batch.shards(), shards -> new Propose(asOf, batch.patches(shards)))
-        .thenCombineAsync(
-            added, (replies, since) -> batch.decide(ByShard.join(replies), since), world.workers());
+        // A step of its own, so that the replies are garbage before the rule takes its memory.
+        .thenApplyAsync(replies -> KnownObjects.sum(ByShard.join(replies)), world.workers())
+        .thenCombineAsync(added, batch::decide, world.workers());
   }
 }
