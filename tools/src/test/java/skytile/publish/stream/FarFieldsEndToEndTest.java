@@ -86,10 +86,11 @@ class FarFieldsEndToEndTest {
             "from=1&until=12&part=1/2",
             "from=1&until=12&history=false")) {
       assertThat(lines(bounds, CONE)).as(bounds).isEqualTo(lines(bounds, CONE + " OR dec > 90"));
-      String query = bounds + "&checkpoints=true";
-      assertThat(lastOfEachRunOfMarks(lines(query, CONE)))
-          .as(query)
-          .isEqualTo(lastOfEachRunOfMarks(lines(query, CONE + " OR dec > 90")));
+      for (String query : List.of(bounds + "&progress=true", bounds + "&checkpoints=true")) {
+        assertThat(lastOfEachRunOfMarks(lines(query, CONE)))
+            .as(query)
+            .isEqualTo(lastOfEachRunOfMarks(lines(query, CONE + " OR dec > 90")));
+      }
     }
   }
 
