@@ -76,7 +76,7 @@ No block had such a star in its gaps, since its own field's chips held it. So ea
 | --- | --- |
 | Gaps for each block and set of visits to leave out | Not built: they cannot be made at the pointing, which knows no star's history |
 | A list of visits for each cell of half a degree, walked side by side | It cured the stall. But a cell's border cut one field in two, so a star that was seen at every visit could no longer be passed by comparing ids: 17,400 ns an alert for 420 |
-| **A list for each field: the visits within 0.6 degrees of its first** | 1.4 s for the first such exposure after a start. The benchmark's rows are as before, within its noise |
+| **A list for each field: the visits within 0.6 degrees of its first** | 1.4 s for the first such exposure after a start. The star that is seen at every visit takes 920 ns, and the other rows 0.9 to 1.2 times as long as before, in one run each on a busy machine |
 
 A star within a dithered deep field is missed whenever it falls between chips, and no gap can show that. So a long search now leaves the range of visits that it found to be no limits, and the star's next alert passes that range.
 In a test with 3,000 visits, that is under 20 coverages read for over 400. **Its first alert after a start is still a miss**, at one read for each visit that did not detect it.
