@@ -1,25 +1,34 @@
 package skytile.bench;
 
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import skytile.serve.http.Sockets;
 
 /**
  * The floor under a fan-out: one buffer that is already in memory, written to loopback readers that
- * do what the timed subscribers do with the bytes.
+ * do what the timed subscribers do with the bytes. The sockets are tuned as a node tunes its own.
  */
 final class PlainSockets {
-  private static final int WRITE_BYTES = 1 << 20;
   private static final int MAX_PAYLOAD_BYTES = 1 << 30;
 
   private PlainSockets() {}
@@ -37,39 +46,57 @@ final class PlainSockets {
 
   private static double seconds(int readers, long bytes, ByteBuffer payload)
       throws IOException, InterruptedException, ExecutionException {
-    List<Callable<Long>> ends = new ArrayList<>();
-    try (ServerSocketChannel server = ServerSocketChannel.open();
-        ExecutorService threads = Executors.newCachedThreadPool()) {
-      server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    List<Callable<Long>> reads = new ArrayList<>();
+    List<Channel> writers = new ArrayList<>();
+    BlockingQueue<Channel> accepted = new LinkedBlockingQueue<>();
+    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(readers, Sockets.handlers());
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      SocketAddress address = listen(loops, accepted);
       for (int i = 0; i < readers; i++) {
-        SocketChannel reader = SocketChannel.open(server.getLocalAddress());
-        SocketChannel writer = server.accept();
+        SocketChannel reader = SocketChannel.open(address);
         ByteBuffer buffer = ByteBuffer.allocateDirect(RawResponse.BUFFER_BYTES);
-        ends.add(() -> write(writer, bytes, payload));
-        ends.add(() -> read(reader, buffer));
+        writers.add(accepted.take());
+        reads.add(() -> read(reader, buffer));
       }
       long startNanos = System.nanoTime();
-      for (Future<Long> end : threads.invokeAll(ends)) {
-        if (end.get() != bytes) {
+      writers.forEach(writer -> writer.eventLoop().execute(() -> write(writer, bytes, payload)));
+      for (Future<Long> read : threads.invokeAll(reads)) {
+        if (read.get() != bytes) {
           throw new IOException(
-              "a plain socket carried %s bytes of %s".formatted(end.get(), bytes));
+              "a plain socket carried %s bytes of %s".formatted(read.get(), bytes));
         }
       }
       return (System.nanoTime() - startNanos) / 1e9;
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
     }
   }
 
-  private static long write(SocketChannel socket, long bytes, ByteBuffer payload)
-      throws IOException {
-    try (socket) {
-      long sent = 0;
-      while (sent < bytes) {
-        int at = (int) (sent % payload.limit());
-        int length = (int) Math.min(bytes - sent, Math.min(WRITE_BYTES, payload.limit() - at));
-        sent += socket.write(payload.slice(at, length));
-      }
-      return sent;
+  private static SocketAddress listen(EventLoopGroup loops, BlockingQueue<Channel> accepted)
+      throws InterruptedException {
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(Sockets.listener())
+        .childHandler(
+            new ChannelInitializer<io.netty.channel.socket.SocketChannel>() {
+              @Override
+              protected void initChannel(io.netty.channel.socket.SocketChannel socket) {
+                Sockets.tune(socket);
+                accepted.add(socket);
+              }
+            })
+        .bind(InetAddress.getLoopbackAddress(), 0)
+        .sync()
+        .channel()
+        .localAddress();
+  }
+
+  private static void write(Channel socket, long bytes, ByteBuffer payload) {
+    for (long sent = 0; sent < bytes; sent += payload.limit()) {
+      int length = (int) Math.min(bytes - sent, payload.limit());
+      var _ = socket.write(Unpooled.wrappedBuffer(payload.slice(0, length)));
     }
+    var _ = socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 
   private static long read(SocketChannel socket, ByteBuffer buffer) throws IOException {

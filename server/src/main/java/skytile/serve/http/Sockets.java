@@ -17,7 +17,7 @@ import java.nio.ByteBuffer;
 /**
  * The server's sockets: Linux's own where there are, since Java's cannot choose congestion control.
  */
-final class Sockets {
+public final class Sockets {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
 
@@ -29,11 +29,11 @@ final class Sockets {
 
   private Sockets() {}
 
-  static IoHandlerFactory handlers() {
+  public static IoHandlerFactory handlers() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  static Class<? extends ServerChannel> listener() {
+  public static Class<? extends ServerChannel> listener() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
@@ -41,7 +41,7 @@ final class Sockets {
    * A far client keeps the system's congestion control, which should be BBR. One on this machine
    * has no congestion, and BBR's pacing would only slow it.
    */
-  static void tune(SocketChannel socket) {
+  public static void tune(SocketChannel socket) {
     InetAddress client = socket.remoteAddress().getAddress();
     if (client.isLoopbackAddress() || client.equals(socket.localAddress().getAddress())) {
       socket.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(UNPACED));
