@@ -70,6 +70,6 @@ again when its node was killed after 9 s. Python's batches gave the same ids whe
 
 ## Result
 
-[Performance](../docs/performance.md#far-links) has the runs. On kept connections the wait is 5.2 to 5.8 s, against a target
+[Performance](figures-of-release-2.0.md#far-links) has the runs. On kept connections the wait is 5.2 to 5.8 s, against a target
 of 6. The first exposure on new connections misses it, at 6.4 to 6.8 s, while plain TCP takes 5.9 to 6.4 s for 531 MB. What
 is left is the link: 590 MB need 5.0 s of it.

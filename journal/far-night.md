@@ -3,7 +3,7 @@
 ## The problem
 
 Every far figure was of one subscriber and one exposure. The main job is a night, with hundreds of subscribers, cold fields and a lost machine.
-[The manual](../docs/performance.md#a-whole-night) has the set-up and the result. This is how it was checked, and what it found.
+[The manual](figures-of-release-2.0.md#a-whole-night) has the set-up and the result. This is how it was checked, and what it found.
 
 ## Checking 168 GB on 24 machines
 

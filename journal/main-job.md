@@ -45,4 +45,4 @@ tenths of the wait was moving 860 MB of histories to a socket.
 ## From the first version to release 2
 
 On an idle machine of 32 cores, 4f4e8b6 and 82c3444 were timed in turn. An ordinary exposure's median wait was 0.269, 0.172 and 0.165 s against 0.169, 0.142 and 0.143 s. A crowded one's, in a
-single run, was 0.90 against 0.74 s. Release 1.1 lies [ahead of both](../docs/performance.md#one-machine) on loopback: release 2 spends that on packed histories, the new rule and limits, and gains on far links.
+single run, was 0.90 against 0.74 s. Release 1.1 lies [ahead of both](figures-of-release-2.0.md#one-machine) on loopback: release 2 spends that on packed histories, the new rule and limits, and gains on far links.
