@@ -615,6 +615,61 @@ The same model read the change to mirrors in `82c3444`.
 | `MirrorFaultsEndToEndTest` gives its mirror one URL, since a mirror now starts with any | As strict. The mirror still follows the node that freezes, and must now learn of the others. No assertion, seed or time changed. Neither form demands that it moves, since the freeze lasts 4 s; `MirrorEndToEndTest` does |
 | A feed ends when all its connections are silent, where it ended when one was | Safe, and a single stalled one still ends it after 10 s. By reading, the cure is partial: a connection that holds its next message reads no heartbeats, so when all the others do, one stall of 1.5 s still ends the feed. `HttpUpstreamTest` keeps reading the lively one, and cannot see that |
 
+## Runs 15 and 16: release 3
+
+The streams, the feed, the flush, the election's timing, the thread pools and the resolver's index had been rebuilt. A model that wrote none of them ran
+five clusters side by side on 35 machines, twice, with one timetable and new seeds for the second run.
+
+**Both runs kept every promise, under 204 and 207 faults.** No time was excused as an outage.
+
+The load was run 13's, after 600 exposures of the deep field, and with a pointing about every second. Nodes had 4 cores. Every cluster had slow and
+returning readers and Python with a position file. Each link of a chain of two mirrors had a round trip of 150 ms and 0.01% loss.
+
+| voters | flushes | also | run 15, `7bfd1fb`: median and worst wait, s | run 16, `cc84d1c8` |
+| --- | --- | --- | --- | --- |
+| 3 | default | Kafka; a chain behind nginx and Varnish | 0.37, 16.9 | 0.57, 10.4 |
+| 5 | every 2 s | the watcher; a chain behind `FaultyRelay` | 0.43, 9.8 | 0.88, 17.7 |
+| 3 | at 4 MiB or 10 s | the watcher | 0.40, 16.8 | 0.47, 9.1 |
+| 5 | default | Kafka; a chain behind nginx and Varnish | 0.51, 5.8 | 0.52, 9.1 |
+| 3 | at 16 MiB or 2 s | a near mirror without faults, held to the minute | 0.70, 12.0 | 0.58, 9.5 |
+
+Each run had about 1,200 exposures, 170 million recorded alerts, over 250,000 look-ups, and 28 million alerts from Kafka, whose consumer
+waited up to 20 s. The longest uploads, 23 and 37 s, spanned the power cut of a whole cluster.
+
+| fault | on nodes: run 15, run 16 | on mirrors | on relays and Kafka |
+| --- | --- | --- | --- |
+| Power cut of one machine; of a whole cluster | 20; 5 | 6 | 2 |
+| Kill | 31 | 18 | 4 |
+| Pause of 3 to 20 s | 15, 17 | 18 | 2 |
+| Partition, both ways or one, for 8 to 25 s | 17 | 3 | 2 |
+| Slow link, for 10 or 40 s; slow disk; full disk | 10; 5; 5 | | |
+| Failed reads and opens on all nodes at once; failed writes and syncs on one | 5; 5 | 0; 6 | |
+| Older disk; flipped bits; empty disk | 4; 3; 4, 5 | 6; 3; 3 | |
+| Machine destroyed and replaced | 2 | | |
+
+To aim at the store, a node was frozen as soon as it wrote a file there, and then killed or cut from power. That caught 11 and 14 flushes, and 7 and 8
+other writes, mostly of merges. Fifteen tries in each run saw no such write in time. Four faults, and then three, were skipped because a node was not yet well.
+
+Every node and mirror was also asked for `/readyz` and its status once a second. No status was older than an acknowledged exposure, no ready mirror was
+15 s behind, and no node that was cut from its peers said 200. With their times shifted, the first two checks fail. Once a node counted as
+reachable for 6 s while our probe timed out; it was running, behind the slow link.
+
+Run 15 found two faults, which were mended before run 16.
+
+- **A mirror's copy stood still for a minute** when its upstream lost power, because its pages waited out their limit. A page is now given up once the feed
+  has turned from that upstream and no bytes come. In run 16 the copy went on as soon as the cluster did, but ended hardly sooner, since it had further to go.
+- **The trial handshake at each start leaked a buffer,** which Netty logged as an error five times. Run 16 had none.
+
+These remain.
+
+- **Subscribers of far mirrors waited up to 195 s, and in run 16 up to 322 s,** between two exposures. The worst was the second mirror behind `FaultyRelay`,
+  with a fault about every 40 s on each of the two. A copy of 256 shards takes about a minute on that link, however few exposures it lacks.
+- **A relay stays with a first node that is cut off from its peers,** so a mirror that names only that relay waits too.
+- **One leader stopped by itself** in run 16: a sync failed, and something used its log as that was being closed. It was let in again 7 s later.
+- **An emptied node fetched about 20 small exposure files a second,** and so was not ready for up to two minutes.
+- **Not tried:** clocks, two of five voters dead beside a slow disk, changes of the voters, Arrow and JSON streams, backups, long histories in crowded fields,
+  and faults aimed at the resolver's index, other than the loss of the leader. The status's `problems` and counts of tiles were not checked.
+
 ## On one machine
 
 | check | result |
