@@ -39,6 +39,21 @@ and `live`, whose reader took 1.24 times its share. We think that the rest is th
 The loops for tokens and for the feed came after that run, and were timed only on two cores of a busy machine, at half the size. There `feed-slices` gave 1.6, 2.1 and 3.2, `replay` 1.9, 1.9 and 2.4, and `replay-where` 1.6, 1.3 and 1.7, so these
 **still miss**. `files`, `scs`, `metrics` and `light-curves` met the targets. With one client, 23 of the 24 did, and `light-curves` gave 1.0, 2.1 and 2.1.
 
+## Where a flood's time goes
+
+If the rest came from something that a flood shares with the live path inside the node, then other programs that only fill its cores should cost less than the flood. They cost more.
+These are milliseconds for an ordinary exposure, as the median of nine, in one run on a virtual machine that was not wholly idle. The node had 8 cores, and its clients had others. The upload is timed by itself, and the other steps from its end.
+
+| beside the node | upload | decided | published | first alert | 99% |
+| --- | --- | --- | --- | --- | --- |
+| nothing, before; after | 33; 35 | 31; 38 | 33; 41 | 48; 61 | 134; 184 |
+| 300 replays | 62 | 73 | 79 | 152 | 344 |
+| 8 other processes that spin on its cores, at a niceness of 10 | 59 | 96 | 105 | 183 | 475 |
+| 8 that copy memory there, at the same niceness | 62 | 113 | 115 | 199 | 422 |
+
+Every step stretches alike, and spinning costs as much as copying, so our guess of the memory's bandwidth was wrong. The live path is many short tasks on many threads, and each seems to wait for a core that a
+lower priority still holds. Meeting the targets would then take cores that floods may never use, which would slow every replay on an idle node. That was not built.
+
 ## Not done
 
 - A new connection is accepted, and its first head is read, on loops that also write whole public answers. Our uploader keeps its connection.
