@@ -190,11 +190,12 @@ final class MirrorRegister {
             .formatted(exposureId));
   }
 
-  /** Adds exposures that have passed {@link #requireNext}. */
+  /**
+   * Adds exposures that have passed {@link #requireNext}. They count only once they are on disk,
+   * since a mirror has no log to give them back after a kill.
+   */
   CompletableFuture<Void> add(List<RegisterRow> rows) {
-    CompletableFuture<Void> room = keeper.append(rows);
-    keeper.syncSoon();
-    return room;
+    return writes.persist(() -> store().appendSynced(rows)).thenRun(keeper::noteAppended);
   }
 
   /** Waits come in order, so an exposure that has none before one that has will never have one. */

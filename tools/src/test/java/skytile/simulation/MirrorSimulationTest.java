@@ -139,6 +139,30 @@ class MirrorSimulationTest {
         .contains("lost touch");
   }
 
+  @Test
+  void whatItHasServedOutlivesAKillThoughOnlyItsRegisterCannotBeWritten() {
+    Site site = Site.where(each -> each.machines.size() == 1);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
+    Telescope telescope = new Telescope(site, 5);
+    telescope.observeUpTo(1, SECOND);
+    site.timeline.rest(Duration.ofSeconds(10));
+    mirror.fillRegisterDisk();
+    telescope.observeUpTo(5, SECOND);
+    site.timeline.rest(Duration.ofSeconds(30));
+    LedgerClient before = mirror.mirror().ledger();
+    long served = before.lastWatermarks().lastPublished();
+    String waitingFor = before.lastStatus().nodes().getFirst().waitingFor();
+
+    site.machines.getFirst().life.kill();
+    mirror.restart();
+    mirror.healDisks();
+    site.timeline.rest(Duration.ofSeconds(10));
+    assertThat(mirror.mirror().ledger().lastWatermarks().lastDecided())
+        .isPositive()
+        .isGreaterThanOrEqualTo(served);
+    assertThat(waitingFor).contains("waits for its disk");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"tail", "charter"})
   void aBadSectorInASmallFileIsMendedFromTheUpstream(String file) {

@@ -222,6 +222,10 @@ final class SimulatedMirror {
     disks.forEach(disk -> disk.fillUp(0));
   }
 
+  void fillRegisterDisk() {
+    disks.getFirst().fillUp(0);
+  }
+
   void healDisks() {
     disks.forEach(SimulatedDisk::heal);
   }

@@ -91,10 +91,15 @@ public final class RegisterKeeper {
   public CompletableFuture<Void> append(List<RegisterRow> rows) {
     CompletableFuture<Void> room = store.isSyncDue() ? syncing : completedFuture(null);
     store.append(rows);
-    through = store.end().exposureId();
-    changed();
+    noteAppended();
     syncWhile(store::isSyncDue);
     return room;
+  }
+
+  /** Lets the tiles go on to the rows that the store has been given. */
+  public void noteAppended() {
+    through = store.end().exposureId();
+    changed();
   }
 
   /** As {@link RegisterStore#publish}. */

@@ -200,11 +200,14 @@ public final class RegisterStore {
 
   /** Adds the next rows, in memory. There are none if the survey has no more. */
   public synchronized void append(List<RegisterRow> rows) {
-    Invariants.check(follow(end(), rows), "the register's digests form one chain");
+    state = extended(state, rows);
     isTailUnread = false;
-    state =
-        new RegisterState(
-            state.pages(), Stream.concat(state.tail().stream(), rows.stream()).toList());
+  }
+
+  private static RegisterState extended(RegisterState before, List<RegisterRow> rows) {
+    Invariants.check(follow(before.end(), rows), "the register's digests form one chain");
+    return new RegisterState(
+        before.pages(), Stream.concat(before.tail().stream(), rows.stream()).toList());
   }
 
   /** The first exposure follows a digest that is not kept here, and passes. */
@@ -237,14 +240,23 @@ public final class RegisterStore {
   }
 
   /** Writes the pages that are full, and then the tail. A failure is an UncheckedIOException. */
-  @SuppressWarnings("ReferenceEquality")
   public void sync() {
     synchronized (writing) {
-      if (isSynced() || isTailUnread()) {
-        return;
+      if (!isSynced() && !isTailUnread()) {
+        appendSynced(List.of());
       }
+    }
+  }
+
+  /**
+   * Syncs with the next rows, which no reader sees until they are on disk. After a failure it may
+   * be called again with the same rows.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public void appendSynced(List<RegisterRow> rows) {
+    synchronized (writing) {
       RegisterState taken = state;
-      RegisterState written = taken;
+      RegisterState written = extended(taken, rows);
       while (!pages.firstPage(written.tail()).isEmpty()) {
         written = written.sealing(pages.write(written.sealed(), pages.firstPage(written.tail())));
         skyFiles.follow(written.pages());
@@ -255,7 +267,9 @@ public final class RegisterStore {
             state == taken
                 ? written
                 : new RegisterState(
-                    written.pages(), state.tailAfter(written.sealed().exposureId()));
+                    written.pages(),
+                    extended(state, rows).tailAfter(written.sealed().exposureId()));
+        isTailUnread = false;
         synced = Optional.of(written);
         syncedThrough = written.publishedThrough();
       }
