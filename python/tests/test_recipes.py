@@ -1,4 +1,4 @@
-"""Runs docs/subscribers/recipes.md from its own text, with this cluster's addresses put in."""
+"""Runs the subscribers' recipes from the manual's own text, with this cluster's addresses."""
 
 import os
 import re
@@ -38,6 +38,11 @@ resolve_name(stream["NAME"])(**stream["OPTIONS"]).listen()
 """
 
 
+def addressed(code, cluster):
+    code = re.sub(r"http://127\.0\.0\.1:74(\d)0", lambda url: cluster.urls[int(url[1])], code)
+    return code.replace("127.0.0.1:7429", cluster.described["kafka"])
+
+
 @pytest.fixture
 def recipe(cluster, tmp_path, monkeypatch):
     """Gives a section's blocks of code, in a folder that looks like a checkout."""
@@ -48,12 +53,7 @@ def recipe(cluster, tmp_path, monkeypatch):
 
     def blocks(title):
         cluster.await_published()
-        return [
-            block.replace("http://127.0.0.1:7400", cluster.urls[0]).replace(
-                "127.0.0.1:7429", cluster.described["kafka"]
-            )
-            for block in RECIPES[title]
-        ]
+        return [addressed(block, cluster) for block in RECIPES[title]]
 
     return blocks
 
@@ -138,13 +138,29 @@ def test_the_last_night_ends_without_a_later_exposure(cluster, recipe):
     assert sorted(pyarrow.parquet.read_table("night.parquet")["alertId"].to_pylist()) == ids
 
 
-def test_a_toms_settings_start_the_consumer(cluster, recipe):
+def test_a_toms_settings_start_the_consumer_while_a_node_hangs(cluster, recipe):
     ids = cluster.save(field(73, 50))
     settings, module = recipe("Kafka for a TOM")
     Path("skytile_stream.py").write_text(module)
     Path("tom_alertstreams/alertstreams").mkdir(parents=True)
     Path("tom_alertstreams/alertstreams/alertstream.py").write_text(ALERT_STREAM)
     awaited = set(ids)
-    with running("python", "-c", settings + READ_STREAMS) as lines:
+    with cluster.paused(0), running("python", "-c", settings + READ_STREAMS) as lines:
         while awaited:
             awaited.discard(int(next(lines).split()[0]))
+
+
+def test_the_kafka_guides_consumer_skips_nothing_without_one_registry_or_all(cluster):
+    page = (ROOT / "docs/subscribers/kafka.md").read_text(encoding="utf-8")
+    (code,) = re.findall(r"^```python\n(.*?)^```", page, re.DOTALL | re.MULTILINE)
+    cluster.save(field(74, 50))
+    cluster.await_published()
+    awaited = {alert["alertId"] for alert in cluster.streamed(1)}
+    stranded = re.sub(r"127\.0\.0\.1:74\d0", f"127.0.0.1:{free_ports(1)}", code)
+    failed = subprocess.run(
+        [sys.executable, "-c", addressed(stranded, cluster)], capture_output=True, check=False
+    )
+    assert b"ValueDeserializationError" in failed.stderr
+    with cluster.killed(0), running(sys.executable, "-c", addressed(code, cluster)) as lines:
+        while awaited:
+            awaited.discard(int(next(lines)))
