@@ -76,6 +76,7 @@ public final class Peers {
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final PeerHealth health;
+  private final Duties duties;
   private final Protocol protocol;
 
   private volatile IntSupplier epoch = () -> 0;
@@ -85,6 +86,7 @@ public final class Peers {
     this.loop = loop;
     this.network = network;
     this.health = new PeerHealth(loop, this);
+    this.duties = new Duties(loop);
     this.protocol = new Protocol(self, loop);
     learn(seeds);
     handle(Ping.class, _ -> CompletableFuture.completedFuture(true));
@@ -116,6 +118,11 @@ public final class Peers {
 
   public PeerHealth health() {
     return health;
+  }
+
+  /** This node's own, which its peers judge it by. */
+  public Duties duties() {
+    return duties;
   }
 
   /** Registers a handler, which runs on the network's or the caller's thread and must not block. */

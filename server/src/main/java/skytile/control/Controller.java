@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterClock;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.Duty;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
@@ -47,13 +49,17 @@ public final class Controller {
 
   /**
    * Asks a voter whether it has all these files, and reaches one of these nodes if any are named.
+   *
+   * @param fitFor asks also whether it could lead, and do the duties of this kind
    */
-  public record HasAll(List<Integer> nodes, List<FileName> files) implements Request<Boolean> {}
+  public record HasAll(List<Integer> nodes, List<FileName> files, Optional<Duty.Kind> fitFor)
+      implements Request<Boolean> {}
 
   /** A subscriber may hold an exposure a moment before the log records it as published. */
   private static final Duration WAIT_FOR_PUBLISHED = Timeouts.LATE.dividedBy(2);
 
   private final Peers peers;
+  private final Duty staysInTouch;
   private final LocalFiles files;
   private final long slackBytes;
   private final World world;
@@ -89,6 +95,8 @@ public final class Controller {
       Duration deadAfter,
       long slackBytes) {
     this.peers = peers;
+    this.staysInTouch =
+        peers.duties().add(Duty.Kind.LEAD, "stay in touch with a majority", this::reachesMajority);
     this.files = files;
     this.slackBytes = slackBytes;
 
@@ -144,6 +152,13 @@ public final class Controller {
             });
   }
 
+  /** Hands the lead, if this node has it, to a voter that is ready. Any thread may call. */
+  public CompletableFuture<Void> standDown() {
+    return Futures.on(
+        world.loop(),
+        () -> duties.flatMap(LeaderDuties::heir).map(log::handOver).orElse(completedFuture(null)));
+  }
+
   /** Whether this node leads, and the log has committed the voters that the map names. */
   public boolean logHasTheMapsVoters() {
     return duties.filter(LeaderDuties::logHasTheMapsVoters).isPresent();
@@ -167,15 +182,28 @@ public final class Controller {
     if (!ask.files().stream().allMatch(files::canRead)) {
       return completedFuture(false);
     }
+    return ask.fitFor()
+        .map(
+            kind ->
+                log.waitingFor().isEmpty() ? peers.duties().couldDo(kind) : completedFuture(false))
+        .orElse(completedFuture(true))
+        .thenCombine(
+            ping(ask.nodes(), Timeouts.SILENT),
+            (isFit, answers) -> isFit && (ask.nodes().isEmpty() || answers > 0));
+  }
+
+  private CompletableFuture<Boolean> reachesMajority() {
+    List<Integer> voters = heartbeat.map().map(ClusterMap::voters).orElse(List.of());
+    return ping(voters, Timeouts.LATE).thenApply(answers -> 2 * answers > voters.size());
+  }
+
+  /** Counts the nodes that answer. */
+  private CompletableFuture<Integer> ping(List<Integer> nodes, Duration limit) {
     return Futures.all(
-            ask.nodes().stream()
-                .map(
-                    node ->
-                        peers
-                            .call(node, new Peers.Ping(), Timeouts.SILENT)
-                            .exceptionally(_ -> false))
+            nodes.stream()
+                .map(node -> peers.call(node, new Peers.Ping(), limit).exceptionally(_ -> false))
                 .toList())
-        .thenApply(answers -> answers.isEmpty() || answers.contains(true));
+        .thenApply(answers -> Collections.frequency(answers, true));
   }
 
   private void changed() {
@@ -185,7 +213,15 @@ public final class Controller {
       duties =
           Optional.of(
               new LeaderDuties(
-                  peers, files, world, stateMachine, log, timer, deadAfter, slackBytes));
+                  peers,
+                  staysInTouch,
+                  files,
+                  world,
+                  stateMachine,
+                  log,
+                  timer,
+                  deadAfter,
+                  slackBytes));
     }
   }
 

@@ -1,8 +1,7 @@
 package skytile.control;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.Duty;
 import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.Peers;
@@ -19,12 +19,10 @@ import skytile.cluster.Timeouts;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.NodeReport;
 import skytile.save.access.NodeReport.Timeliness;
-import skytile.save.files.FileName;
 import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Command;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
-import skytile.save.ledger.Payload;
 import skytile.save.log.ReplicatedLog;
 import skytile.world.Futures;
 import skytile.world.World;
@@ -36,7 +34,7 @@ import skytile.world.World;
  * no hand-off. The control thread owns it.
  */
 final class LeaderDuties {
-  private enum Duty {
+  private enum Task {
     PUBLISH,
     RAISE_WATERMARK,
     REMAP,
@@ -49,7 +47,8 @@ final class LeaderDuties {
 
   private final int self;
   private final Peers peers;
-  private final LocalFiles files;
+  private final Duty staysInTouch;
+  private final Succession succession;
   private final long slackBytes;
   private final LostFiles lostFiles;
   private final long term;
@@ -59,7 +58,7 @@ final class LeaderDuties {
   private final PublishTimer timer;
   private final NodeReports reports;
   private final Rebalancer rebalancer;
-  private final Set<Duty> underWay = new HashSet<>();
+  private final Set<Task> underWay = new HashSet<>();
   private List<Member> votersOfLog = List.of();
 
   // Each of these takes a pass over the members, so heartbeats get them as of the last tick.
@@ -69,6 +68,7 @@ final class LeaderDuties {
 
   LeaderDuties(
       Peers peers,
+      Duty staysInTouch,
       LocalFiles files,
       World world,
       LedgerStateMachine stateMachine,
@@ -78,14 +78,15 @@ final class LeaderDuties {
       long slackBytes) {
     this.self = peers.self();
     this.peers = peers;
-    this.files = files;
+    this.staysInTouch = staysInTouch;
     this.slackBytes = slackBytes;
     this.term = stateMachine.term();
     this.world = world;
     this.stateMachine = stateMachine;
     this.log = log;
     this.timer = timer;
-    this.reports = new NodeReports(world.loop(), peers.health());
+    this.reports = new NodeReports(world.loop(), peers);
+    this.succession = new Succession(world.loop(), peers, files, log, reports);
     this.rebalancer = new Rebalancer(world.background(), reports, deadAfter);
     this.absences = peers.health().absences();
     this.lostFiles = new LostFiles(world.loop(), peers, stateMachine, reports);
@@ -120,6 +121,7 @@ final class LeaderDuties {
 
   void hear(NodeReport report) {
     reports.add(report);
+    reports.callBack(report.node());
     publish();
   }
 
@@ -147,7 +149,12 @@ final class LeaderDuties {
         new ClusterStatus.Flow(
             Math.max(timer.oldestSeconds(ledger), forAlerts),
             Math.max(timer.stalledSeconds(ledger), forAlerts),
-            reports.takesUploads(map())));
+            reports.takesUploads(map())),
+        peers.duties().failing().stream()
+            .findFirst()
+            .map(failure -> "Node %s leads, and %s".formatted(self, failure.words()))
+            .orElse(""),
+        List.of());
   }
 
   Timeliness timeliness() {
@@ -161,38 +168,49 @@ final class LeaderDuties {
     absences = reports.noteAbsences(map);
     leastMemoryMib = reports.leastMemoryMib(map);
     alertWaitSeconds = reports.alertWaitSeconds(map.members());
+    if (reports.isInTouchWithMajority(map)) {
+      staysInTouch.succeeded();
+    } else {
+      staysInTouch.failed("calls between it and most voters get through one way at most");
+    }
     raiseWatermark(map);
     // The map says who should vote, so a change that a deposed leader began is finished here.
     List<Member> voters = votersOfMap();
     if (!voters.equals(votersOfLog)) {
       start(
-          Duty.SET_VOTERS,
+          Task.SET_VOTERS,
           () -> log.setVoters(voters).thenRunAsync(() -> votersOfLog = voters, world.loop()));
     }
-    if (!underWay.contains(Duty.REMAP)) {
-      nextMap(map).ifPresent(next -> start(Duty.REMAP, () -> stateMachine.record(next)));
+    if (!underWay.contains(Task.REMAP)) {
+      nextMap(map).ifPresent(next -> start(Task.REMAP, () -> stateMachine.record(next)));
     }
     rebalancer
         .nextVoters(map)
         .ifPresent(
             next ->
                 start(
-                    Duty.CHANGE_VOTERS,
+                    Task.CHANGE_VOTERS,
                     () -> new VoterChange(world.loop(), peers, stateMachine, next).start()));
-    if (!underWay.contains(Duty.HAND_OVER) && reports.hasListenedFor(Timeouts.ANSWER)) {
-      needs(map).ifPresent(this::offerTheLead);
+    if (!underWay.contains(Task.HAND_OVER) && reports.hasListenedFor(Timeouts.ANSWER)) {
+      start(
+          Task.HAND_OVER,
+          () ->
+              succession.consider(
+                  map, stateMachine.ledger(), timer.oldestSeconds(stateMachine.ledger())));
     }
   }
 
   /**
    * The watermark waits for all replicas, so that what is below it survives the loss of any two. On
-   * a nearly full disk a majority will do and no slack is kept, since ingest would otherwise stop.
+   * a nearly full disk no slack is kept, and replicas that are a majority of the voters will do,
+   * since ingest would otherwise stop. Fewer would make the loss of a few disks that of exposures.
    * Nor is the slack kept up to a file that no voter has, which the voters would wait for in vain.
    */
   private void raiseWatermark(ClusterMap map) {
     Ledger ledger = stateMachine.ledger();
     boolean isShort = reports.isShortOfSpace(map);
-    long synced = reports.synced(map, replicas -> isShort ? replicas / 2 + 1 : replicas);
+    long synced =
+        isShort ? reports.syncedByAllOrMostVoters(map) : reports.synced(map, replicas -> replicas);
     long lost = reports.lastWithoutFiles(map, ledger.lastPublished());
     (lost > ledger.custody().deleteWatermark() && !isShort
             ? ledger.dueWatermark(Math.min(synced, lost), 0)
@@ -202,7 +220,7 @@ final class LeaderDuties {
                 deleteWatermark ->
                     new Command.RaiseWatermark(reports.receipts(map, deleteWatermark), isShort))
             .filter(ledger::allows)
-            .forEach(raise -> start(Duty.RAISE_WATERMARK, () -> stateMachine.record(raise)));
+            .forEach(raise -> start(Task.RAISE_WATERMARK, () -> stateMachine.record(raise)));
   }
 
   private Optional<Command> nextMap(ClusterMap map) {
@@ -218,63 +236,6 @@ final class LeaderDuties {
         .or(() -> withRaisedFeatureLevel(map).map(Command.Remap::new));
   }
 
-  /**
-   * What has kept this leader from deciding for a while, if anything: no replica of some shard
-   * reports to it, or rows have yet to reach it, as behind a narrow link.
-   */
-  private Optional<Controller.HasAll> needs(ClusterMap map) {
-    List<Integer> unheard =
-        map.replicas().stream()
-            .filter(
-                nodes -> nodes.stream().allMatch(node -> reports.silentFor(node, Timeouts.ANSWER)))
-            .findFirst()
-            .orElse(List.of());
-    Ledger ledger = stateMachine.ledger();
-    List<FileName> rows =
-        timer.oldestSeconds(ledger) < Timeouts.ANSWER.toSeconds()
-            ? List.of()
-            : ledger
-                .held(ledger.lastDecided(), Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE)
-                .stream()
-                .flatMap(held -> held.files().stream())
-                .map(Payload.InFile::name)
-                .toList();
-    return Optional.of(new Controller.HasAll(unheard, rows))
-        .filter(_ -> !unheard.isEmpty() || !rows.stream().allMatch(files::canRead));
-  }
-
-  /**
-   * Hands over only to a voter that has what this leader lacks, so the lead cannot go round in a
-   * circle. The leader first puts the same question to itself, since a node that answers its ping
-   * is merely late with a heartbeat.
-   */
-  private void offerTheLead(Controller.HasAll needs) {
-    List<Integer> heirs =
-        map().voters().stream().filter(node -> node != self && reports.isReady(node)).toList();
-    if (!heirs.isEmpty()) {
-      int heir = heirs.get(world.random().nextInt(heirs.size()));
-      start(
-          Duty.HAND_OVER,
-          () ->
-              peers
-                  .call(self, needs, Timeouts.ANSWER)
-                  .thenCompose(
-                      own ->
-                          own ? completedFuture(false) : peers.call(heir, needs, Timeouts.ANSWER))
-                  .thenCompose(
-                      isBetter -> isBetter ? handOver(heir, needs) : completedFuture(null)));
-    }
-  }
-
-  private CompletableFuture<Void> handOver(int heir, Controller.HasAll needs) {
-    LOG.warn(
-        "handing over to node {}, which reaches one of the nodes {} and has the {} files that wait",
-        heir,
-        needs.nodes(),
-        needs.files().size());
-    return log.handOver(heir);
-  }
-
   private Optional<ClusterMap> withRaisedFeatureLevel(ClusterMap map) {
     int common = reports.commonFeatureLevel(map);
     return common > map.featureLevel()
@@ -285,12 +246,12 @@ final class LeaderDuties {
   private void publish() {
     Ledger ledger = stateMachine.ledger();
     if (ledger.lastPublished() < ledger.lastDecided()
-        && !underWay.contains(Duty.PUBLISH)
+        && !underWay.contains(Task.PUBLISH)
         && stateMachine.term() == term) {
       long through =
           Math.min(ledger.lastDecided(), reports.appliedSomewhere(map(), ledger.lastPublished()));
       if (through > ledger.lastPublished()) {
-        start(Duty.PUBLISH, () -> stateMachine.record(timer.publish(ledger, through)));
+        start(Task.PUBLISH, () -> stateMachine.record(timer.publish(ledger, through)));
       }
     }
   }
@@ -298,7 +259,7 @@ final class LeaderDuties {
   /**
    * Runs at most one of each duty at a time. One that fails is retried by a later tick or report.
    */
-  private void start(Duty duty, Supplier<CompletableFuture<Void>> work) {
+  private void start(Task duty, Supplier<CompletableFuture<Void>> work) {
     if (underWay.add(duty)) {
       Futures.listen(
           world.loop(),
@@ -314,8 +275,15 @@ final class LeaderDuties {
     }
   }
 
+  /** A voter that could take over from a leader that is stopping. */
+  Optional<Integer> heir() {
+    return map().voters().stream()
+        .filter(node -> node != self && reports.isReady(node))
+        .min(Comparator.comparing(node -> !reports.isWell(node)));
+  }
+
   boolean logHasTheMapsVoters() {
-    return !underWay.contains(Duty.SET_VOTERS) && votersOfMap().equals(votersOfLog);
+    return !underWay.contains(Task.SET_VOTERS) && votersOfMap().equals(votersOfLog);
   }
 
   private List<Member> votersOfMap() {

@@ -10,8 +10,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.Duty;
 import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
+import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.NodeReport;
@@ -26,6 +28,7 @@ final class NodeReports {
 
   private final Scheduler loop;
   private final PeerHealth health;
+  private final CallBacks callBacks;
   private final long sinceNanos;
   private final Map<Integer, Heard> heard = new HashMap<>();
 
@@ -33,8 +36,9 @@ final class NodeReports {
   private long indexedVersion;
   private Map<Integer, List<Integer>> shardsByNode = Map.of();
 
-  NodeReports(Scheduler loop, PeerHealth health) {
-    this.health = health;
+  NodeReports(Scheduler loop, Peers peers) {
+    this.health = peers.health();
+    this.callBacks = new CallBacks(loop, peers);
     this.loop = loop;
     this.sinceNanos = loop.nanoTime();
   }
@@ -43,7 +47,40 @@ final class NodeReports {
     Map<Integer, NodeReport.Replica> replicas = new HashMap<>();
     report.replicas().forEach(replica -> replicas.put(replica.shard(), replica));
     heard.put(report.node(), new Heard(loop.nanoTime(), report, replicas));
-    health.reported(report.node());
+    if (callBacks.failure(report.node()).isEmpty()) {
+      health.reported(report.node());
+    }
+  }
+
+  /** Checks that calls reach a node that has just reported. While none do, it counts as absent. */
+  void callBack(int node) {
+    callBacks.pingIfDue(node);
+  }
+
+  boolean isInTouchWithMajority(ClusterMap map) {
+    return 2 * map.voters().stream().filter(node -> fresh(node).isPresent()).count()
+        > map.voters().size();
+  }
+
+  /** Whether the leader cannot call the node, and hears from it that it could lead. */
+  boolean offersToLeadUnasked(int node) {
+    return callBacks.failure(node).isPresent()
+        && lately(node).filter(last -> last.report().couldLead()).isPresent();
+  }
+
+  /** Whether the node has just reported that it is failing at no duty, and could lead. */
+  boolean isWell(int node) {
+    return fresh(node)
+        .map(Heard::report)
+        .filter(it -> it.couldLead() && it.failing().isEmpty())
+        .isPresent();
+  }
+
+  /** Whether the node has just reported that its disk has been failing for this long. */
+  boolean diskFailsFor(int node, Duration duration) {
+    return fresh(node).stream()
+        .flatMap(last -> last.report().failing().stream())
+        .anyMatch(it -> it.kind() == Duty.Kind.DISK && it.millis() >= duration.toMillis());
   }
 
   /** Enters the members without a fresh report in the table of health, and gives its absences. */
@@ -162,8 +199,12 @@ final class NodeReports {
     return hasListenedFor(Timeouts.SILENT) && health.isAbsentFor(node, duration);
   }
 
-  /** Whether the node has a fresh report, and its log waits for nothing. */
+  /** Whether the node has a fresh report, takes calls, and its log waits for nothing. */
   boolean isReady(int node) {
+    return callBacks.answers(node) && logWaitsForNothing(node);
+  }
+
+  private boolean logWaitsForNothing(int node) {
     return fresh(node).filter(last -> last.report().logWaitingFor().isEmpty()).isPresent();
   }
 
@@ -206,6 +247,33 @@ final class NodeReports {
         .orElse(0);
   }
 
+  /**
+   * The last exposure that each shard has freshly reported as synced on all its replicas, or on
+   * most of them if those include a majority of the voters.
+   */
+  long syncedByAllOrMostVoters(ClusterMap map) {
+    int majority = map.voters().size() / 2 + 1;
+    return Math.min(
+        synced(map, replicas -> replicas / 2 + 1),
+        map.allShards().stream()
+            .mapToLong(
+                shard -> {
+                  long[] rising =
+                      map.voters().stream()
+                          .filter(map.replicas().get(shard)::contains)
+                          .mapToLong(
+                              node ->
+                                  replica(node, shard).map(NodeReport.Replica::synced).orElse(0L))
+                          .sorted()
+                          .toArray();
+                  return Math.max(
+                      positions(map, shard, NodeReport.Replica::synced).min().orElse(0),
+                      rising.length < majority ? 0 : rising[rising.length - majority]);
+                })
+            .min()
+            .orElse(0));
+  }
+
   /** The last exposure that any replica has freshly reported as applied. */
   long furthestApplied(ClusterMap map) {
     return map.allShards().stream()
@@ -233,13 +301,10 @@ final class NodeReports {
                         .filter(it -> it.current() && it.synced() >= deleteWatermark)
                         .isEmpty())
             .toList();
-    String absence =
-        !shards.isEmpty() && isShortOfSpace(map)
-            ? "the voters are short of disk, so files are deleted without it, and it will copy its"
-                + " shards anew"
-            : "";
     String waitingFor =
-        fresh(id).map(last -> waitingFor(last, behind, lastDecided)).orElse(absence);
+        fresh(id)
+            .map(last -> waitingFor(last, behind, lastDecided))
+            .orElseGet(() -> absence(map, id, shards));
     return new ClusterStatus.Node(
         member,
         map.voters().contains(id),
@@ -248,8 +313,35 @@ final class NodeReports {
         waitingFor,
         Optional.ofNullable(heard.get(id)).map(last -> last.report().version()),
         behind.isEmpty()
-            && isReady(id)
-            && fresh(id).filter(last -> last.report().files().isStuck()).isPresent());
+            && logWaitsForNothing(id)
+            && fresh(id).map(Heard::report).filter(NodeReports::servesMeanwhile).isPresent());
+  }
+
+  private static boolean servesMeanwhile(NodeReport report) {
+    return report.files().isStuck()
+        || (report.files().waitingFor().isEmpty()
+            && !report.failing().isEmpty()
+            && report.failing().stream().noneMatch(it -> it.kind() == Duty.Kind.DISK));
+  }
+
+  private String absence(ClusterMap map, int node, List<Integer> shards) {
+    if (lately(node).isPresent()) {
+      return "the leader hears it, but cannot call it: " + callBacks.failure(node).orElse("");
+    }
+    if (shards.isEmpty() || !isShortOfSpace(map)) {
+      return "";
+    }
+    boolean isSpared =
+        shards.stream()
+            .map(map.replicas()::get)
+            .allMatch(
+                nodes ->
+                    2 * nodes.stream().filter(it -> it != node && map.voters().contains(it)).count()
+                        > map.voters().size());
+    return "the voters are short of disk, "
+        + (isSpared
+            ? "so files are deleted without it, and it will copy its shards anew"
+            : "and keep all files until it returns or is removed");
   }
 
   private static String waitingFor(Heard last, List<Integer> behind, long lastDecided) {
@@ -265,7 +357,8 @@ final class NodeReports {
             behind.isEmpty()
                 ? ""
                 : "%s of its shards are catching up, and the slowest is at exposure %s of %s"
-                    .formatted(behind.size(), reached, lastDecided))
+                    .formatted(behind.size(), reached, lastDecided),
+            last.report().failing().stream().findFirst().map(it -> "it " + it.words()).orElse(""))
         .filter(words -> !words.isEmpty())
         .findFirst()
         .orElse("");
@@ -277,7 +370,12 @@ final class NodeReports {
         .mapToLong(node -> replica(node, shard).map(position::applyAsLong).orElse(0L));
   }
 
+  /** The report of a node that is connected both ways. */
   private Optional<Heard> fresh(int node) {
+    return lately(node).filter(_ -> callBacks.failure(node).isEmpty());
+  }
+
+  private Optional<Heard> lately(int node) {
     return Optional.ofNullable(heard.get(node))
         .filter(last -> !loop.hasPassed(Timeouts.SILENT, last.nanos()));
   }

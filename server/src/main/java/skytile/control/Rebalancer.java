@@ -121,13 +121,18 @@ final class Rebalancer {
   }
 
   /**
-   * The members to place shards on. Dead ones are left out only if the rest can hold all replicas
-   * and three votes.
+   * The members to place shards on. Those that are dead, or whose disks are, are left out only if
+   * the rest can hold all replicas and three votes.
    */
   private List<Member> holders(ClusterMap map) {
     List<Member> all = map.members().stream().filter(Member::holdsTiles).toList();
     List<Member> living =
-        all.stream().filter(member -> !reports.silentFor(member.id(), deadAfter)).toList();
+        all.stream()
+            .filter(
+                member ->
+                    !reports.silentFor(member.id(), deadAfter)
+                        && !reports.diskFailsFor(member.id(), deadAfter))
+            .toList();
     return living.size() >= Math.max(map.charter().replicas(), 3) ? living : all;
   }
 }

@@ -72,7 +72,8 @@ public final class Health {
             .findAny()
             .orElseThrow(() -> new Unavailable("node " + self + " is not a member of the cluster"));
     if (!node.ready()) {
-      throw new Unavailable(node.connected() ? node.waitingFor() : "the leader does not hear it");
+      throw new Unavailable(
+          node.connected() ? node.waitingFor() : "the leader does not hear it, or cannot call it");
     }
     return answer(!status.flow().isStalled(), String.join(" ", status.problems()));
   }

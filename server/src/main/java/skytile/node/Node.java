@@ -22,7 +22,6 @@ import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.publish.kafka.KafkaSettings;
 import skytile.save.access.ClusterLedger;
-import skytile.save.access.ClusterStatus;
 import skytile.save.raft.RatisLog;
 import skytile.save.register.RegisterStore;
 import skytile.serve.api.MemberRoutes;
@@ -93,18 +92,12 @@ final class Node {
   void standDown() {
     LOG.info("stopping");
     frontend.standDown();
-    ClusterStatus status = services.ledger().lastStatus();
-    if (status.leader() == settings.nodeId()) {
-      status.nodes().stream()
-          .filter(node -> node.voter() && node.reachable() && node.member().id() != status.leader())
-          .findFirst()
-          .ifPresent(
-              heir ->
-                  log.handOver(heir.member().id())
-                      .orTimeout(HAND_OVER_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
-                      .exceptionally(_ -> null)
-                      .join());
-    }
+    services
+        .controller()
+        .standDown()
+        .orTimeout(HAND_OVER_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null)
+        .join();
   }
 
   private List<Route> routes() {

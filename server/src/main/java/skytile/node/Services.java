@@ -114,7 +114,8 @@ public final class Services {
         new HistoryCheck(
             world, peers, heartbeat, stateMachine, ledger.decided(), history, registerFollower);
     PayloadWrites payloads =
-        new PayloadWrites(world, stateMachine, files, writes, config.files().inlineBytes());
+        new PayloadWrites(
+            world, stateMachine, files, writes, peers.duties(), config.files().inlineBytes());
     FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
     resolver = new Resolver(world, stateMachine, replicas, fieldIndex, payloads);
     files.onArrival(resolver::foresee);

@@ -49,7 +49,7 @@ class NodeReportsTest {
 
   private final Clock clock = new Clock();
   private final NodeReports nodeReports =
-      new NodeReports(clock, new Peers(0, List.of(), clock, new NoNetwork()).health());
+      new NodeReports(clock, new Peers(0, List.of(), clock, new NoNetwork()));
   private final Random random = new Random(1);
 
   @Test
@@ -91,12 +91,15 @@ class NodeReportsTest {
             .withMembers(
                 IntStream.range(0, 3).mapToObj(id -> new Member(id, "", 0, "", true)).toList());
     nodeReports.add(
-        new NodeReport(0, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0));
+        new NodeReport(
+            0, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0, List.of(), true));
     nodeReports.add(
-        new NodeReport(1, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0));
+        new NodeReport(
+            1, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0, List.of(), true));
     assertThat(nodeReports.commonFeatureLevel(map)).isZero();
     nodeReports.add(
-        new NodeReport(2, 1, "", 0, NodeReport.Files.WELL, List.of(), 1, "2.0.0", 0, 0));
+        new NodeReport(
+            2, 1, "", 0, NodeReport.Files.WELL, List.of(), 1, "2.0.0", 0, 0, List.of(), true));
     assertThat(nodeReports.commonFeatureLevel(map)).isEqualTo(1);
     assertThatThrownBy(() -> map.withFeatureLevel(FeatureLevel.OWN + 1))
         .hasMessageContaining("Upgrade this node");
@@ -112,7 +115,8 @@ class NodeReportsTest {
               new NodeReport.Replica(0, applied, 0, false),
               new NodeReport.Replica(1, 300, 0, false));
       nodeReports.add(
-          new NodeReport(0, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "3.0.0", 0, 0));
+          new NodeReport(
+              0, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "3.0.0", 0, 0, List.of(), true));
 
       assertThat(nodeReports.node(map, member, 0, 400).waitingFor())
           .contains("2 of its shards", "exposure " + applied + " of 400");
@@ -133,7 +137,8 @@ class NodeReportsTest {
             .map(shard -> new NodeReport.Replica(shard, applied, 0, true))
             .toList();
     nodeReports.add(
-        new NodeReport(node, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "2.0.0", 0, 0));
+        new NodeReport(
+            node, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "2.0.0", 0, 0, List.of(), true));
   }
 
   private ClusterMap map(int nodes, int shards) {

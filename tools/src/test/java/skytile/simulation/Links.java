@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import skytile.world.Futures;
 import skytile.world.Network;
@@ -27,6 +28,13 @@ final class Links {
   private final long[] extraNanos;
   private final Set<Integer> narrow = new HashSet<>();
   BiConsumer<Integer, byte[]> onCall = (_, _) -> {};
+
+  /** Says whether a call from one node to another is dropped, as a firewall would. */
+  BiPredicate<Integer, Integer> dropsCalls = (_, _) -> false;
+
+  /** The files that this node sends never arrive. */
+  int narrowOutwards = -1;
+
   private double mishapRate;
   private CompletableFuture<byte[]> lastSaveReply = new CompletableFuture<>();
 
@@ -43,6 +51,10 @@ final class Links {
       public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         onCall.accept(node, request);
+        if (dropsCalls.test(node, Integer.parseInt(host))
+            || (node == narrowOutwards && isNamed(request, "PutFile"))) {
+          return reply;
+        }
         lastSaveReply = isNamed(request, "SaveExposure") ? reply : lastSaveReply;
         if (request.length > 50_000
             ? narrow.contains(Integer.parseInt(host))

@@ -66,6 +66,7 @@ final class Site {
   final List<Machine> machines = new ArrayList<>();
   private final List<Services> started = new ArrayList<>();
   final int maxBacklog;
+  final Duration deadAfter;
   final FileSettings files;
   final StreamLimits streams;
   final TileSettings tiles;
@@ -95,7 +96,7 @@ final class Site {
     log = new ModelLog(timeline, links, first.voters());
     maxBacklog = random.nextBoolean() ? 120 : random.nextInt(1, 6);
     long slackBytes = 1L << random.nextInt(10, 18);
-    Duration deadAfter = Duration.ofSeconds(random.nextBoolean() ? 6 : 1800);
+    deadAfter = Duration.ofSeconds(random.nextBoolean() ? 6 : 1800);
     tiles =
         new TileSettings(
             1L << random.nextInt(12, 20), Duration.ofMillis(random.nextInt(300, 8000)), 1 << 20);

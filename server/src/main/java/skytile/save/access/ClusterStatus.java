@@ -13,11 +13,25 @@ import skytile.save.ledger.Watermarks;
  * The cluster's progress and health.
  *
  * @param leader the node that leads the log, or -1
+ * @param leaderFailure a sentence on a duty that the leader is failing at, or empty
+ * @param hazards sentences on what leaves the data less safe than it should be
  */
 public record ClusterStatus(
-    Watermarks watermarks, int leader, List<Node> nodes, Tiles tiles, Flow flow) {
+    Watermarks watermarks,
+    int leader,
+    List<Node> nodes,
+    Tiles tiles,
+    Flow flow,
+    String leaderFailure,
+    List<String> hazards) {
   /** A third of the promised minute, so that an operator is warned before the promise breaks. */
   public static final Duration LONG_WAIT = Duration.ofSeconds(20);
+
+  /** For one who does not lead. */
+  public ClusterStatus(
+      Watermarks watermarks, int leader, List<Node> nodes, Tiles tiles, Flow flow) {
+    this(watermarks, leader, nodes, tiles, flow, "", List.of());
+  }
 
   /** For one who knows of no exposure that waits. */
   public ClusterStatus(Watermarks watermarks, int leader, List<Node> nodes, Tiles tiles) {
@@ -40,7 +54,10 @@ public record ClusterStatus(
     }
   }
 
-  /** What keeps exposures out or alerts in, in whole sentences. It is empty when all is well. */
+  /**
+   * What keeps exposures out, alerts in or data at risk, in whole sentences. It is empty when all
+   * is well.
+   */
   public List<String> problems() {
     List<String> found = new ArrayList<>();
     if (!flow.takesUploads()) {
@@ -49,11 +66,13 @@ public record ClusterStatus(
     if (flow.oldestWaitSeconds() > LONG_WAIT.toSeconds()) {
       found.add(
           "The alerts of a saved exposure have been waiting for %s s."
-              .formatted((long) flow.oldestWaitSeconds()));
+                  .formatted((long) flow.oldestWaitSeconds())
+              + (leaderFailure.isEmpty() ? "" : " " + leaderFailure + "."));
     }
     if (tiles.unavailable() > 0) {
       found.add("No replica answers for %s of the shards.".formatted(tiles.unavailable()));
     }
+    found.addAll(hazards);
     return found;
   }
 

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.cluster.ClusterClock;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.Duty;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
@@ -293,7 +294,9 @@ public final class Heartbeat implements Supervision {
             FeatureLevel.OWN,
             version,
             MemoryShare.PROCESS_MIB,
-            alertWait.get().toMillis() / 1e3);
+            alertWait.get().toMillis() / 1e3,
+            peers.duties().leftToPeers(),
+            log.waitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD));
     CompletableFuture<NodeReport.Bulletin> call = peers.call(node, report, Timeouts.ANSWER);
     if (node == leader) {
       // So that the next leader already knows not to wait for a frozen one's replicas.

@@ -3,6 +3,7 @@ package skytile.save.access;
 import java.util.List;
 import java.util.Optional;
 import skytile.cluster.ClusterClock.Timestamp;
+import skytile.cluster.Duty;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.Request;
 import skytile.save.files.FileName;
@@ -17,6 +18,8 @@ import skytile.save.ledger.Watermarks;
  * @param incarnation the count of its rejoinings that it last heard of, which makes its replicas'
  *     positions receipts; -1 while it is unsure of the epoch
  * @param alertWaitSeconds how long it has been waiting for alerts that its live subscribers want
+ * @param failing the duties that it leaves to its peers
+ * @param couldLead whether its log runs, and it has not lately failed as the leader
  */
 public record NodeReport(
     int node,
@@ -28,7 +31,9 @@ public record NodeReport(
     int featureLevel,
     String version,
     int memoryMib,
-    double alertWaitSeconds)
+    double alertWaitSeconds,
+    List<Duty.Failure> failing,
+    boolean couldLead)
     implements Request<NodeReport.Bulletin> {
   @Override
   public boolean crossesEpochs() {

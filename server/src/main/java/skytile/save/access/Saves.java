@@ -79,13 +79,15 @@ final class Saves {
     if (clearance.voters().isEmpty()) {
       return completedFuture(answer.orElseThrow());
     }
+    if (answer.isPresent()) {
+      // It is saved already, but these may be the only bytes left of it.
+      return writes
+          .restore(upload.name(), upload.bytes(), clearance.voters())
+          .thenApply(_ -> answer.get());
+    }
     long startNanos = world.loop().nanoTime();
     CompletableFuture<List<Receipt>> written =
         writes.write(upload.name(), upload.bytes(), clearance.voters());
-    if (answer.isPresent()) {
-      return written.handle(
-          (_, _) -> answer.get()); // already saved: writing it again only repairs lost copies
-    }
     return written
         .thenApply(Optional::of)
         .exceptionallyCompose(

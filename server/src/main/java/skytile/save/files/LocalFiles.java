@@ -2,6 +2,7 @@ package skytile.save.files;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.cluster.Duty;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
@@ -41,8 +43,13 @@ import skytile.world.World;
  * futures.
  */
 public final class LocalFiles {
-  /** Asks a node to sync a file. The answer is its receipt. */
-  public record PutFile(FileName name, byte[] bytes) implements Request<Boolean> {}
+  /**
+   * Asks a node to sync a file. The answer is its receipt.
+   *
+   * @param isLogged whether its exposure is saved already, so that it may use the disk's reserve
+   */
+  public record PutFile(FileName name, byte[] bytes, boolean isLogged)
+      implements Request<Boolean> {}
 
   /** Asks which of these files a node has. */
   public record FindFiles(List<FileName> names) implements Request<FoundFiles> {}
@@ -81,6 +88,8 @@ public final class LocalFiles {
   private final World world;
   private final FileFolder folder;
   private final WriteProbe probe;
+  private final Duty reading;
+  private final Duty storing;
   private final FileSettings settings;
   private final IntSupplier goOns;
   private final NavigableMap<FileName, Copy> copies = new TreeMap<>();
@@ -100,6 +109,7 @@ public final class LocalFiles {
   private boolean isRemoving;
   private long slowNanos;
   private long probedNanos;
+  private CompletableFuture<Void> probing = completedFuture(null);
   private int putsUnderWay;
   private long putNanos;
   private long writingBytes;
@@ -118,6 +128,8 @@ public final class LocalFiles {
     this.world = world;
     this.folder = new FileFolder(disk);
     this.probe = new WriteProbe(disk);
+    this.reading = peers.duties().add(Duty.Kind.DISK, "read exposure files");
+    this.storing = peers.duties().add(Duty.Kind.DISK, "write exposure files");
     this.probedNanos = world.loop().nanoTime();
     this.settings = settings;
     this.goOns = goOns;
@@ -185,7 +197,7 @@ public final class LocalFiles {
   }
 
   private CompletableFuture<Boolean> put(PutFile put, Requester asker) {
-    CompletableFuture<Boolean> synced = write(put.name(), put.bytes(), asker);
+    CompletableFuture<Boolean> synced = write(put, asker);
     putsUnderWay++;
     Futures.whenDone(
         synced,
@@ -200,10 +212,12 @@ public final class LocalFiles {
 
   /** Syncs the file, even if it is held: that copy may have rotted unnoticed. */
   public CompletableFuture<Boolean> write(FileName name, byte[] bytes) {
-    return write(name, bytes, () -> false);
+    return write(new PutFile(name, bytes, false), () -> false);
   }
 
-  private CompletableFuture<Boolean> write(FileName name, byte[] bytes, Requester asker) {
+  private CompletableFuture<Boolean> write(PutFile put, Requester asker) {
+    FileName name = put.name();
+    byte[] bytes = put.bytes();
     Write underWay = writing.get(name);
     if (underWay != null) {
       underWay.askers().add(asker);
@@ -212,13 +226,14 @@ public final class LocalFiles {
     if (!isOpen) {
       return notOpen();
     }
-    if (name.kind() == FileName.Kind.ROWS && isAtReserve()) {
+    if (name.kind() == FileName.Kind.ROWS && isAtReserve() && !put.isLogged()) {
       return Futures.unavailable("the disk of node " + self + " is full, but for its reserve");
     }
     if (writingBytes >= MAX_WRITING_BYTES) {
       return Futures.unavailable("the disk of node " + self + " is far behind");
     }
     boolean isNew = !copies.containsKey(name);
+    boolean readsBack = !suspects.isEmpty();
     Copy copy = copies.getOrDefault(name, new Copy(name, goOns.getAsInt()));
     CompletableFuture<Boolean> synced = new CompletableFuture<>();
     List<Requester> askers = new ArrayList<>(List.of(asker));
@@ -239,7 +254,12 @@ public final class LocalFiles {
                 askers.stream().allMatch(Requester::hasLeft)
                     ? Futures.unavailable("its sender had left")
                     : timed(
-                        () -> probe.watch(bytes.length, () -> folder.write(copy, bytes, isNew)))),
+                        () -> {
+                          probe.watch(bytes.length, () -> folder.write(copy, bytes, isNew));
+                          if (readsBack) {
+                            readBack(copy);
+                          }
+                        })),
         _ -> {
           end.run();
           freeBytes -= isNew ? bytes.length : 0;
@@ -255,6 +275,19 @@ public final class LocalFiles {
                   "node %s cannot write %s: %s".formatted(self, name, failure.getMessage())));
         });
     return synced;
+  }
+
+  /**
+   * While some file is suspect, the fault may be with the disk, and then a new copy is no better.
+   */
+  private void readBack(Copy copy) {
+    try {
+      var _ = folder.read(copy);
+      reading.succeeded();
+    } catch (UncheckedIOException | Unavailable e) {
+      reading.failed(String.valueOf(e.getMessage()));
+      throw e;
+    }
   }
 
   private CompletableFuture<Void> timed(Runnable write) {
@@ -309,6 +342,7 @@ public final class LocalFiles {
 
   /** Opens the folder if that is still to do. Then checks the disk, and scrubs a little. */
   public void tend(Duration period) {
+    judgeTheDisk();
     if (isTending) {
       return;
     }
@@ -322,6 +356,19 @@ public final class LocalFiles {
             : open(),
         _ -> isTending = false,
         _ -> isTending = false);
+  }
+
+  private void judgeTheDisk() {
+    if (!isOpen) {
+      storing.failed("their folder does not open");
+    } else if (!probing.isDone() && world.loop().hasPassed(Timeouts.LOST, probedNanos)) {
+      storing.failed("the disk does not answer");
+    } else {
+      probe.failure().ifPresentOrElse(storing::failed, storing::succeeded);
+    }
+    if (suspects.isEmpty()) {
+      reading.succeeded();
+    }
   }
 
   private CompletableFuture<Void> open() {
@@ -344,7 +391,8 @@ public final class LocalFiles {
       return completedFuture(null);
     }
     probedNanos = world.loop().nanoTime();
-    return CompletableFuture.runAsync(probe::probe, world.files()).exceptionally(_ -> null);
+    probing = CompletableFuture.runAsync(probe::probe, world.files()).exceptionally(_ -> null);
+    return probing;
   }
 
   private CompletableFuture<Void> scrub(int filesLeft) {

@@ -2,6 +2,7 @@ package skytile.save.files;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,6 +28,8 @@ public final class QuorumWrites {
   private final Scheduler loop;
   private final Peers peers;
   private final List<Surplus> surplus = new ArrayList<>();
+  private final Map<Integer, Long> incarnations = new HashMap<>();
+  private final Map<Integer, Long> rejoinSeenNanos = new HashMap<>();
 
   public QuorumWrites(Scheduler loop, Peers peers) {
     this.loop = loop;
@@ -45,8 +48,30 @@ public final class QuorumWrites {
    *     this call
    */
   public CompletableFuture<List<Receipt>> write(FileName name, byte[] bytes, List<Receipt> voters) {
+    return write(new LocalFiles.PutFile(name, bytes, false), voters);
+  }
+
+  /** The same for a file that is logged already, which may use the disks' reserve. */
+  public CompletableFuture<List<Receipt>> restore(
+      FileName name, byte[] bytes, List<Receipt> voters) {
+    return write(new LocalFiles.PutFile(name, bytes, true), voters);
+  }
+
+  private CompletableFuture<List<Receipt>> write(LocalFiles.PutFile put, List<Receipt> voters) {
     surplus.removeIf(open -> open.call().isDone());
-    return new Write(new LocalFiles.PutFile(name, bytes), voters).start();
+    for (Receipt voter : voters) {
+      Long before = incarnations.put(voter.node(), voter.incarnation());
+      if (before != null && before < voter.incarnation()) {
+        rejoinSeenNanos.put(voter.node(), loop.nanoTime());
+      }
+    }
+    return new Write(put, voters).start();
+  }
+
+  /** A voter that has just rejoined may be doing so again and again, and voiding each receipt. */
+  private boolean isSteady(Receipt voter) {
+    Long seen = rejoinSeenNanos.get(voter.node());
+    return seen == null || loop.hasPassed(Timeouts.SILENT, seen);
   }
 
   private boolean isLagging(Receipt voter) {
@@ -73,6 +98,8 @@ public final class QuorumWrites {
   private final class Write {
     private final LocalFiles.PutFile put;
     private final List<Receipt> unasked;
+    private final List<Receipt> steady;
+    private final long startNanos = loop.nanoTime();
     private final int majority;
     private final Map<Integer, CompletableFuture<?>> calls = new TreeMap<>();
     private final List<Receipt> receipts = new ArrayList<>();
@@ -83,6 +110,7 @@ public final class QuorumWrites {
     Write(LocalFiles.PutFile put, List<Receipt> voters) {
       this.put = put;
       unasked = new ArrayList<>(voters);
+      steady = voters.stream().filter(QuorumWrites.this::isSteady).toList();
       majority = voters.size() / 2 + 1;
       mayFail = voters.size() - majority;
     }
@@ -120,9 +148,29 @@ public final class QuorumWrites {
       Futures.listen(loop, call, _ -> synced(voter), this::failed);
     }
 
+    /** A majority that may be void by the time that it is logged waits a little for another. */
     private void synced(Receipt voter) {
       receipts.add(voter);
-      if (receipts.size() == majority) {
+      if (receipts.size() >= majority && !awaitsSteadyMajority()) {
+        finish();
+      } else if (receipts.size() == majority) {
+        askTheRest();
+        Futures.unlessDone(
+            loop, Timeouts.LATE.plusNanos(loop.nanoTime() - startNanos), result, this::finish);
+      }
+    }
+
+    private boolean awaitsSteadyMajority() {
+      return receipts.stream().filter(steady::contains).count() < majority
+          && steady.stream().filter(voter -> !hasFailed(voter)).count() >= majority;
+    }
+
+    private boolean hasFailed(Receipt voter) {
+      return calls.containsKey(voter.node()) && calls.get(voter.node()).isCompletedExceptionally();
+    }
+
+    private void finish() {
+      if (!result.isDone()) {
         calls.forEach((node, call) -> keep(new Surplus(node, loop.nanoTime(), call)));
         result.complete(List.copyOf(receipts));
       }
@@ -137,6 +185,8 @@ public final class QuorumWrites {
         result.completeExceptionally(
             new Unavailable(
                 "no majority of the voters has synced the file: " + String.join("; ", failures)));
+      } else if (receipts.size() >= majority && !awaitsSteadyMajority()) {
+        finish();
       } else {
         askTheRestIfNeeded();
       }

@@ -3,6 +3,8 @@ package skytile.save.ledger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import skytile.cluster.Duties;
+import skytile.cluster.Duty;
 import skytile.save.files.FileName;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
@@ -17,6 +19,7 @@ public final class PayloadWrites {
   private final LedgerStateMachine stateMachine;
   private final LocalFiles files;
   private final QuorumWrites writes;
+  private final Duty storing;
   private final int inlineBytes;
 
   public PayloadWrites(
@@ -24,7 +27,9 @@ public final class PayloadWrites {
       LedgerStateMachine stateMachine,
       LocalFiles files,
       QuorumWrites writes,
+      Duties duties,
       int inlineBytes) {
+    this.storing = duties.add(Duty.Kind.LEAD, "store decisions");
     this.world = world;
     this.stateMachine = stateMachine;
     this.files = files;
@@ -46,8 +51,8 @@ public final class PayloadWrites {
             () -> FileName.of(FileName.Kind.DECISIONS, through, bytes), world.workers())
         .thenComposeAsync(
             name ->
-                writes
-                    .write(name, bytes, stateMachine.ledger().voterReceipts())
+                storing
+                    .watch(writes.write(name, bytes, stateMachine.ledger().voterReceipts()))
                     .thenApply(receipts -> Stored.inFile(name, bytes.length, receipts)),
             world.loop());
   }

@@ -1,0 +1,147 @@
+package skytile.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Duty;
+import skytile.cluster.Peers;
+import skytile.cluster.Timeouts;
+import skytile.save.files.FileName;
+import skytile.save.files.LocalFiles;
+import skytile.save.ledger.Ledger;
+import skytile.save.ledger.Payload;
+import skytile.save.log.ReplicatedLog;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/**
+ * When a leader gives way, and to whom. It hands over only to a voter that has or can do what it
+ * cannot, so the lead does not go round in a circle. The control thread owns it.
+ */
+final class Succession {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
+  private final Scheduler loop;
+  private final Peers peers;
+  private final LocalFiles files;
+  private final ReplicatedLog log;
+  private final NodeReports reports;
+
+  Succession(
+      Scheduler loop, Peers peers, LocalFiles files, ReplicatedLog log, NodeReports reports) {
+    this.loop = loop;
+    this.peers = peers;
+    this.files = files;
+    this.log = log;
+    this.reports = reports;
+  }
+
+  /** Hands over if there is a reason and an heir. */
+  CompletableFuture<Void> consider(ClusterMap map, Ledger ledger, double oldestWaitSeconds) {
+    Optional<Controller.HasAll> lacks = lacks(map, ledger, oldestWaitSeconds);
+    return peers.duties().failing().stream()
+        .findFirst()
+        .map(failure -> giveWay(map, failure))
+        .orElse(completedFuture(false))
+        .thenComposeAsync(
+            done -> done || lacks.isEmpty() ? completedFuture(done) : offer(map, lacks.get()), loop)
+        .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Boolean> giveWay(ClusterMap map, Duty.Failure failure) {
+    return heir(map, new Controller.HasAll(List.of(), List.of(), Optional.of(failure.kind())))
+        .thenComposeAsync(
+            asked -> {
+              Optional<Integer> heir = asked.or(() -> heirThatCannotBeAsked(map));
+              if (heir.isEmpty() || peers.duties().failing().isEmpty()) {
+                return completedFuture(false);
+              }
+              LOG.warn("handing over to node {}, since this one {}", heir.get(), failure.words());
+              peers.duties().giveUp();
+              return log.handOver(heir.get()).thenApply(_ -> true);
+            },
+            loop);
+  }
+
+  /** If it is the leader's own calls that fail, the voters' heartbeats must speak for them. */
+  private Optional<Integer> heirThatCannotBeAsked(ClusterMap map) {
+    return map.voters().stream()
+        .filter(node -> !reports.isInTouchWithMajority(map) && reports.offersToLeadUnasked(node))
+        .findFirst();
+  }
+
+  /**
+   * What has kept this leader from deciding for a while, if anything: no replica of some shard
+   * reports to it, or rows have yet to reach it, as behind a narrow link.
+   */
+  private Optional<Controller.HasAll> lacks(
+      ClusterMap map, Ledger ledger, double oldestWaitSeconds) {
+    List<Integer> unheard =
+        map.replicas().stream()
+            .filter(
+                nodes -> nodes.stream().allMatch(node -> reports.silentFor(node, Timeouts.ANSWER)))
+            .findFirst()
+            .orElse(List.of());
+    List<FileName> rows =
+        oldestWaitSeconds < Timeouts.ANSWER.toSeconds()
+            ? List.of()
+            : ledger
+                .held(ledger.lastDecided(), Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE)
+                .stream()
+                .flatMap(held -> held.files().stream())
+                .map(Payload.InFile::name)
+                .toList();
+    return Optional.of(new Controller.HasAll(unheard, rows, Optional.empty()))
+        .filter(_ -> !unheard.isEmpty() || !rows.stream().allMatch(files::canRead));
+  }
+
+  /**
+   * The leader first puts the question to itself, since a node that answers its ping is merely late
+   * with a heartbeat.
+   */
+  private CompletableFuture<Boolean> offer(ClusterMap map, Controller.HasAll needs) {
+    return peers
+        .call(peers.self(), needs, Timeouts.ANSWER)
+        .thenComposeAsync(
+            own -> own ? completedFuture(Optional.<Integer>empty()) : heir(map, needs), loop)
+        .thenCompose(
+            heir -> {
+              if (heir.isEmpty()) {
+                return completedFuture(false);
+              }
+              LOG.warn(
+                  "handing over to node {}, which reaches one of the nodes {} and has the {} files"
+                      + " that wait",
+                  heir.get(),
+                  needs.nodes(),
+                  needs.files().size());
+              return log.handOver(heir.get()).thenApply(_ -> true);
+            });
+  }
+
+  /** The first other voter that says yes. One that is not heard from may still hear the leader. */
+  private CompletableFuture<Optional<Integer>> heir(ClusterMap map, Controller.HasAll needs) {
+    CompletableFuture<Optional<Integer>> first = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> answers =
+        map.voters().stream()
+            .filter(node -> node != peers.self())
+            .filter(
+                node ->
+                    reports.isReady(node)
+                        || (needs.fitFor().isPresent() && !reports.isInTouchWithMajority(map)))
+            .map(
+                node ->
+                    peers
+                        .call(node, needs, Timeouts.ANSWER)
+                        .thenApply(yes -> yes && first.complete(Optional.of(node)))
+                        .exceptionally(_ -> false))
+            .toList();
+    Futures.whenDone(Futures.all(answers), () -> first.complete(Optional.empty()));
+    return first;
+  }
+}

@@ -1,0 +1,150 @@
+package skytile.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.cluster.Duty;
+import skytile.save.access.ClusterStatus;
+import skytile.simulation.Site.Machine;
+import skytile.world.SimulatedDisk;
+
+/** A node is judged by its work, and not by its heartbeat. */
+class GivingWayTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLeaderThatNobodyCanCallHandsOver(int nodes) {
+    try (Drill drill = new Drill(nodes)) {
+      drill.site.links.dropsCalls = (_, to) -> to == drill.leader.member.id();
+      drill.rest(12);
+      assertGoesOnWithoutTheLeader(drill);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLeaderThatCanCallNobodyHandsOver(int nodes) {
+    try (Drill drill = new Drill(nodes)) {
+      drill.site.links.dropsCalls = (from, _) -> from == drill.leader.member.id();
+      drill.rest(25);
+      assertGoesOnWithoutTheLeader(drill);
+    }
+  }
+
+  @Test
+  void aLeaderWhoseDecisionsDoNotGetOutHandsOver() {
+    try (Drill drill = new Drill(3)) {
+      drill.site.links.narrowOutwards = drill.leader.member.id();
+      drill.save(1);
+      assertThat(drill.publishesWithin(1, 15)).isTrue();
+      assertThat(drill.statusOf(drill.leader).waitingFor()).contains("fails to store decisions");
+      assertThat(drill.statusOf(drill.leader).ready()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVoterWhoseReadsFailVoidsNoSaveAndDoesNotLead(boolean leads) {
+    try (Drill drill = new Drill(3, it -> it.files.slackBytes() >= 1 << 16)) {
+      Machine sick = leads ? drill.leader : drill.followers.getLast();
+      drill.save(1);
+      drill.site.machines.stream()
+          .filter(it -> !it.equals(sick))
+          .forEach(it -> it.life.slowDisk(Timeline.SECOND));
+      sick.exposures.failSome(Set.of(SimulatedDisk.Call.READ), 1);
+      drill.rest(8);
+      for (long id = 2; id <= 8; id++) {
+        drill.save(id);
+        assertThat(drill.publishesWithin(id, 10)).isTrue();
+      }
+      assertThat(drill.status().leader()).isNotEqualTo(sick.member.id());
+      assertThat(drill.statusOf(sick).reachable()).isFalse();
+
+      sick.exposures.heal();
+      drill.rest(15);
+      assertThat(drill.status().nodes()).allMatch(ClusterStatus.Node::reachable);
+    }
+  }
+
+  @Test
+  void aNodeThatNobodyCanCallIsNotReachable() {
+    try (Drill drill = new Drill(4, it -> it.first.charter().shards() >= 4)) {
+      Machine walled = drill.site.machines.get(3);
+      drill.site.links.dropsCalls = (_, to) -> to == 3;
+      drill.rest(11);
+      assertThat(drill.statusOf(walled).connected()).isFalse();
+      assertThat(drill.statusOf(walled).waitingFor()).contains("cannot call it");
+      assertThat(drill.status().tiles().degraded()).isPositive();
+
+      drill.site.links.dropsCalls = (_, _) -> false;
+      drill.rest(30);
+      assertThat(drill.status().nodes()).allMatch(ClusterStatus.Node::reachable);
+    }
+  }
+
+  @Test
+  void aNodeWhoseDiskHasDiedIsReplaced() {
+    try (Drill drill =
+        new Drill(5, it -> it.deadAfter.toSeconds() < 10 && it.first.charter().shards() >= 5)) {
+      Machine sick = drill.followers.getLast();
+      drill.save(1);
+      sick.eachFolder(folder -> folder.failAfter(0));
+      drill.rest(40);
+      assertThat(drill.map().shardsOf(sick.member.id())).isEmpty();
+      assertThat(drill.map().voters()).doesNotContain(sick.member.id());
+    }
+  }
+
+  @Test
+  void theLeadSettlesWhenAllFailAlike() {
+    try (Drill drill = new Drill(3)) {
+      long before = drill.site.log.terms();
+      failWhileLeading(drill, true);
+      drill.rest(420);
+      assertThat(drill.site.log.terms() - before).isBetween(2L, 12L);
+    }
+  }
+
+  @Test
+  void theLeadStaysIfNoPeerPassesTheTrial() {
+    try (Drill drill = new Drill(3)) {
+      long before = drill.site.log.terms();
+      failWhileLeading(drill, false);
+      drill.rest(60);
+      assertThat(drill.site.log.terms()).isEqualTo(before);
+      assertThat(drill.status().nodes()).allMatch(ClusterStatus.Node::reachable);
+    }
+  }
+
+  private static void failWhileLeading(Drill drill, boolean passesTrial) {
+    for (Machine machine : drill.site.machines) {
+      Duty duty =
+          machine
+              .services
+              .peers()
+              .duties()
+              .add(Duty.Kind.OUTPUT, "sing", () -> completedFuture(passesTrial));
+      machine.life.every(
+          Duration.ofSeconds(1),
+          () -> {
+            if (drill.site.log.leader().orElse(-1) == machine.member.id()) {
+              duty.failed("no voice");
+            }
+          });
+    }
+  }
+
+  private static void assertGoesOnWithoutTheLeader(Drill drill) {
+    assertThat(drill.site.log.leader().orElseThrow()).isNotEqualTo(drill.leader.member.id());
+    long terms = drill.site.log.terms();
+    drill.save(1);
+    assertThat(drill.publishesWithin(1, 10)).isTrue();
+    drill.rest(120);
+    assertThat(drill.statusOf(drill.leader).reachable()).isFalse();
+    assertThat(drill.site.log.terms()).isEqualTo(terms);
+  }
+}

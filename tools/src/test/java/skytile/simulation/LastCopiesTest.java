@@ -1,0 +1,84 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import skytile.save.ledger.Admission;
+import skytile.simulation.Site.Machine;
+import skytile.world.SimulatedDisk;
+import skytile.world.Unavailable;
+
+/** No file is deleted, confirmed or counted while too few disks really have it. */
+class LastCopiesTest {
+  @Test
+  void aShortDiskAndAnAbsentNodeLeaveExposuresSafeFromTheLossOfTwoDisksOfFive() {
+    try (Drill drill =
+        new Drill(5, it -> it.deadAfter.toSeconds() > 10 && it.first.charter().shards() >= 10)) {
+      Machine absent = drill.followers.getLast();
+      List<Machine> lost =
+          drill.map().replicas().get(drill.map().shardsOf(absent.member.id()).getFirst()).stream()
+              .map(drill.site.machines::get)
+              .filter(it -> !it.equals(absent))
+              .toList();
+      absent.life.kill();
+      drill.save(1);
+      drill.leader.exposures.fillUp(2 * drill.site.files.reserveBytes());
+      drill.rest(20);
+      assertThat(rowsOf(drill.leader, 1)).isNotEmpty();
+      assertThat(drill.statusOf(absent).waitingFor()).contains("keep all files");
+
+      for (Machine machine : lost) {
+        machine.life.kill();
+        machine.eachFolder(SimulatedDisk::wipe);
+        drill.site.start(machine);
+      }
+      drill.site.start(absent);
+      drill.rest(40);
+      assertThat(drill.status().tiles().healthy()).isEqualTo(drill.map().charter().shards());
+    }
+  }
+
+  @Test
+  void aResendThatNoDiskTakesIsNotConfirmed() {
+    try (Drill drill = withoutTheRowsOfExposure1()) {
+      drill.site.machines.forEach(it -> it.exposures.failSome(Set.of(SimulatedDisk.Call.SYNC), 1));
+      assertThat(drill.send(1)).isInstanceOf(Unavailable.class);
+    }
+  }
+
+  @Test
+  void aResendMayUseTheReserve() {
+    try (Drill drill = withoutTheRowsOfExposure1()) {
+      drill.site.machines.forEach(it -> it.exposures.fillUp(drill.site.files.reserveBytes() - 1));
+      drill.rest(1);
+      // The simulation's reserve is smaller than a file. The nodes measure again only later.
+      drill.site.machines.forEach(it -> it.exposures.heal());
+      assertThat(drill.send(1)).isEqualTo(new Admission.AlreadySaved());
+      assertThat(drill.site.machines)
+          .filteredOn(it -> !rowsOf(it, 1).isEmpty())
+          .hasSizeGreaterThan(1);
+    }
+  }
+
+  /** It is saved, and is in no tile. */
+  private static Drill withoutTheRowsOfExposure1() {
+    Drill drill = new Drill(3, it -> it.machines.size() == 3);
+    drill.site.machines.forEach(it -> it.life.hangReads());
+    drill.save(1);
+    for (Machine machine : drill.site.machines) {
+      machine.life.kill();
+      rowsOf(machine, 1).forEach(machine.exposures::delete);
+    }
+    drill.site.machines.forEach(drill.site::start);
+    drill.rest(10);
+    return drill;
+  }
+
+  private static List<String> rowsOf(Machine machine, long id) {
+    return machine.exposures.list().stream()
+        .filter(name -> name.startsWith("rows-" + id + "-"))
+        .toList();
+  }
+}
