@@ -33,7 +33,7 @@ class WireTagsTest {
       List.of(
           """
           exposure.ExposureFile$PackedRows exposure.ExposureFile$PackedDecision save.raft.LogSnapshot
-          save.raft.LogFolder$Owner save.rejoin.HighWaterMark save.ledger.LogEntry
+          save.raft.LogFolder$Owner save.raft.Roster$Stored save.rejoin.HighWaterMark save.ledger.LogEntry
           save.ledger.Ledger$Snapshot save.ledger.Register$Rows store.shard.Manifest store.shard.FlushList
           store.shard.PackedRun$Footer save.register.PageFile$Index save.register.PageFile$Heads save.register.PageFile$Details serve.backup.BackupContents
           serve.backup.BackupRoutes$Head serve.backup.BackupRoutes$Curves serve.backup.BackupRoutes$Visits

@@ -56,6 +56,7 @@ public final class Wiring {
         settings.get(Setting.CLUSTER_ID),
         settings.self(),
         voters,
+        settings.members(),
         folder,
         settings.find(Setting.MARKS_DIR).isPresent()
             ? settings.path(Setting.MARKS_DIR)

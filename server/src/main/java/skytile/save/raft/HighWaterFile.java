@@ -31,6 +31,7 @@ final class HighWaterFile implements AutoCloseable {
   private @Nullable Path path;
   private boolean warned;
   private boolean closed;
+  private boolean isDiscarded;
 
   /** A FileChannel would be closed by an interrupt of any thread that uses it. */
   private @Nullable RandomAccessFile file;
@@ -71,7 +72,7 @@ final class HighWaterFile implements AutoCloseable {
   }
 
   private Path locate() throws IOException {
-    String boot = Files.readString(BOOT_ID);
+    Path named = name();
     Path folder = settings.marksFolder();
     Files.createDirectories(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -79,8 +80,12 @@ final class HighWaterFile implements AutoCloseable {
         .equals(Files.getOwner(BOOT_ID.getRoot().resolve("proc/self")))) {
       throw new IOException(folder + " belongs to another user");
     }
-    String whose = boot + settings.cluster() + settings.folder().toRealPath();
-    return folder.resolve(UUID.nameUUIDFromBytes(whose.getBytes(UTF_8)).toString());
+    return named;
+  }
+
+  private Path name() throws IOException {
+    String whose = Files.readString(BOOT_ID) + settings.cluster() + settings.folder().toRealPath();
+    return settings.marksFolder().resolve(UUID.nameUUIDFromBytes(whose.getBytes(UTF_8)).toString());
   }
 
   synchronized HighWaterMark get() {
@@ -94,16 +99,30 @@ final class HighWaterFile implements AutoCloseable {
             highWater.starts(),
             Math.max(term, highWater.term()),
             highWater.held().max(held).max(committed),
-            highWater.committed().max(committed));
+            highWater.committed().max(committed),
+            highWater.order());
     if (!raised.equals(highWater)) {
       set(raised);
     }
+  }
+
+  synchronized void wentThrough(long order) {
+    set(
+        new HighWaterMark(
+            highWater.folder(),
+            highWater.starts(),
+            highWater.term(),
+            highWater.held(),
+            highWater.committed(),
+            order));
   }
 
   synchronized void set(HighWaterMark next) {
     try {
       if (path != null) {
         write(path, Envelope.encode(next));
+      } else if (!closed && !isDiscarded) {
+        discardUnusable();
       }
       highWater = next;
     } catch (IOException e) {
@@ -122,6 +141,21 @@ final class HighWaterFile implements AutoCloseable {
     } catch (IOException e) {
       discard(to);
       warnOnce(e);
+    }
+  }
+
+  /** A folder that cannot be used now may hold a mark from earlier in this boot. */
+  private void discardUnusable() throws IOException {
+    try {
+      if (!Files.notExists(BOOT_ID)) {
+        discard(name());
+      }
+      isDiscarded = true;
+    } catch (IOException e) {
+      throw new IOException(
+          "marks-dir %s can be neither used nor cleared of an old mark: %s"
+              .formatted(settings.marksFolder(), e),
+          e);
     }
   }
 

@@ -17,6 +17,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
+import skytile.save.rejoin.Descent;
 import skytile.save.rejoin.LogPosition;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
@@ -50,6 +51,21 @@ final class InboundCalls {
   /** The time since a leader was last seen, or since the start. */
   Duration silence() {
     return Duration.ofNanos(System.nanoTime() - heardNanos);
+  }
+
+  /** Whether a call of this descent may reach Raft. If it is a later one, its next call may. */
+  boolean admits(Descent theirs) {
+    Descent own = session.descent();
+    if (!own.includes(theirs)) {
+      var _ =
+          callThread.submit(
+              () -> {
+                session.adopt(theirs);
+                return CompletableFuture.completedFuture(true);
+              });
+      return false;
+    }
+    return theirs.includes(own);
   }
 
   CompletableFuture<byte[]> heartbeat(RaftCalls.Heartbeat call) {

@@ -58,6 +58,13 @@ final class ListenerCalls {
         });
   }
 
+  /** The whole log has been given up. */
+  synchronized void allGivenUp() {
+    if (!given.equals(LogPosition.FOUNDING)) {
+      givenUp();
+    }
+  }
+
   private static MustRestart lostEntries() {
     return new MustRestart("the log went on without entries that this node had applied");
   }

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.save.rejoin.Descent;
 import skytile.save.rejoin.LogPosition;
 import skytile.save.rejoin.LogStanding;
 import skytile.save.rejoin.Verdict;
@@ -32,7 +33,9 @@ import skytile.world.FolderDisk;
  * The log's files.
  *
  * <pre>
- * voter                   whose folder this is, its starts and its commit bound
+ * voter                   whose folder this is, its starts, its commit bound and its descent
+ * descent                 a spare of that, read if the file above is damaged
+ * members                 the {@link Roster}'s
  * snapshot                what stands for the trimmed entries
  * ratis/CLUSTER/current/  Ratis's own: the segments, the term and vote, and the voters
  * aside-N/                the snapshot and segments as they were before a start
@@ -45,7 +48,11 @@ import skytile.world.FolderDisk;
 final class LogFolder {
   /** The content of the file {@code voter}. */
   public record Owner(
-      String cluster, int node, long starts, @Tag("floor") LogPosition commitBound) {}
+      String cluster,
+      int node,
+      long starts,
+      @Tag("floor") LogPosition commitBound,
+      List<Descent.Break> breaks) {}
 
   /**
    * What a reading of the whole folder found.
@@ -68,6 +75,7 @@ final class LogFolder {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
   private static final String OWNER = "voter";
+  private static final String SPARE_DESCENT = "descent";
   private static final String TERM_AND_VOTE = "raft-meta";
   private static final String NEXT_TERM_AND_VOTE = TERM_AND_VOTE + ".tmp";
   private static final String VOTERS = "raft-meta.conf";
@@ -80,6 +88,7 @@ final class LogFolder {
   private boolean triedFirstSync;
   private String syncedSegment = "";
   private Path openSegment;
+  private volatile Descent spare = Descent.UNBROKEN;
 
   LogFolder(LogSettings settings) {
     this.settings = settings;
@@ -102,7 +111,7 @@ final class LogFolder {
     List<String> names = disk.list();
     if (!names.contains(OWNER) && !names.contains(StoredLog.SNAPSHOT)) {
       write(LogSnapshot.founding(settings.voters()));
-      record(0, LogPosition.NONE);
+      record(0, LogPosition.NONE, Descent.UNBROKEN);
     }
   }
 
@@ -118,7 +127,8 @@ final class LogFolder {
       current.sync();
     }
     Optional<Owner> stored = ifReadable(this::owner);
-    Owner owner = stored.orElse(newOwner(0, LogPosition.NONE));
+    spare = ifReadable(this::spareDescent).orElse(Descent.UNBROKEN);
+    Owner owner = stored.orElse(newOwner(0, LogPosition.NONE, spare));
     // Only a torn write may be passed over: it reads the same twice, and lies past a known commit
     // bound.
     boolean mayBeTorn =
@@ -137,7 +147,8 @@ final class LogFolder {
             best.voters(),
             owner.starts(),
             !whole && !mayBeTorn,
-            Optional.empty());
+            Optional.empty(),
+            owner.breaks());
     return new Inspection(standing, current, others, best, identity(settings.folder()));
   }
 
@@ -232,19 +243,29 @@ final class LogFolder {
     }
   }
 
-  void record(long starts, LogPosition commitBound) {
-    disk.write(OWNER, Envelope.encode(newOwner(starts, commitBound)));
+  void record(long starts, LogPosition commitBound, Descent descent) {
+    disk.write(OWNER, Envelope.encode(newOwner(starts, commitBound, descent)));
+    if (!descent.equals(spare)) {
+      disk.write(SPARE_DESCENT, Envelope.encode(descent));
+      spare = descent;
+    }
   }
 
-  private Owner newOwner(long starts, LogPosition commitBound) {
-    return new Owner(settings.cluster().toString(), settings.self().id(), starts, commitBound);
+  private Optional<Descent> spareDescent() {
+    return disk.read(SPARE_DESCENT)
+        .flatMap(bytes -> Envelope.decode(Descent.class, bytes, "the log's folder"));
+  }
+
+  private Owner newOwner(long starts, LogPosition commitBound, Descent descent) {
+    return new Owner(
+        settings.cluster().toString(), settings.self().id(), starts, commitBound, descent.breaks());
   }
 
   /** Empty if the file is missing or damaged. Throws if the folder is another voter's. */
   private Optional<Owner> owner() {
     Optional<Owner> stored =
         disk.read(OWNER).flatMap(bytes -> Envelope.decode(Owner.class, bytes, "the log's folder"));
-    Owner self = newOwner(0, LogPosition.NONE);
+    Owner self = newOwner(0, LogPosition.NONE, Descent.UNBROKEN);
     Owner owner = stored.orElse(self);
     if (!owner.cluster().equals(self.cluster()) || owner.node() != self.node()) {
       throw new BadInput(
@@ -279,7 +300,18 @@ final class LogFolder {
     syncNames();
   }
 
-  /** Only for a node whose removal from the voters is committed. */
+  /** Leaves the folder without a log or a term. All that it held is kept for the operator. */
+  void giveUp(long starts) throws IOException {
+    var _ = aside.add(segments);
+    aside.keepAllForOperator(starts);
+    new FolderDisk(segments).delete(TERM_AND_VOTE);
+    deleteLog();
+    disk.syncFolder();
+  }
+
+  /**
+   * Only for a log that is kept elsewhere, or a node whose removal from the voters is committed.
+   */
   void deleteLog() throws IOException {
     aside.deleteAll();
     SegmentFile.deleteAll(segments);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -12,12 +13,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.save.rejoin.Descent;
 import skytile.save.rejoin.Guard;
 import skytile.save.rejoin.HighWaterMark;
 import skytile.save.rejoin.Inquiry;
 import skytile.save.rejoin.LogPosition;
 import skytile.save.rejoin.LogStanding;
 import skytile.save.rejoin.Verdict;
+import skytile.save.rejoin.Voter;
 import skytile.save.rejoin.VoterReport;
 import skytile.world.Futures;
 
@@ -53,6 +56,7 @@ final class LogLifecycle implements Inquiry.Subject {
   private volatile @Nullable LogStanding outside;
   private volatile String waitingFor = "reading the log";
   private boolean needsPatience;
+  private boolean hasWaited;
 
   LogLifecycle(SessionContext context, Inquiry inquiry) {
     this.context = context;
@@ -101,17 +105,21 @@ final class LogLifecycle implements Inquiry.Subject {
       wanted.drainPermits();
       switch (judge(found)) {
         case Verdict.Enter entry -> {
-          takePart(found, entry);
+          if (entry.givesUp()) {
+            outside = null;
+            giveUp(found.standing());
+          }
+          takePart(entry.givesUp() ? context.folder().inspect() : found, entry);
           return;
         }
-        case Verdict.Wait(String reason) ->
-            say(found.problem().isEmpty() ? reason : reason + " Here, " + found.problem());
-        case Verdict.Idle(boolean certain) -> {
+        case Verdict.Wait(String reason) -> {
+          hasWaited = true;
+          say(found.problem().isEmpty() ? reason : reason + " Here, " + found.problem());
+        }
+        case Verdict.Idle(boolean certain, boolean givenUp) -> {
           say("");
-          if (certain && found.standing().hasLog() && !found.standing().cutShort()) {
-            LOG.info("this node is no longer a voter, and drops its log");
-            outside = null;
-            context.folder().deleteLog();
+          if (certain && found.standing().hasLog() && (givenUp || !found.standing().cutShort())) {
+            leave(found.standing(), givenUp);
             return;
           }
           boolean mayBeVoter = found.standing().hasLog() || !found.problem().isEmpty();
@@ -123,8 +131,31 @@ final class LogLifecycle implements Inquiry.Subject {
     }
   }
 
+  private void leave(LogStanding own, boolean givenUp) throws IOException {
+    outside = null;
+    if (givenUp) {
+      giveUp(own);
+    } else {
+      LOG.info("this node is no longer a voter, and drops its log");
+      context.folder().deleteLog();
+      context.folder().record(own.starts(), own.commitBound(), Descent.UNBROKEN);
+    }
+  }
+
+  /** It leaves a folder that has never been in any history, as far as the guard can tell. */
+  private void giveUp(LogStanding own) throws IOException {
+    LOG.warn("the others went on without this node's log, which is kept in a 'given-up' folder");
+    context.folder().giveUp(own.starts());
+    context.highWater().set(HighWaterMark.NONE);
+    context.folder().record(own.starts(), LogPosition.NONE, Descent.UNBROKEN);
+    context.listenerCalls().allGivenUp();
+  }
+
+  /** The voters that a node knows may all have been replaced, so one that waits asks further. */
   private Verdict judge(LogFolder.Inspection found) {
-    Guard guard = inquiry.askAll(found.standing(), context.highWater().get()).join();
+    List<Voter> witnesses =
+        hasWaited || found.standing().isLoneVoter() ? context.roster().witnesses() : List.of();
+    Guard guard = inquiry.askAll(found.standing(), context.highWater().get(), witnesses).join();
     outside = guard.standing();
     long free = context.folder().freeBytes();
     if (free < MIN_FREE_BYTES && guard.dismissal().isEmpty()) {
@@ -154,8 +185,16 @@ final class LogLifecycle implements Inquiry.Subject {
         .highWater()
         .set(
             new HighWaterMark(
-                found.identity(), entry.starts(), entry.term(), held, entry.commitBound()));
-    context.folder().record(entry.starts(), entry.commitBound());
+                found.identity(),
+                entry.starts(),
+                entry.term(),
+                held,
+                entry.commitBound(),
+                entry.descent().lastOrder()));
+    context.folder().record(entry.starts(), entry.commitBound(), entry.descent());
+    if (entry.grounds() == Verdict.Grounds.OPERATOR && entry.voters().size() == 1) {
+      context.roster().passOver();
+    }
     LogSnapshot base = context.folder().prepare(found, entry);
     context.listenerCalls().restore(base);
     Session running = new Session(context, entry, base, needsPatience);
@@ -221,7 +260,7 @@ final class LogLifecycle implements Inquiry.Subject {
 
   @Override
   public void overruled(Verdict.Enter given) {
-    order.set(given);
+    order.updateAndGet(other -> other != null && other.term() > given.term() ? other : given);
     session().ifPresent(running -> running.end("an operator said to go on"));
   }
 }

@@ -10,10 +10,16 @@ import skytile.save.rejoin.Voter;
  * Whose log this is, and where it is kept.
  *
  * @param firstVoters those that founded the cluster, or any voters to ask about the present ones
+ * @param listed every node that the settings name
  * @param marksFolder a place that no restore or rollback of the log's file system touches
  */
 public record LogSettings(
-    UUID cluster, Member self, List<Member> firstVoters, Path folder, Path marksFolder) {
+    UUID cluster,
+    Member self,
+    List<Member> firstVoters,
+    List<Member> listed,
+    Path folder,
+    Path marksFolder) {
 
   /** Memory that outlives a process, but not a boot. */
   public static final Path MARKS_IN_MEMORY =

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.save.log.ReplicatedLog;
+import skytile.save.rejoin.Descent;
 import skytile.save.rejoin.Guard;
 import skytile.save.rejoin.HighWaterMark;
 import skytile.save.rejoin.Inquiry;
@@ -44,6 +45,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final LogSettings settings;
   private final LogFolder folder;
   private final HighWaterFile highWater;
+  private final Roster roster;
   private final Peers peers;
   private final Inquiry inquiry;
   private volatile @Nullable Started started;
@@ -58,6 +60,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     this.settings = settings;
     this.folder = new LogFolder(settings);
     this.highWater = new HighWaterFile(settings);
+    this.roster = new Roster(settings);
     List<Member> seeds = settings.voters().stream().map(Voter::asPeer).toList();
     this.peers = new Peers(settings.self().id(), seeds, world.loop(), network);
     this.inquiry = new Inquiry(peers, settings.cluster().toString(), settings.voter());
@@ -85,17 +88,20 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     ListenerCalls listenerCalls = new ListenerCalls(listener, this::stopNode);
     LogLifecycle lifecycle =
         new LogLifecycle(
-            new SessionContext(settings, peers, folder, highWater, listenerCalls), inquiry);
+            new SessionContext(settings, peers, folder, highWater, roster, listenerCalls), inquiry);
     Thread thread =
         Thread.ofPlatform().name("log-lifecycle").daemon().unstarted(() -> run(lifecycle));
     started = new Started(lifecycle, thread);
     inquiry.answerFor(lifecycle);
-    peers.handle(RaftCalls.Entries.class, call -> fromLeader(call.from(), it -> it.entries(call)));
     peers.handle(
-        RaftCalls.Heartbeat.class, call -> fromLeader(call.from(), it -> it.heartbeat(call)));
-    peers.handle(RaftCalls.Vote.class, call -> inSession(it -> it.inbound().vote(call)));
-    peers.handle(RaftCalls.Stand.class, call -> inSession(it -> it.inbound().stand(call)));
-    peers.handle(RaftCalls.Install.class, call -> inSession(it -> it.inbound().install(call)));
+        RaftCalls.Entries.class,
+        call -> fromLeader(call.from(), call.descent(), it -> it.entries(call)));
+    peers.handle(
+        RaftCalls.Heartbeat.class,
+        call -> fromLeader(call.from(), call.descent(), it -> it.heartbeat(call)));
+    peers.handle(RaftCalls.Vote.class, call -> within(call.descent(), it -> it.vote(call)));
+    peers.handle(RaftCalls.Stand.class, call -> within(call.descent(), it -> it.stand(call)));
+    peers.handle(RaftCalls.Install.class, call -> within(call.descent(), it -> it.install(call)));
     thread.start();
   }
 
@@ -123,12 +129,28 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
    * node learns that it is being made a voter.
    */
   private CompletableFuture<byte[]> fromLeader(
-      Voter leader, Function<InboundCalls, CompletableFuture<byte[]>> call) {
-    if (session().isEmpty()) {
+      Voter leader,
+      Optional<Descent> descent,
+      Function<InboundCalls, CompletableFuture<byte[]>> call) {
+    if (session().map(Session::isLoneVoter).orElse(true)) {
       peers.learn(List.of(leader.asPeer()));
       requireNonNull(started).lifecycle().wanted();
     }
-    return inSession(session -> call.apply(session.inbound()));
+    return within(descent, call);
+  }
+
+  private <T> CompletableFuture<T> within(
+      Optional<Descent> descent, Function<InboundCalls, CompletableFuture<T>> call) {
+    return inSession(
+        session ->
+            descent.map(session.inbound()::admits).orElse(true)
+                ? call.apply(session.inbound())
+                : Futures.unavailable("node " + settings.self().id() + " has another history"));
+  }
+
+  /** Tells the log who the cluster's members are now. It does not block. */
+  public void hearOf(List<Member> members) {
+    roster.hear(members);
   }
 
   Optional<Session> session() {

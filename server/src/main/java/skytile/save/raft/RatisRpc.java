@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,7 +63,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
         new Ballots(
             () -> session.division().getRaftConf().getCurrentPeers().size(),
             (node, request) ->
-                call(node, new RaftCalls.Vote(request.toByteArray()))
+                call(
+                        node,
+                        new RaftCalls.Vote(request.toByteArray(), Optional.of(session.descent())))
                     .thenApply(reply -> Protos.parse(RequestVoteReplyProto.parser(), reply)));
   }
 
@@ -144,7 +147,11 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
           StartLeaderElectionRequestProto.newBuilder()
               .setServerRequest(header(leader, session.division().getId()))
               .setLeaderLastEntry(last);
-      var _ = session.inbound().stand(new RaftCalls.Stand(order.build().toByteArray()));
+      var _ =
+          session
+              .inbound()
+              .stand(
+                  new RaftCalls.Stand(order.build().toByteArray(), Optional.of(session.descent())));
     }
   }
 
@@ -169,7 +176,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
           await(
               call(
                   receiver(request.getServerRequest()),
-                  new RaftCalls.Stand(request.toByteArray()))));
+                  new RaftCalls.Stand(request.toByteArray(), Optional.of(session.descent())))));
     } catch (IOException _) {
       return StartLeaderElectionReplyProto.getDefaultInstance();
     }

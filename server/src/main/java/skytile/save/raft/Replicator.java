@@ -156,7 +156,10 @@ final class Replicator extends LogAppenderBase {
       askedRead = read;
       openHeartbeats++;
       long sentIn = round;
-      var reply = call(new RaftCalls.Heartbeat(self(), request), Timeouts.SLOW);
+      var reply =
+          call(
+              new RaftCalls.Heartbeat(self(), request, Optional.of(session.descent())),
+              Timeouts.SLOW);
       onReply(
           reply,
           answer -> {
@@ -180,7 +183,11 @@ final class Replicator extends LogAppenderBase {
     }
     List<LogEntryProto> entries = probing ? List.of() : readFrom(first);
     long last = first - 1 + entries.size();
-    var reply = call(new RaftCalls.Entries(self(), request(previous, entries)), ENTRIES_PATIENCE);
+    var reply =
+        call(
+            new RaftCalls.Entries(
+                self(), request(previous, entries), Optional.of(session.descent())),
+            ENTRIES_PATIENCE);
     nextIndex = last + 1;
     long sentIn = round;
     onReply(
@@ -252,7 +259,10 @@ final class Replicator extends LogAppenderBase {
     Optional<LogSnapshot> snapshot = session.context().folder().snapshot();
     if (snapshot.isPresent()) {
       String cluster = session.context().settings().cluster().toString();
-      track(call(new RaftCalls.Install(cluster, snapshot.get()), SNAPSHOT_PATIENCE));
+      track(
+          call(
+              new RaftCalls.Install(cluster, snapshot.get(), Optional.of(session.descent())),
+              SNAPSHOT_PATIENCE));
     } else {
       session.end("the snapshot is damaged");
     }

@@ -19,6 +19,7 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Timeouts;
+import skytile.save.rejoin.Descent;
 import skytile.save.rejoin.LogPosition;
 import skytile.save.rejoin.LogStanding;
 import skytile.save.rejoin.Verdict;
@@ -52,12 +53,15 @@ final class Session {
   private final Object voteLock = new Object();
   private @Nullable RaftStorageMetadata syncedVote;
   private int unwrittenTermChecks;
+  private final Object recordLock = new Object();
+  private volatile Descent descent;
 
   Session(SessionContext context, Verdict.Enter entry, LogSnapshot base, boolean patient)
       throws IOException {
     this.patient = patient;
     this.context = context;
     this.entry = entry;
+    this.descent = entry.descent();
     this.timer = new ElectionTimer(context.settings().self().id());
     this.rpc = new RatisRpc(this);
     this.machine = new RatisStateMachine(this, context, base);
@@ -189,8 +193,25 @@ final class Session {
 
   LogPosition recordCommitBound() {
     LogPosition commitBound = commitBound();
-    context.folder().record(entry.starts(), commitBound);
+    synchronized (recordLock) {
+      context.folder().record(entry.starts(), commitBound, descent);
+    }
     return commitBound;
+  }
+
+  Descent descent() {
+    return descent;
+  }
+
+  /** Records the breaks that this voter has missed, unless they make the other a rival. */
+  void adopt(Descent later) {
+    synchronized (recordLock) {
+      if (!descent.includes(later) && descent.leadsTo(later, last())) {
+        context.folder().record(entry.starts(), commitBound(), later);
+        context.highWater().wentThrough(later.lastOrder());
+        descent = later;
+      }
+    }
   }
 
   boolean isBelowCommitBound() {
@@ -241,7 +262,19 @@ final class Session {
     }
     int node = context.settings().self().id();
     return new LogStanding(
-        node, term, last, commitBound, voters(), entry.starts(), false, Optional.of(last));
+        node,
+        term,
+        last,
+        commitBound,
+        voters(),
+        entry.starts(),
+        false,
+        Optional.of(last),
+        descent.breaks());
+  }
+
+  boolean isLoneVoter() {
+    return voters().size() == 1;
   }
 
   private List<Voter> voters() {

@@ -8,4 +8,5 @@ record SessionContext(
     Peers peers,
     LogFolder folder,
     HighWaterFile highWater,
+    Roster roster,
     ListenerCalls listenerCalls) {}

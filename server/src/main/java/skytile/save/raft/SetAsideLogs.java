@@ -38,13 +38,7 @@ final class SetAsideLogs {
   /** Links the snapshot and these segments into a new folder, durably, and returns it. */
   Path add(Path segmentFolder) throws IOException {
     List<String> names = disk.list();
-    String name =
-        Stream.iterate(1, number -> number + 1)
-            .map(number -> ASIDE + number)
-            .filter(free -> !names.contains(free))
-            .findFirst()
-            .orElseThrow();
-    Path folder = Files.createDirectory(root.resolve(name));
+    Path folder = Files.createDirectory(root.resolve(freeName(ASIDE)));
     try {
       if (names.contains(StoredLog.SNAPSHOT)) {
         Files.createLink(folder.resolve(StoredLog.SNAPSHOT), root.resolve(StoredLog.SNAPSHOT));
@@ -63,9 +57,12 @@ final class SetAsideLogs {
 
   /** Leaves a log that an operator gave up where nothing reads or deletes it. */
   void keepForOperator(Path folder, long starts) {
-    String name = folder.getFileName().toString();
-    disk.rename(name, GIVEN_UP + starts + "-" + name.substring(ASIDE.length()));
+    disk.rename(folder.getFileName().toString(), freeName(GIVEN_UP + starts + "-"));
     disk.syncFolder();
+  }
+
+  void keepAllForOperator(long starts) {
+    folders().forEach(folder -> keepForOperator(folder, starts));
   }
 
   void delete(Path folder) throws IOException {
@@ -78,6 +75,15 @@ final class SetAsideLogs {
     for (Path folder : folders()) {
       delete(folder);
     }
+  }
+
+  private String freeName(String prefix) {
+    List<String> names = disk.list();
+    return Stream.iterate(1, number -> number + 1)
+        .map(number -> prefix + number)
+        .filter(free -> !names.contains(free))
+        .findFirst()
+        .orElseThrow();
   }
 
   private List<Path> folders() {

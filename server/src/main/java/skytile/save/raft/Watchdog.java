@@ -56,20 +56,22 @@ final class Watchdog {
       session.standIfDue();
       if (!session.isLeaderless()) {
         say.accept(session.isBelowCommitBound() ? "catching up with " + session.commitBound() : "");
-      } else if (tick % TICKS_A_SECOND == 0) {
+      }
+      if (tick % TICKS_A_SECOND == 0 && (session.isLeaderless() || session.isLoneVoter())) {
         lookAround();
       }
       session.rest(TICK);
     }
   }
 
+  /** A lone voter never misses a leader, so only this tells it of voters that it has forgotten. */
   private void lookAround() {
     Futures.listen(
         session.standing().thenCompose(inquiry::askAll),
         guard -> {
-          if (guard.dismissal().isPresent()) {
-            session.end("this node is no longer a voter");
-          } else if (session.isLeaderless() && !session.ending().isDone()) {
+          guard.reasonToLeave().ifPresent(session::end);
+          var _ = session.inbound().admits(guard.descent());
+          if (session.isLeaderless() && !session.ending().isDone()) {
             say.accept(guard.whyNoLeader());
           }
         },
@@ -92,6 +94,7 @@ final class Watchdog {
         }
         if (tick % TICKS_A_SECOND == 0) {
           session.checkTerm();
+          session.context().roster().save();
           long startNanos = System.nanoTime();
           if (recorded.isBelow(session.commitBound()) && startNanos - dueNanos >= 0) {
             recorded = session.recordCommitBound();

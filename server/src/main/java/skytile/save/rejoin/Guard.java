@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import skytile.save.log.ReplicatedLog;
 import skytile.save.rejoin.Verdict.Grounds;
@@ -47,6 +48,12 @@ import skytile.save.rejoin.VoterReport.Role;
  * has seen a later start, which would mean that the voter has run somewhere else since. A voter
  * whose log reads short of its high-water mark takes the high-water mark as its commit bound, once
  * a peer can refill it.
+ *
+ * <p><b>A lone voter</b> has no others, but its folder may be from before the cluster grew. So its
+ * witnesses, the nodes that may have become voters since, must all answer in their place.
+ *
+ * <p><b>Rivals</b> never vouch for each other, since terms say nothing across a {@link Rivalry}. A
+ * voter leaves its own history only for a leader that an operator's go-on has put in its place.
  */
 public final class Guard {
 
@@ -54,21 +61,46 @@ public final class Guard {
       " If that cannot be mended, `skytile go-on` goes on with what is left, and may lose saved"
           + " exposures.";
 
+  /** A go-on begins at a random term in the first half of its stretch, and so shares none. */
+  private static final long GO_ON_TERMS = ReplicatedLog.TERMS_A_GO_ON / 2;
+
   private final LogStanding own;
   private final HighWaterMark highWater;
   private final List<VoterReport> reports;
   private final LogStanding best;
   private final long starts;
+  private final List<Voter> unheardWitnesses;
+  private final Optional<Rivalry> rivalry;
+  private final RandomGenerator random;
 
   /**
    * The high-water mark is {@link HighWaterMark#NONE} for a voter that is running, and needs none.
+   *
+   * @param witnesses the other nodes that may have become voters
    */
-  public Guard(LogStanding stored, HighWaterMark highWater, List<VoterReport> reports) {
+  public Guard(
+      LogStanding stored,
+      HighWaterMark highWater,
+      List<VoterReport> reports,
+      List<Voter> witnesses,
+      RandomGenerator random) {
     long seen =
         reports.stream().mapToLong(VoterReport::askerStarts).reduce(stored.starts(), Math::max);
-    this.own = stored.with(highWater, highWater.starts() >= seen);
+    this.own =
+        stored.with(
+            highWater,
+            highWater.starts() >= seen && stored.descent().hasBeenThrough(highWater.order()));
     this.highWater = highWater;
-    this.reports = reports;
+    this.random = random;
+    this.reports =
+        reports.stream()
+            .filter(it -> !own.isLoneVoter() || !Rivalry.overrules(own, it.standing()))
+            .toList();
+    this.unheardWitnesses =
+        witnesses.stream()
+            .filter(it -> reports.stream().noneMatch(heard -> heard.standing().node() == it.id()))
+            .toList();
+    this.rivalry = Rivalry.among(everyone().toList(), LogStanding::descent);
     this.best = everyone().max(comparing(LogStanding::log)).orElseThrow();
     this.starts = Math.max(seen, highWater.starts());
   }
@@ -85,17 +117,55 @@ public final class Guard {
 
   /** A leader that could commit an entry for this node. */
   public Optional<Integer> leader() {
-    return withRole(Role.LEADER).max(comparingLong(LogStanding::term)).map(LogStanding::node);
+    return leading().map(LogStanding::node);
+  }
+
+  private Optional<LogStanding> leading() {
+    return withRole(Role.LEADER).filter(this::mayFollow).max(comparingLong(LogStanding::term));
+  }
+
+  private boolean mayFollow(LogStanding leader) {
+    return !Rivalry.between(leader, own) || Rivalry.overrules(leader, own) || !own.hasLog();
+  }
+
+  /** Why a voter that takes part must stop, and ask to be let in again. */
+  public Optional<String> reasonToLeave() {
+    if (dismissal().isPresent()) {
+      return Optional.of("this node is no longer a voter");
+    }
+    if (leading().filter(it -> Rivalry.between(it, own)).isPresent()) {
+      return Optional.of("the others have gone on with another history");
+    }
+    return rivalry.filter(_ -> own.isLoneVoter()).map(Rivalry::advice);
+  }
+
+  /** This node's descent, with the breaks that it has merely missed. */
+  public Descent descent() {
+    return rivalry.isPresent() ? own.descent() : allBreaks();
+  }
+
+  private Descent allBreaks() {
+    return own.descent().and(everyone().flatMap(it -> it.breaks().stream()).toList());
   }
 
   /** Present if this node is no voter, and nobody is making it one. */
   public Optional<Verdict.Idle> dismissal() {
-    if (leader().isPresent() || best.counts(own.node())) {
+    if (leader().isPresent()) {
       return Optional.empty();
     }
-    return Optional.of(
-        new Verdict.Idle(
-            withRole(Role.LEADER_WITHOUT_ASKER).anyMatch(it -> it.term() >= best.term())));
+    if (withRole(Role.LEADER_WITHOUT_ASKER)
+        .anyMatch(
+            it ->
+                Rivalry.overrules(it, own) && (rivalry.isPresent() || !best.counts(own.node())))) {
+      return Optional.of(new Verdict.Idle(true, true));
+    }
+    if (rivalry.isPresent() ? own.hasLog() || own.counts(own.node()) : best.counts(own.node())) {
+      return Optional.empty();
+    }
+    boolean certain =
+        withRole(Role.LEADER_WITHOUT_ASKER)
+            .anyMatch(it -> it.term() >= best.term() && !it.log().isBelow(own.log()));
+    return Optional.of(new Verdict.Idle(certain, false));
   }
 
   /** This node's standing, as it should report it while it waits. */
@@ -112,46 +182,80 @@ public final class Guard {
   public Verdict decide(String folder, Optional<LogPosition> entry) {
     long term = Math.max(own.term(), highWater.term());
     if (entry.isPresent()) {
-      return enter(
-          Grounds.OTHERS_WENT_ON,
-          Math.max(term, entry.get().term()),
-          own.commitBound().max(entry.get()));
+      return follow(leading().orElseThrow(), entry.get(), term);
     }
     if (dismissal().isPresent()) {
       return dismissal().get();
     }
-    boolean allAnswered = best.counts(own.node()) && silent().isEmpty();
+    boolean sameFolder = own.promised().isPresent() && highWater.folder().equals(folder);
+    boolean forgotNothing = sameFolder && !own.log().isBelow(highWater.held());
+    if (rivalry.isPresent()) {
+      return forgotNothing && !own.isLoneVoter()
+          ? enter(Grounds.ONLY_THE_PROCESS_RESTARTED, term, own.commitBound(), own.descent(), false)
+          : new Verdict.Wait(rivalry.get().advice());
+    }
+    List<Voter> awaited = voters().size() == 1 ? unheardWitnesses : silent();
+    boolean allAnswered = best.counts(own.node()) && awaited.isEmpty();
     LogPosition vouched = best.log().max(highest(LogStanding::commitBound));
     if (allAnswered && (!best.hasLog() || best.log().isBelow(vouched))) {
       return new Verdict.Wait(loss(vouched));
     }
-    boolean sameFolder = own.promised().isPresent() && highWater.folder().equals(folder);
-    if (sameFolder && !own.log().isBelow(highWater.held())) {
+    if (forgotNothing) {
       return enter(Grounds.ONLY_THE_PROCESS_RESTARTED, term, own.commitBound());
     }
     if (allAnswered) {
       return doubt()
           .<Verdict>map(Verdict.Wait::new)
-          .orElseGet(() -> enter(Grounds.ALL_VOUCHED, Math.max(term, highestTerm()), vouched));
+          .orElseGet(() -> vouchedFor(Math.max(term, highestTerm()), vouched));
     }
     if (sameFolder && !best.log().isBelow(highWater.held())) {
       return enter(
           Grounds.ONLY_THE_PROCESS_RESTARTED, term, own.commitBound().max(highWater.held()));
     }
     return new Verdict.Wait(
-        silent().isEmpty()
+        awaited.isEmpty()
             ? "waiting for the leader to add this node as a voter"
             : "waiting for "
-                + names(silent())
-                + ", because this voter cannot prove that its log is as it last left it, and only"
-                + " all the other voters, or a leader, can vouch for it."
+                + names(awaited)
+                + ", because this voter cannot prove that its log is as it last left it, and "
+                + (voters().size() == 1
+                    ? "the cluster may have gained voters since."
+                    : "only all the other voters, or a leader, can vouch for it.")
                 + REMEDY);
+  }
+
+  /** What a voter promised within a rival history means nothing in the leader's. */
+  private Verdict follow(LogStanding leader, LogPosition entry, long term) {
+    return Rivalry.between(leader, own)
+        ? enter(Grounds.OTHERS_WENT_ON, entry.term(), entry, leader.descent(), true)
+        : enter(
+            Grounds.OTHERS_WENT_ON,
+            term,
+            own.commitBound().max(entry),
+            own.descent().and(leader.breaks()),
+            false);
+  }
+
+  /** A lone voter may have witnesses that it does not know of, so its start is a break. */
+  private Verdict vouchedFor(long term, LogPosition commitBound) {
+    Descent next = voters().size() == 1 ? broken(term, false) : descent();
+    return enter(Grounds.ALL_VOUCHED, term, commitBound, next, false);
+  }
+
+  private Descent broken(long term, boolean ordered) {
+    long id = random.nextLong(1, Long.MAX_VALUE);
+    return allBreaks().and(List.of(new Descent.Break(id, best.log(), term, ordered)));
   }
 
   /** The verdict once an operator accepts the loss of whatever the silent voters alone hold. */
   public Verdict overrule() {
+    Optional<Rivalry> written =
+        Rivalry.among(everyone().toList(), it -> it.descent().writtenBy(it.log()));
+    if (written.isPresent()) {
+      return new Verdict.Wait(written.get().advice());
+    }
     if (!best.counts(own.node())) {
-      return new Verdict.Idle(false);
+      return new Verdict.Idle(false, false);
     }
     if (!best.hasLog()) {
       return new Verdict.Wait("no voter that answers has any log");
@@ -162,20 +266,31 @@ public final class Guard {
               + names(silent())
               + " did not answer");
     }
-    // A new epoch also outranks any term that a silent voter may have reached unseen.
-    long term = (ReplicatedLog.goOns(highestTerm()) + 1) * ReplicatedLog.TERMS_A_GO_ON;
-    return enter(Grounds.OPERATOR, term, best.log());
+    // This outranks a silent voter's term, unless that has been through a go-on and is a rival.
+    long term =
+        (ReplicatedLog.goOns(highestTerm()) + 1) * ReplicatedLog.TERMS_A_GO_ON
+            + random.nextLong(GO_ON_TERMS);
+    return enter(Grounds.OPERATOR, term, best.log(), broken(term, true), false);
   }
 
   /** Follows another node's {@link #overrule}, unless the cluster has since moved past it. */
   public Optional<Verdict> obey(Verdict.Enter order) {
     return highestTerm() > order.term()
         ? Optional.empty()
-        : Optional.of(enter(Grounds.OPERATOR, order.term(), order.commitBound()));
+        : Optional.of(
+            enter(
+                Grounds.OPERATOR,
+                order.term(),
+                order.commitBound(),
+                own.descent().and(order.breaks()),
+                false));
   }
 
   /** Why a voter that is in has no leader. */
   public String whyNoLeader() {
+    if (rivalry.isPresent()) {
+      return rivalry.get().advice();
+    }
     LogPosition commitBound = highest(LogStanding::commitBound);
     if (silent().isEmpty() && best.log().isBelow(commitBound)) {
       return loss(commitBound);
@@ -231,8 +346,20 @@ public final class Guard {
   }
 
   private Verdict enter(Grounds grounds, long term, LogPosition commitBound) {
+    return enter(grounds, term, commitBound, descent(), false);
+  }
+
+  private Verdict enter(
+      Grounds grounds, long term, LogPosition commitBound, Descent next, boolean givesUp) {
+    List<Voter> voters = givesUp ? leading().orElseThrow().voters() : voters();
     return new Verdict.Enter(
-        grounds, Math.max(term, commitBound.term()), commitBound, starts + 1, voters());
+        grounds,
+        Math.max(term, commitBound.term()),
+        commitBound,
+        starts + 1,
+        voters,
+        next.breaks(),
+        givesUp);
   }
 
   private long highestTerm() {

@@ -7,10 +7,11 @@ package skytile.save.rejoin;
  * @param folder the identity of the folder that the voter wrote to
  * @param held the most that the voter said it held
  * @param committed the most that it knew to be committed
+ * @param order the {@linkplain Descent#lastOrder last go-on} that it had been through
  */
 public record HighWaterMark(
-    String folder, long starts, long term, LogPosition held, LogPosition committed) {
+    String folder, long starts, long term, LogPosition held, LogPosition committed, long order) {
   /** For a machine that has booted since. It matches no folder. */
   public static final HighWaterMark NONE =
-      new HighWaterMark("", -1, 0, LogPosition.NONE, LogPosition.NONE);
+      new HighWaterMark("", -1, 0, LogPosition.NONE, LogPosition.NONE, 0);
 }

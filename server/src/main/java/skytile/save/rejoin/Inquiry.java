@@ -1,11 +1,13 @@
 package skytile.save.rejoin;
 
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -40,6 +42,7 @@ public final class Inquiry {
   private final Peers peers;
   private final String cluster;
   private final Voter self;
+  private final RandomGenerator random = new SecureRandom();
   private final Map<Integer, Long> startsSeen = new ConcurrentHashMap<>();
 
   public Inquiry(Peers peers, String cluster, Voter self) {
@@ -71,13 +74,18 @@ public final class Inquiry {
     return subject.report(asker, startsSeen.merge(asker, ask.standing().starts(), Math::max));
   }
 
-  /** Asks every node that was ever known as a voter. Those that fail or are late are left out. */
-  public CompletableFuture<Guard> askAll(LogStanding own, HighWaterMark highWater) {
+  /**
+   * Asks every node that was ever known as a voter or a witness. Those that fail or are late are
+   * left out.
+   */
+  public CompletableFuture<Guard> askAll(
+      LogStanding own, HighWaterMark highWater, List<Voter> witnesses) {
     learnNew(own.voters());
+    learnNew(witnesses);
     return fromAll(node -> peers.call(node, new Ask(cluster, self, own), Timeouts.SILENT))
         .thenApply(
             reports -> {
-              Guard guard = new Guard(own, highWater, reports);
+              Guard guard = new Guard(own, highWater, reports, witnesses, random);
               learnNew(guard.voters());
               return guard;
             });
@@ -85,7 +93,7 @@ public final class Inquiry {
 
   /** The same, for a node whose standing already has all that it knows. */
   public CompletableFuture<Guard> askAll(LogStanding own) {
-    return askAll(own, HighWaterMark.NONE);
+    return askAll(own, HighWaterMark.NONE, List.of());
   }
 
   /** Empty if there is no leader, or it could not commit in time. */

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param starts how often it has been let in
  * @param cutShort whether part of the log cannot be read, or is known to be missing
  * @param promised a bound on every entry that it has acknowledged, if it can prove one
+ * @param breaks its {@link Descent}
  */
 public record LogStanding(
     int node,
@@ -21,7 +22,17 @@ public record LogStanding(
     List<Voter> voters,
     long starts,
     boolean cutShort,
-    Optional<LogPosition> promised) {
+    Optional<LogPosition> promised,
+    List<Descent.Break> breaks) {
+
+  public Descent descent() {
+    return new Descent(breaks);
+  }
+
+  /** Whether its log names it as the only voter. */
+  public boolean isLoneVoter() {
+    return voters.size() == 1 && counts(node);
+  }
 
   public boolean hasLog() {
     return !log.equals(LogPosition.NONE);
@@ -40,7 +51,8 @@ public record LogStanding(
         voters,
         starts,
         cutShort || (isCurrent && log.isBelow(highWater.held())),
-        isCurrent ? Optional.of(highWater.held()) : promised);
+        isCurrent ? Optional.of(highWater.held()) : promised,
+        breaks);
   }
 
   public boolean counts(int voter) {

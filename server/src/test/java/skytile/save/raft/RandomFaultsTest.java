@@ -1,9 +1,13 @@
 package skytile.save.raft;
 
+import static java.util.Comparator.comparing;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +57,87 @@ class RandomFaultsTest {
       load.join();
       voters.assertNothingLost(all);
     }
+  }
+
+  /** The copies are of any age, so some are from when the first node was the only voter. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aClusterGrowsAndChangesItsVotersWhileOldCopiesReturn(long seed) throws IOException {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    int[] all = IntStream.range(0, 5).toArray();
+    List<Path> copies = new ArrayList<>();
+    try (Voters voters = new Voters(root, 1)) {
+      voters.assertNothingLost(0);
+      voters.list(all);
+      voters.stop(0);
+      copies.add(copyOf(voters, 0, copies.size()));
+      IntStream.of(all).forEach(voters::start);
+      for (int round = 0; round < ROUNDS / 2; round++) {
+        int[] present = shuffled(all, random).limit(3 + random.nextInt(3)).sorted().toArray();
+        voters.changeTo(present);
+        voters.assertNothingLost(present);
+
+        voters.stop(all);
+        Path older = copies.get(random.nextInt(copies.size()));
+        int victim = Integer.parseInt(older.getFileName().toString());
+        copies.add(copyOf(voters, random.nextInt(all.length), copies.size()));
+        Folders.copy(older, voters.folder(victim));
+        IntStream.of(all).filter(_ -> random.nextInt(3) > 0).forEach(voters::reboot);
+        for (int id :
+            shuffled(all, random).boxed().sorted(comparing(it -> it != victim)).toList()) {
+          voters.start(id);
+          Voters.rest(Duration.ofMillis(id == victim ? 1500 : random.nextInt(300)));
+          String name = "early " + round + " " + id;
+          var _ = voters.leading().map(leader -> voters.append(leader, name, 100));
+        }
+        goOnIfAsked(voters, present);
+        voters.assertNothingLost(present);
+      }
+    }
+  }
+
+  /** A voter that missed a go-on may stay away for the next, or come back in between. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void nothingAcknowledgedSinceTheLastGoOnIsLost(long seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    int[] all = {0, 1, 2};
+    try (Voters voters = new Voters(root, all.length)) {
+      voters.assertNothingLost(all);
+      for (int round = 0; round < ROUNDS / 2; round++) {
+        int[] order = all;
+        for (int outage = 0, outages = 2 + random.nextInt(2); outage < outages; outage++) {
+          order = shuffled(all, random).toArray();
+          voters.stop(voters.others(-1));
+          IntStream.of(all).forEach(voters::reboot);
+          if (outage > 0) {
+            voters.wipe(order[1]);
+          }
+          voters.forgive();
+          voters.start(order[0]);
+          voters.start(order[1]);
+          voters.awaitGoOn(order[random.nextInt(2)]);
+          for (int left = random.nextInt(4); left > 0; left--) {
+            voters.save("after " + round + " " + outage + " " + left, 100);
+          }
+          voters.assertNothingLost(order[0], order[1]);
+        }
+        voters.start(order[2]);
+        voters.assertNothingLost(all);
+      }
+    }
+  }
+
+  private Path copyOf(Voters voters, int id, int number) throws IOException {
+    Path copy = root.resolve("copy-" + number, Integer.toString(id));
+    Folders.copy(voters.folder(id), copy);
+    return copy;
+  }
+
+  private static IntStream shuffled(int[] ids, Random random) {
+    List<Integer> list = new ArrayList<>(IntStream.of(ids).boxed().toList());
+    Collections.shuffle(list, random);
+    return list.stream().mapToInt(it -> it);
   }
 
   /**

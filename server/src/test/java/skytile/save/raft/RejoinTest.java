@@ -364,15 +364,18 @@ class RejoinTest {
   void theFolderOfAnotherNodeOrClusterIsRefused() {
     var members = Voters.members(0, 1);
     UUID cluster = UUID.randomUUID();
-    RatisLog.found(new LogSettings(cluster, members.get(0), members, root, root));
+    RatisLog.found(new LogSettings(cluster, members.get(0), members, members, root, root));
 
     assertThatThrownBy(
-            () -> new LogFolder(new LogSettings(cluster, members.get(1), members, root, root)))
+            () ->
+                new LogFolder(
+                    new LogSettings(cluster, members.get(1), members, members, root, root)))
         .hasMessageContaining("holds the log of node 0");
     assertThatThrownBy(
             () ->
                 new LogFolder(
-                    new LogSettings(UUID.randomUUID(), members.get(0), members, root, root)))
+                    new LogSettings(
+                        UUID.randomUUID(), members.get(0), members, members, root, root)))
         .hasMessageContaining("of cluster " + cluster);
   }
 }

@@ -107,15 +107,7 @@ class VoterChangeTest {
   }
 
   private static void change(Voters voters, int... ids) {
-    voters.await(
-        "the voters to be " + Arrays.toString(ids),
-        () ->
-            voters
-                .leader()
-                .log()
-                .setVoters(Voters.members(ids))
-                .handle((_, failure) -> failure == null)
-                .join());
+    voters.changeTo(ids);
     voters.assertNothingLost(ids);
     assertThat(Protos.voters(session(voters.leader()).division().getRaftConf()))
         .map(Voter::id)

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,12 +68,14 @@ final class Voters implements AutoCloseable {
   private final Map<Integer, Integer> heartbeats = new ConcurrentHashMap<>();
   private final Map<Long, String> applied = new ConcurrentHashMap<>();
   private final List<String> acknowledged = new CopyOnWriteArrayList<>();
+  private volatile List<Member> listed;
   private volatile Predicate<Call> lost = _ -> false;
   private volatile Function<Call, Duration> replyDelay = _ -> Duration.ZERO;
 
   Voters(Path root, int count) {
     this.root = root;
     this.first = members(IntStream.range(0, count).toArray());
+    this.listed = first;
     first.forEach(member -> RatisLog.found(settings(member.id())));
     first.forEach(member -> start(member.id()));
   }
@@ -83,7 +86,20 @@ final class Voters implements AutoCloseable {
 
   LogSettings settings(int id) {
     return new LogSettings(
-        cluster, members(id).getFirst(), first, folder(id), root.resolve("marks-" + id));
+        cluster, members(id).getFirst(), first, listed, folder(id), root.resolve("marks-" + id));
+  }
+
+  /** The nodes that the settings name from each node's next start on. */
+  void list(int... ids) {
+    listed = members(ids);
+  }
+
+  /** Asks until a leader has made these the voters. */
+  void changeTo(int... ids) {
+    await(
+        "the voters to be " + Arrays.toString(ids),
+        () ->
+            leader().log().setVoters(members(ids)).handle((_, failure) -> failure == null).join());
   }
 
   Path folder(int id) {

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skytile.save.log.ReplicatedLog;
 import skytile.save.rejoin.Verdict.Enter;
 import skytile.save.rejoin.Verdict.Grounds;
 import skytile.save.rejoin.VoterReport.Role;
@@ -21,7 +22,7 @@ class GuardTest {
   private static final LogPosition NEW = new LogPosition(5, 20);
   private static final LogStanding OWN = standing(0, OLD, THREE);
   private static final LogStanding EMPTY = standing(0, LogPosition.NONE, THREE);
-  private static final HighWaterMark MARK = new HighWaterMark(FOLDER, 1, 6, OLD, OLD);
+  private static final HighWaterMark MARK = new HighWaterMark(FOLDER, 1, 6, OLD, OLD, 0);
 
   private static List<Voter> voters(int... ids) {
     return IntStream.of(ids).mapToObj(id -> new Voter(id, "h" + id, 2)).toList();
@@ -33,15 +34,20 @@ class GuardTest {
 
   private static LogStanding standing(
       int node, long term, LogPosition log, LogPosition commitBound, List<Voter> voters) {
-    return new LogStanding(node, term, log, commitBound, voters, 1, false, Optional.empty());
+    return new LogStanding(
+        node, term, log, commitBound, voters, 1, false, Optional.empty(), List.of());
   }
 
   private static VoterReport follower(int node, LogPosition log) {
     return new VoterReport(standing(node, log, THREE), Role.FOLLOWER, 1);
   }
 
+  private static Guard guard(LogStanding own, HighWaterMark highWater, List<VoterReport> reports) {
+    return new Guard(own, highWater, reports, List.of(), new Random(1));
+  }
+
   private static Verdict decide(LogStanding own, HighWaterMark highWater, VoterReport... reports) {
-    return new Guard(own, highWater, List.of(reports)).decide(FOLDER, Optional.empty());
+    return guard(own, highWater, List.of(reports)).decide(FOLDER, Optional.empty());
   }
 
   private static void assertWaits(Verdict verdict, String words) {
@@ -53,44 +59,47 @@ class GuardTest {
   void aMajorityCannotVouchButAllTheOthersCan() {
     assertWaits(decide(OWN, HighWaterMark.NONE, follower(1, OLD)), "node 2 (h2)");
     assertThat(decide(OWN, HighWaterMark.NONE, follower(1, OLD), follower(2, NEW)))
-        .isEqualTo(new Enter(Grounds.ALL_VOUCHED, 5, NEW, 2, THREE));
+        .isEqualTo(new Enter(Grounds.ALL_VOUCHED, 5, NEW, 2, THREE, List.of(), false));
   }
 
   @Test
   void anEntryThatTheOthersCommittedIsTheCommitBound() {
     Guard guard =
-        new Guard(
+        guard(
             EMPTY,
             HighWaterMark.NONE,
             List.of(new VoterReport(standing(1, OLD, THREE), Role.LEADER, 7)));
     assertThat(guard.leader()).hasValue(1);
     assertThat(guard.decide(FOLDER, Optional.of(NEW)))
-        .isEqualTo(new Enter(Grounds.OTHERS_WENT_ON, 5, NEW, 8, THREE));
+        .isEqualTo(new Enter(Grounds.OTHERS_WENT_ON, 5, NEW, 8, THREE, List.of(), false));
   }
 
   @Test
   void aMarkLetsInOnlyTheVeryFolderThatItWasKeptFor() {
     assertThat(decide(OWN, MARK))
-        .isEqualTo(new Enter(Grounds.ONLY_THE_PROCESS_RESTARTED, 6, OLD, 2, THREE));
-    assertWaits(decide(OWN, new HighWaterMark("a copy", 1, 6, OLD, OLD)), "cannot prove");
-    assertWaits(decide(OWN, new HighWaterMark(FOLDER, 0, 6, OLD, OLD)), "cannot prove");
-    assertWaits(decide(OWN, new HighWaterMark(FOLDER, 1, 6, NEW, OLD)), "cannot prove");
+        .isEqualTo(
+            new Enter(Grounds.ONLY_THE_PROCESS_RESTARTED, 6, OLD, 2, THREE, List.of(), false));
+    assertWaits(decide(OWN, new HighWaterMark("a copy", 1, 6, OLD, OLD, 0)), "cannot prove");
+    assertWaits(decide(OWN, new HighWaterMark(FOLDER, 0, 6, OLD, OLD, 0)), "cannot prove");
+    assertWaits(decide(OWN, new HighWaterMark(FOLDER, 1, 6, NEW, OLD, 0)), "cannot prove");
     assertWaits(
         decide(OWN, MARK, new VoterReport(standing(1, OLD, THREE), Role.FOLLOWER, 2)), "node 2");
   }
 
   @Test
   void aMarkThatIsAheadOfItsFolderStillBoundsThePromises() {
-    assertThat(decide(OWN, new HighWaterMark(FOLDER, 2, 6, OLD, OLD)))
-        .isEqualTo(new Enter(Grounds.ONLY_THE_PROCESS_RESTARTED, 6, OLD, 3, THREE));
+    assertThat(decide(OWN, new HighWaterMark(FOLDER, 2, 6, OLD, OLD, 0)))
+        .isEqualTo(
+            new Enter(Grounds.ONLY_THE_PROCESS_RESTARTED, 6, OLD, 3, THREE, List.of(), false));
   }
 
   @Test
   void aLogThatReadsShortTakesItsMarkAsTheCommitBoundOnceAPeerCanRefillIt() {
-    HighWaterMark highWater = new HighWaterMark(FOLDER, 1, 6, NEW, OLD);
+    HighWaterMark highWater = new HighWaterMark(FOLDER, 1, 6, NEW, OLD, 0);
     assertWaits(decide(OWN, highWater, follower(1, OLD)), "cannot prove");
     assertThat(decide(OWN, highWater, follower(1, NEW)))
-        .isEqualTo(new Enter(Grounds.ONLY_THE_PROCESS_RESTARTED, 6, NEW, 2, THREE));
+        .isEqualTo(
+            new Enter(Grounds.ONLY_THE_PROCESS_RESTARTED, 6, NEW, 2, THREE, List.of(), false));
   }
 
   private enum Return {
@@ -120,7 +129,8 @@ class GuardTest {
           THREE,
           log.isBelow(OLD) ? 0 : 1,
           this == UNREADABLE,
-          Optional.of(held).filter(_ -> proved));
+          Optional.of(held).filter(_ -> proved),
+          List.of());
     }
   }
 
@@ -171,22 +181,26 @@ class GuardTest {
   void emptyVotersNeverFoundACluster() {
     VoterReport[] empty = {follower(1, LogPosition.NONE), follower(2, LogPosition.NONE)};
     assertWaits(decide(EMPTY, HighWaterMark.NONE, empty), "no voter has a log");
-    assertWaits(new Guard(EMPTY, HighWaterMark.NONE, List.of(empty)).overrule(), "any log");
+    assertWaits(guard(EMPTY, HighWaterMark.NONE, List.of(empty)).overrule(), "any log");
   }
 
   @Test
   void aCommitBoundThatNoLogReachesStopsAllButTheOperator() {
     VoterReport knows = new VoterReport(standing(1, 5, OLD, NEW, THREE), Role.OUTSIDE, 0);
-    Guard guard = new Guard(OWN, HighWaterMark.NONE, List.of(knows, follower(2, OLD)));
+    Guard guard = guard(OWN, HighWaterMark.NONE, List.of(knows, follower(2, OLD)));
     assertWaits(guard.decide(FOLDER, Optional.empty()), "once reached " + NEW);
-    Enter order = new Enter(Grounds.OPERATOR, 1_000_000_000, OLD, 2, THREE);
-    assertThat(guard.overrule()).isEqualTo(order);
+    Enter order = (Enter) guard.overrule();
+    assertThat(order)
+        .isEqualTo(new Enter(Grounds.OPERATOR, order.term(), OLD, 2, THREE, order.breaks(), false));
+    assertThat(ReplicatedLog.goOns(order.term())).isOne();
+    assertThat(order.breaks()).singleElement().matches(Descent.Break::ordered);
+    assertThat(((Enter) guard.overrule()).term()).isNotEqualTo(order.term());
     assertThat(guard.obey(order)).hasValue(order);
     assertThat(
-            new Guard(
+            guard(
                     OWN,
                     HighWaterMark.NONE,
-                    List.of(follower(1, new LogPosition(1_000_000_001, 30))))
+                    List.of(follower(1, new LogPosition(order.term() + 1, 30))))
                 .obey(order))
         .isEmpty();
   }
@@ -197,9 +211,9 @@ class GuardTest {
     assertWaits(decide(OWN, HighWaterMark.NONE, grown, follower(2, OLD)), "node 3");
     LogStanding without = standing(1, NEW, voters(1, 2, 3));
     assertThat(decide(OWN, MARK, new VoterReport(without, Role.FOLLOWER, 0)))
-        .isEqualTo(new Verdict.Idle(false));
+        .isEqualTo(new Verdict.Idle(false, false));
     assertThat(decide(OWN, MARK, new VoterReport(without, Role.LEADER_WITHOUT_ASKER, 0)))
-        .isEqualTo(new Verdict.Idle(true));
+        .isEqualTo(new Verdict.Idle(true, false));
   }
 
   /** Some other voter was promised a term and an entry. Who answers, and with what, is chance. */
@@ -229,8 +243,8 @@ class GuardTest {
       HighWaterMark highWater =
           random.nextBoolean()
               ? HighWaterMark.NONE
-              : new HighWaterMark(FOLDER, 1, term, promised, LogPosition.NONE);
-      Guard guard = new Guard(own, highWater, reports);
+              : new HighWaterMark(FOLDER, 1, term, promised, LogPosition.NONE, 0);
+      Guard guard = guard(own, highWater, reports);
       if (guard.decide(FOLDER, Optional.empty()) instanceof Enter in) {
         entered++;
         assertThat(in.term()).as("seed " + seed).isGreaterThanOrEqualTo(term);

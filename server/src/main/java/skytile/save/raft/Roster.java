@@ -1,0 +1,90 @@
+package skytile.save.raft;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import skytile.cluster.Member;
+import skytile.save.rejoin.Voter;
+import skytile.wire.Envelope;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
+
+/**
+ * The nodes that may have become voters since this node's log was written: all that the settings or
+ * the map have named, but for those that the map last showed without tiles, or has dropped. The map
+ * is not known before the log runs, so a voter keeps it in a file. Any thread may use it.
+ */
+final class Roster {
+  /** The content of the file. */
+  public record Stored(List<Member> members) {}
+
+  private static final String FILE = "members";
+
+  private final LogSettings settings;
+  private final Disk disk;
+  private volatile List<Member> mapped = List.of();
+  private List<Member> saved = List.of();
+
+  Roster(LogSettings settings) {
+    this.settings = settings;
+    this.disk = new FolderDisk(settings.folder());
+  }
+
+  /** It does not block. */
+  void hear(List<Member> membersOfTheMap) {
+    mapped = membersOfTheMap;
+  }
+
+  /** They do not include this node. */
+  List<Voter> witnesses() {
+    return merged(merged(settings.listed(), read()), mapped).stream()
+        .filter(it -> it.holdsTiles() && it.id() != settings.self().id())
+        .map(Voter::of)
+        .toList();
+  }
+
+  /** Writes the map's members, if they have changed. */
+  synchronized void save() {
+    List<Member> present = mapped;
+    if (!present.equals(saved)) {
+      write(merged(withoutTiles(read()), present));
+      saved = present;
+    }
+  }
+
+  /** An operator has gone on without them, so they count again only once the map says so. */
+  synchronized void passOver() {
+    write(withoutTiles(merged(settings.listed(), read())));
+    saved = List.of();
+  }
+
+  private static List<Member> withoutTiles(List<Member> members) {
+    return members.stream()
+        .map(it -> new Member(it.id(), it.host(), it.port(), it.zone(), false))
+        .toList();
+  }
+
+  private static List<Member> merged(List<Member> older, List<Member> newer) {
+    Map<Integer, Member> byId = new TreeMap<>();
+    older.forEach(member -> byId.put(member.id(), member));
+    newer.forEach(member -> byId.put(member.id(), member));
+    return List.copyOf(byId.values());
+  }
+
+  private void write(List<Member> members) {
+    disk.write(FILE, Envelope.encode(new Stored(members)));
+  }
+
+  /** Without the file, every node that the settings list is a witness. */
+  private List<Member> read() {
+    try {
+      return disk.read(FILE)
+          .flatMap(bytes -> Envelope.decode(Stored.class, bytes, "the log's folder"))
+          .map(Stored::members)
+          .orElse(List.of());
+    } catch (UncheckedIOException _) {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package skytile.save.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.save.raft.Voters.Node;
+import skytile.world.Folders;
+
+/** Logs that could go on unknown to each other: from before a growth, or across two go-ons. */
+@Execution(ExecutionMode.CONCURRENT)
+class RivalHistoriesTest {
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFolderFromBeforeTheGrowthWaitsForTheNodesThatTheSettingsOrTheMapName(boolean bySettings)
+      throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.assertNothingLost(0);
+      if (bySettings) {
+        voters.list(0, 1, 2);
+      } else {
+        voters.node(0).log().hearOf(Voters.members(0, 1, 2));
+        voters.await("the roster", () -> Files.exists(voters.folder(0).resolve("members")));
+      }
+      growAndRollBack(voters);
+
+      Node old = voters.start(0);
+      voters.assertNoLeader();
+      assertThat(old.log().waitingFor()).contains("waiting for node 1", "node 2");
+      voters.start(1);
+      voters.start(2);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  @Test
+  void aVoterThatForgotEvenTheOthersNamesStopsWhenTheyCallAndNoLogIsLost() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      growAndRollBack(voters);
+      voters.start(0);
+      voters.leader();
+
+      voters.start(1);
+      voters.start(2);
+      for (int id = 0; id < 3; id++) {
+        Node node = voters.node(id);
+        voters.await("the report", () -> node.log().waitingFor().contains("two histories"));
+      }
+      voters.assertNoLeader();
+      assertThatThrownBy(voters.goOn(1)::join).hasMessageContaining("two histories");
+
+      voters.stop(0);
+      voters.awaitGoOn(1);
+      voters.assertNothingLost(1, 2);
+      voters.start(0);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  private void growAndRollBack(Voters voters) throws IOException {
+    voters.save("before the copy", 10);
+    voters.stop(0);
+    Folders.copy(voters.folder(0), root.resolve("older"));
+    IntStream.range(0, 3).forEach(voters::start);
+    voters.changeTo(0, 1, 2);
+    voters.assertNothingLost(0, 1, 2);
+    voters.stop(0, 1, 2);
+    IntStream.range(0, 3).forEach(voters::reboot);
+    Folders.copy(root.resolve("older"), voters.folder(0));
+  }
+
+  @Test
+  void theFirstNodeComesBackEmptyAfterItHasLostItsVote() {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.list(0, 1, 2);
+      voters.start(1);
+      voters.start(2);
+      voters.changeTo(1, 2);
+      voters.stop(0);
+      voters.wipe(0);
+      voters.reboot(0);
+      voters.assertNothingLost(1, 2);
+
+      Node first = voters.start(0);
+      voters.await("it to be idle", () -> first.log().waitingFor().isEmpty());
+      voters.changeTo(0, 1, 2);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLoneVoterDoesNotWaitAgainForANodeThatIsGone(boolean byTheMap) throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.assertNothingLost(0);
+      voters.list(0, 1);
+      if (byTheMap) {
+        Path roster = voters.folder(0).resolve("members");
+        voters.node(0).log().hearOf(Voters.members(0, 1));
+        voters.await("the roster", () -> Files.exists(roster));
+        voters.node(0).log().hearOf(Voters.members(0));
+        voters.await("the removal", () -> new Roster(voters.settings(0)).witnesses().isEmpty());
+      } else {
+        rebootAndStart(voters, 0);
+        voters.awaitGoOn(0);
+        voters.assertNothingLost(0);
+      }
+
+      rebootAndStart(voters, 0);
+      voters.assertNothingLost(0);
+    }
+  }
+
+  /** With two go-ons first, the returning voter's terms are above any that the last can choose. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVoterFromAnEarlierGoOnNeverWinsAgainstThoseOfTheLast(boolean rebooted) throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(2);
+      for (int time = 0; time < 2; time++) {
+        rebootAndStart(voters, 0, 1);
+        voters.awaitGoOn(0);
+        voters.save("given up " + time, 10);
+      }
+      voters.stop(0, 1);
+      voters.wipe(1);
+      IntStream.range(rebooted ? 0 : 1, 3).forEach(voters::reboot);
+      voters.forgive();
+      voters.start(1);
+      voters.start(2);
+      voters.awaitGoOn(1);
+      voters.assertNothingLost(1, 2);
+
+      voters.stop(1, 2);
+      voters.start(2);
+      Node back = voters.start(0);
+      voters.assertNoLeader();
+      voters.start(1);
+      voters.assertNothingLost(0, 1, 2);
+
+      assertThat(back.copy().names()).noneMatch(name -> name.startsWith("given up"));
+      List<Path> kept =
+          Voters.files(voters.folder(0)).stream()
+              .filter(file -> file.toString().contains("given-up-"))
+              .toList();
+      assertThat(kept).anyMatch(file -> file.getFileName().toString().startsWith("log_"));
+    }
+  }
+
+  private static void rebootAndStart(Voters voters, int... ids) {
+    voters.stop(ids);
+    IntStream.of(ids).forEach(voters::reboot);
+    IntStream.of(ids).forEach(voters::start);
+  }
+}
