@@ -1,6 +1,7 @@
 """A real cluster of three nodes and a Kafka broker, and the faults that a test can deal it."""
 
 import json
+import math
 import os
 import random
 import re
@@ -19,15 +20,20 @@ ROOT = Path(__file__).parents[2]
 FIXTURES = ROOT / "tools/src/test/resources/skytile"
 NODES = 3
 SETTINGS = ["warm-up=false", "memory-mib=1024", "marks-dir=marks"]
+SPARE_PORT = 7
+CLAIMS = []
 
 
 def free_ports(count):
+    """Holds each node's spare port until the tests end, as Java's Ports.freeBase does."""
     while True:
         base = random.randrange(10_000, 32_000, 10)
         with ExitStack() as held:
             try:
-                for port in range(base, base + count):
-                    held.enter_context(socket.create_server(("127.0.0.1", port)))
+                for port in range(base, base + math.ceil(count / 10) * 10):
+                    taken = held.enter_context(socket.create_server(("127.0.0.1", port)))
+                    if port % 10 == SPARE_PORT:
+                        CLAIMS.append(taken.dup())
             except OSError:
                 continue
         return base

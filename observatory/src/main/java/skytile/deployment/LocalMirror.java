@@ -10,6 +10,7 @@ import java.util.Optional;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.node.Health;
+import skytile.node.MirrorServer;
 import skytile.node.NodeMain;
 import skytile.node.Ports;
 import skytile.node.settings.Address;
@@ -18,12 +19,14 @@ import skytile.world.Unavailable;
 /** A {@code skytile mirror} process on a free port, which ends with this one at the latest. */
 public class LocalMirror implements AutoCloseable {
   private static final Duration POLL = Duration.ofSeconds(1);
+  private static final Duration LOG_POLL = Duration.ofMillis(50);
 
   private final Path dir;
   private final URI url = URI.create("http://" + Address.LOOPBACK + ":" + Ports.freeBase(1));
   private final Client client =
       new Client(new Endpoints(List.of(url), Optional.empty(), Optional.empty()));
   private Optional<Process> process = Optional.empty();
+  private int logCharsBeforeStart;
 
   /** Its log is beside its folder. */
   public LocalMirror(Path dir) {
@@ -49,6 +52,7 @@ public class LocalMirror implements AutoCloseable {
   /** Kills it if it runs, and starts it without waiting. */
   public void start(List<URI> upstreams, String... options) throws IOException {
     kill();
+    logCharsBeforeStart = Files.exists(logFile()) ? log().length() : 0;
     List<String> command =
         NodeJvm.command(
             List.of("-D" + NodeMain.OWNER + "=" + ProcessHandle.current().pid()),
@@ -65,13 +69,27 @@ public class LocalMirror implements AutoCloseable {
                 .start());
   }
 
+  /** Until it says so itself, whatever answers on its port may be another program. */
+  public void awaitListening(Duration patience) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (log().indexOf(MirrorServer.LISTENS, logCharsBeforeStart) < 0) {
+      requireHope(deadlineNanos);
+      process().waitFor(LOG_POLL);
+    }
+  }
+
   /** Fails with its log if it ends, or is not ready in time. */
   public void awaitReady(Duration patience) throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
+    awaitListening(patience);
     while (client.get(Health.READY, "*/*", POLL).status() != 200) {
-      if (!process().isAlive() || System.nanoTime() - deadlineNanos > 0) {
-        throw new Unavailable("the mirror is not ready. Its log:\n" + log());
-      }
+      requireHope(deadlineNanos);
+    }
+  }
+
+  private void requireHope(long deadlineNanos) throws IOException {
+    if (!process().isAlive() || System.nanoTime() - deadlineNanos > 0) {
+      throw new Unavailable("the mirror is not ready. Its log:\n" + log());
     }
   }
 

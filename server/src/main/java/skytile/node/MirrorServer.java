@@ -56,6 +56,9 @@ public final class MirrorServer {
       boolean warmsUp,
       boolean rewinds) {}
 
+  /** Begins the line that it logs once it has its port. */
+  public static final String LISTENS = "the mirror listens at";
+
   private static final Logger LOG = LoggerFactory.getLogger(MirrorServer.class);
   private static final TileSettings TILES =
       new TileSettings(96L << 20, Duration.ofMinutes(10), 16L << 20);
@@ -101,10 +104,7 @@ public final class MirrorServer {
         tokens,
         routes,
         HttpLimits.DEFAULT);
-    LOG.info(
-        "the mirror listens at {}:{}",
-        options.address().getHostString(),
-        options.address().getPort());
+    LOG.info(LISTENS + " {}:{}", options.address().getHostString(), options.address().getPort());
     if (!options.address().getAddress().isLoopbackAddress()) {
       KernelSettings.warnIfMissing();
     }

@@ -106,6 +106,7 @@ abstract class StoredSurveyChecks {
     Path backup = dir.resolve("from-mirror");
     try (TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
       mirror.start(List.of());
+      mirror.awaitListening(PATIENCE);
       assertThat(mirror.client().get("/healthz", "*/*", PATIENCE).status()).isEqualTo(200);
       assertThat(stream(mirror.client(), last)).isEqualTo(fixture.sha256OfAlerts());
       Path token = mirror.dir().resolve("secrets/admin.token");
