@@ -71,25 +71,30 @@ final class ChipCache {
    * @param isInRun whether the search has just missed several visits, whose page is likely open
    */
   double limitAt(Visits visits, int at, Vector direction, Coverages pages, boolean isInRun) {
-    WeakReference<ChipMap> kept = visits.maps[at];
-    ChipMap map = kept == null ? null : kept.get();
+    WeakReference<ChipSummary> kept = visits.maps[at];
+    ChipSummary map = kept == null ? null : kept.get();
     if (map == null) {
       if (at < visits.size - RECENT_VISITS
           && visits.costs[at] < MAP_COST
           && details.get(visits.ids[at]) == null) {
         visits.costs[at] += (byte) (isInRun ? 1 : LONE_TEST_COST);
-        return pages.of(visits.ids[at]).limitAt(direction).orElse(0);
+        return plainLimitAt(visits.ids[at], direction, pages);
       }
       map = map(visits, at, pages);
     }
-    return map.limitAt(direction);
+    double flux = map.limitAt(direction);
+    return Double.isNaN(flux) ? plainLimitAt(visits.ids[at], direction, pages) : flux;
   }
 
-  private ChipMap map(Visits visits, int at, Coverages pages) {
+  private static double plainLimitAt(long exposureId, Vector direction, Coverages pages) {
+    return pages.of(exposureId).limitAt(direction).orElse(0);
+  }
+
+  private ChipSummary map(Visits visits, int at, Coverages pages) {
     long id = visits.ids[at];
-    ChipMap map = (ChipMap) details.get(id);
+    ChipSummary map = (ChipSummary) details.get(id);
     if (map == null) {
-      map = new ChipMap(pages.of(id));
+      map = ChipSummary.of(pages.of(id));
       details.put(id, map, map.bytes());
     }
     visits.maps[at] = new WeakReference<>(map);
@@ -135,7 +140,7 @@ final class ChipCache {
       if (gaps == null) {
         gaps = new Gaps(block.square());
         try (Coverages pages = open()) {
-          for (int at = end - blockVisits(0); at < end; at++) {
+          for (int at = end - blockVisits(0); at < end && !gaps.isGivenUp(); at++) {
             gaps.subtract(pages.of(visits.ids[at]));
           }
         }

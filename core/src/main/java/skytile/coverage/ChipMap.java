@@ -16,7 +16,7 @@ import skytile.sky.Vector;
  *
  * <p>A walk through thousands of these waits for memory, so all is in two flat arrays.
  */
-final class ChipMap {
+final class ChipMap implements ChipSummary {
   /** More than rounding and the width of an edge can add to a chip, in radians. */
   private static final double SLACK = 1e-7;
 
@@ -138,8 +138,8 @@ final class ChipMap {
             + numbers[axis + 3]);
   }
 
-  /** The depth of the deepest chip that holds the direction, or 0 if none does. */
-  double limitAt(Vector direction) {
+  @Override
+  public double limitAt(Vector direction) {
     int square = along(AXIS, direction) * side + along(0, direction);
     for (int at = grid[square]; at < grid[square + 1]; at++) {
       if (Quadrilateral.contains(numbers, grid[at], direction)) {
@@ -149,7 +149,8 @@ final class ChipMap {
     return 0;
   }
 
-  long bytes() {
+  @Override
+  public long bytes() {
     return 200 + (long) Double.BYTES * numbers.length + (long) Integer.BYTES * grid.length;
   }
 }

@@ -30,6 +30,11 @@ final class Gaps {
   /** More than the width of its edges adds to a chip at its sharpest corner. */
   private static final double SLACK = 1e-7;
 
+  /** Twice what 64 visits cost with 256 chips that jitter and turn, the dearest real camera. */
+  private static final long MOST_WORK = 3_400_000;
+
+  private static final int CUT_WORK = 8;
+
   private final Square square;
   private final Position centre;
   private final Angle centreRa;
@@ -41,6 +46,9 @@ final class Gaps {
 
   /** Of each cell's tolerance. */
   private final byte[] doublings = new byte[ACROSS * ACROSS];
+
+  /** Polygons tested, with each that was cut counted as {@link #CUT_WORK}. */
+  private long work;
 
   /** At first it is the whole square. */
   Gaps(Square square) {
@@ -68,11 +76,20 @@ final class Gaps {
     return false;
   }
 
-  /** Takes one more exposure's chips away. */
+  /** Takes one more exposure's chips away, or everything once that has cost too much. */
   void subtract(Coverage coverage) {
     for (Coverage.Chip chip : coverage.near(centre, reachDeg)) {
-      subtract(chip.corners());
+      subtract(chip);
+      if (isGivenUp()) {
+        Arrays.fill(cells, new double[0][]);
+        return;
+      }
     }
+  }
+
+  /** Then it holds nothing, so each of its visits is tested. */
+  boolean isGivenUp() {
+    return work > MOST_WORK;
   }
 
   /** Keeps what is also in the gaps of other exposures. */
@@ -104,15 +121,13 @@ final class Gaps {
     return bytes;
   }
 
-  private void subtract(List<Position> outline) {
-    Vector[] corners = new Vector[Coverage.CORNERS];
+  private void subtract(Coverage.Chip chip) {
     int left = ACROSS;
     int right = -1;
     int bottom = ACROSS;
     int top = -1;
-    for (int at = 0; at < corners.length; at++) {
-      Vector corner = square.turned(direction(outline.get(at)));
-      corners[at] = corner;
+    for (Position place : chip.corners()) {
+      Vector corner = square.turned(direction(place));
       // A chip that reaches far from the face may touch any cell.
       double slack = corner.z() > 0.25 ? SLACK * 16 : 9;
       double u = corner.x() / Math.max(corner.z(), 0.25) - square.leastU();
@@ -129,16 +144,28 @@ final class Gaps {
         if (polygons != null && polygons.length == 0) {
           continue;
         }
-        if (normals == null) {
-          normals = new double[Quadrilateral.NUMBERS];
-          Quadrilateral.of(Arrays.asList(corners)).copyTo(normals, 0);
-        }
+        normals = normals == null ? turnedNormals(chip) : normals;
         polygons = polygons == null ? new double[][] {whole(column, row)} : polygons;
+        work += polygons.length;
         if (isTouched(polygons, normals)) {
+          work += (long) CUT_WORK * polygons.length;
           set(row * ACROSS + column, without(polygons, normals));
         }
       }
     }
+  }
+
+  /** Of the very outline that ingest accepted. Corners that are rounded otherwise may make none. */
+  private double[] turnedNormals(Coverage.Chip chip) {
+    double[] normals = new double[Quadrilateral.NUMBERS];
+    chip.outline().copyTo(normals, 0);
+    for (int at = 0; at < normals.length; at += 3) {
+      Vector normal = square.turned(new Vector(normals[at], normals[at + 1], normals[at + 2]));
+      normals[at] = normal.x();
+      normals[at + 1] = normal.y();
+      normals[at + 2] = normal.z();
+    }
+    return normals;
   }
 
   private Vector direction(Position place) {

@@ -29,7 +29,7 @@ final class Visits {
   // These two only save work, so threads race for them freely.
 
   /** A short cut to each exposure's map, for as long as the cache keeps it. */
-  final @Nullable WeakReference<ChipMap>[] maps;
+  final @Nullable WeakReference<ChipSummary>[] maps;
 
   /** What the tests of each exposure's chips without a map have cost. */
   final byte[] costs;
@@ -48,7 +48,7 @@ final class Visits {
     mjds = shared == null ? new double[room] : shared.mjds;
     balls = shared == null ? new long[room] : shared.balls;
     bands = shared == null ? new byte[room] : shared.bands;
-    maps = shared == null ? (WeakReference<ChipMap>[]) new WeakReference<?>[room] : shared.maps;
+    maps = shared == null ? (WeakReference<ChipSummary>[]) new WeakReference<?>[room] : shared.maps;
     costs = shared == null ? new byte[room] : shared.costs;
   }
 

@@ -3,6 +3,7 @@ package skytile.coverage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import skytile.exposure.Band;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
@@ -62,6 +63,35 @@ record Cameras(double raDeg, double decDeg) {
               chip,
               500 + random.nextInt(1000),
               random.nextBoolean() ? corners : corners.reversed()));
+    }
+    return Coverage.of(chips);
+  }
+
+  /** Of the offsets east and north of each corner. */
+  Coverage.Chip chip(double... offsets) {
+    return new Coverage.Chip(
+        0,
+        900,
+        IntStream.range(0, 4).mapToObj(n -> at(offsets[2 * n], offsets[2 * n + 1])).toList());
+  }
+
+  /** Chips of 10 degrees by 0.05 arcsec, at any angle. */
+  Coverage strips(int count, SplittableRandom random) {
+    List<Coverage.Chip> chips = new ArrayList<>();
+    while (chips.size() < count) {
+      double east = random.nextGaussian();
+      double north = random.nextGaussian();
+      double turn = random.nextDouble(7);
+      List<Position> corners = new ArrayList<>();
+      for (int corner = 0; corner < 4; corner++) {
+        double x = corner == 1 || corner == 2 ? 5 : -5;
+        double y = corner >= 2 ? 0.05 / 3600 : 0;
+        corners.add(
+            at(
+                east + x * Math.cos(turn) - y * Math.sin(turn),
+                north + x * Math.sin(turn) + y * Math.cos(turn)));
+      }
+      chips.add(new Coverage.Chip(chips.size(), 900, corners));
     }
     return Coverage.of(chips);
   }

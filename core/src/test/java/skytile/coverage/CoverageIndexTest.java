@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.DoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -206,6 +207,119 @@ class CoverageIndexTest {
       }
     }
     assertThat(deep).isGreaterThan(100);
+  }
+
+  /** Each chip is as wide, as narrow or as sharp as ingest accepts, to the last bit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+  void theStrangestLegalChipsGiveTheLimitsOfTestingEveryChip(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    CoverageIndex index = index(1 << 30);
+    Map<Long, List<Quadrilateral>> outlines = new HashMap<>();
+    Cameras sky = new Cameras(random.nextDouble(360), random.nextDouble(-80, 80));
+    for (long id = 1; id <= 200; id++) {
+      double east = random.nextDouble(-1, 1);
+      DoubleFunction<double[]> shape =
+          switch (seed % 3) {
+            case 0 -> size -> new double[] {-99 * size, 1, 99 * size, 1, 9, 9, east, 9};
+            case 1 -> size -> new double[] {east, 0, east + 1 - size, 0, 2, 1, -2, 1};
+            default -> size -> new double[] {east, 0, 2, size - 1, 3, 0, 2, 1 - size};
+          };
+      Coverage coverage = Coverage.of(List.of(lastLegal(size -> sky.chip(shape.apply(size)))));
+      add(index, id, 61_000, coverage);
+      outlines.put(id, coverage.chips().stream().map(Coverage.Chip::outline).toList());
+    }
+    index.prepare(new Cone(sky.at(0, 0).vector(), 7200));
+
+    for (int probe = 0; probe < 300; probe++) {
+      long object = sky.objectAt(random.nextDouble(-3, 3), random.nextDouble(-2, 2));
+      List<UpperLimit> all = plainly(outlines, object, 200, new long[0]);
+      assertThat(last(index.lastLimits(), object, 201, 61_000))
+          .isEqualTo(all.isEmpty() ? null : all.getLast());
+    }
+  }
+
+  /** Of shapes that are legal at a half, and not at 1. */
+  private static Coverage.Chip lastLegal(DoubleFunction<Coverage.Chip> shapes) {
+    double legal = 0.5;
+    shapes.apply(legal).outline();
+    for (double step = 0.25; legal + step > legal; step /= 2) {
+      try {
+        shapes.apply(legal + step).outline();
+        legal += step;
+      } catch (BadInput beyond) {
+        continue;
+      }
+    }
+    return shapes.apply(legal);
+  }
+
+  /**
+   * Their gaps would be thousands of slivers, which cost far more than the tests that they save.
+   */
+  @Test
+  void theGapsBetweenThinChipsThatCrossAreGivenUp() {
+    SplittableRandom random = new SplittableRandom(1);
+    Cameras sky = new Cameras(120, 0);
+    CoverageIndex index = index(1 << 30);
+    Map<Long, List<Quadrilateral>> outlines = new HashMap<>();
+    for (long id = 1; id <= 128; id++) {
+      Coverage coverage = sky.strips(200, random);
+      add(index, id, 61_000, coverage);
+      outlines.put(id, coverage.chips().stream().map(Coverage.Chip::outline).toList());
+    }
+    long object = sky.objectAt(0.3, 0.3);
+    Gaps gaps = new Gaps(Square.of(Healpix.centreVector(object)));
+    LongStream.rangeClosed(1, 32).forEach(id -> gaps.subtract(coverages.get(id)));
+
+    assertThat(gaps.isGivenUp()).isTrue();
+    assertThat(gaps.holds(Healpix.centreVector(object))).isFalse();
+    int found = 0;
+    for (int probe = 0; probe < 60; probe++) {
+      long star = sky.objectAt(random.nextDouble(-0.5, 0.5), random.nextDouble(-0.5, 0.5));
+      List<UpperLimit> all = plainly(outlines, star, 128, new long[0]);
+      assertThat(last(index.lastLimits(), star, 129, 61_000))
+          .isEqualTo(all.isEmpty() ? null : all.getLast());
+      assertThat(index.limits(star, 128, new long[0])).isEqualTo(all);
+      found += all.size();
+    }
+    assertThat(found).isPositive();
+  }
+
+  /** A map of them is over fifty times as large. */
+  @Test
+  void thinChipsAreKeptInAFewBytesThatRuleOutNearlyEveryPoint() {
+    SplittableRandom random = new SplittableRandom(1);
+    Cameras sky = new Cameras(120, 0);
+    ChipSummary kept = ChipSummary.of(sky.strips(200, random));
+
+    assertThat(kept.bytes()).isLessThan(4000);
+    assertThat(
+            Stream.generate(() -> sky.at(random.nextGaussian(), random.nextGaussian()).vector())
+                .limit(2000)
+                .filter(point -> kept.limitAt(point) != 0))
+        .hasSizeLessThan(20);
+  }
+
+  /** Points on the strips' edges and corners, and a hair to either side. */
+  @Test
+  void noBandRulesOutAPointOfItsChip() {
+    SplittableRandom random = new SplittableRandom(1);
+    int inside = 0;
+    for (int trial = 0; trial < 3000; trial++) {
+      Cameras sky = PLACES.get(trial % PLACES.size());
+      double length = Math.pow(10, random.nextDouble(0, 1.7));
+      double width = length * Math.pow(10, random.nextDouble(-5, -2.8));
+      Coverage.Chip chip = sky.chip(-length, 0, length, 0, length, width, -length, width);
+      ChipSummary bands = ChipBands.ifThin(Coverage.of(List.of(chip))).orElseThrow();
+      double north = width * random.nextInt(2) + random.nextGaussian() * 1e-9;
+      Vector point = sky.at(length * Math.clamp(random.nextGaussian(), -1, 1), north).vector();
+      if (chip.outline().contains(point)) {
+        inside++;
+        assertThat(bands.limitAt(point)).isNaN();
+      }
+    }
+    assertThat(inside).isGreaterThan(1000);
   }
 
   private static double nearAnEdge(SplittableRandom random) {
