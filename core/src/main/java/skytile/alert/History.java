@@ -33,6 +33,7 @@ final class History {
   int first;
 
   private int end;
+  private boolean isShared;
   private @Nullable HistoryPages pages;
 
   /**
@@ -41,7 +42,12 @@ final class History {
    */
   void use(Curve curve, int rows) {
     pages = null;
-    show(curve, 0, rows);
+    mjd = curve.mjd;
+    band = curve.band;
+    flux = curve.flux;
+    fluxErr = curve.fluxErr;
+    isShared = true;
+    show(0, rows);
     flagged = curve.flaggedBefore(rows);
     size = rows;
     earlier = rows;
@@ -55,11 +61,28 @@ final class History {
     earlier = size;
   }
 
-  void show(Curve page, int fromRow, int toRow) {
-    mjd = page.mjd;
-    band = page.band;
-    flux = page.flux;
-    fluxErr = page.fluxErr;
+  /** Makes room for some rows, in arrays that no curve shares. */
+  void holdOwn(int fromRow, int toRow) {
+    int rows = toRow - fromRow;
+    if (isShared || mjd.length < rows) {
+      mjd = new double[rows];
+      band = new byte[rows];
+      flux = new float[rows];
+      fluxErr = new float[rows];
+      isShared = false;
+    }
+    show(fromRow, toRow);
+  }
+
+  /** Copies a curve's rows to an index of its own arrays. */
+  void copy(Curve curve, int fromRow, int index, int rows) {
+    System.arraycopy(curve.mjd, fromRow, mjd, index, rows);
+    System.arraycopy(curve.band, fromRow, band, index, rows);
+    System.arraycopy(curve.flux, fromRow, flux, index, rows);
+    System.arraycopy(curve.fluxErr, fromRow, fluxErr, index, rows);
+  }
+
+  private void show(int fromRow, int toRow) {
     selected = selected.length < mjd.length ? new int[mjd.length] : selected;
     first = fromRow;
     end = toRow;

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import skytile.exposure.Curve;
 import skytile.exposure.LightCurves;
 import skytile.exposure.PagedCurve;
@@ -21,15 +22,18 @@ final class HistoryPages {
   private final long through;
   private final Curve page = new Curve(false, 0);
 
-  // Stretches of one exposure each, by rising id: the id before each, its time and its rows.
+  // Stretches of one exposure each, by rising id: the id before each, its time and its first row.
   private final LongArrayList afterIds = new LongArrayList();
   private final DoubleArrayList times = new DoubleArrayList();
-  private final IntArrayList sizes = new IntArrayList();
+  private final IntArrayList starts = IntArrayList.of(0);
 
   private final LongArrayList exposureIds = new LongArrayList();
 
-  // Pages, in the history's order: the id before each, and the history's row at which it ends.
-  private final LongArrayList pageAfterIds = new LongArrayList();
+  /** The stretches, in the history's order. */
+  private int[] order = {};
+
+  // Pages: where in that order each begins, and the history's row at which it ends.
+  private final IntArrayList firstStretches = new IntArrayList();
   private final IntArrayList pageEnds = new IntArrayList();
 
   private LongHistory size = LongHistory.NONE;
@@ -51,7 +55,7 @@ final class HistoryPages {
         afterIds.add(afterId);
         exposureIds.add(page.exposureId[from]);
         times.add(page.mjd[from]);
-        sizes.add(to - from);
+        starts.add(starts.getInt(starts.size() - 1) + to - from);
         afterId = page.id(to - 1);
       }
     } while (page.size == PAGE_ROWS);
@@ -73,43 +77,69 @@ final class HistoryPages {
 
   /** Orders the detections by time (ties: lower id), and counts those that are not after this. */
   int sortByTime(double newMjd) {
-    int[] order = inIdOrder();
-    IntArrays.mergeSort(order, (a, b) -> Double.compare(times.getDouble(a), times.getDouble(b)));
-    cut(order);
-    return Arrays.stream(order)
+    int[] byTime = inIdOrder();
+    IntArrays.mergeSort(byTime, (a, b) -> Double.compare(times.getDouble(a), times.getDouble(b)));
+    cut(byTime);
+    return Arrays.stream(byTime)
         .filter(it -> times.getDouble(it) <= newMjd)
-        .map(sizes::getInt)
+        .map(this::rowsOf)
         .sum();
   }
 
   private int[] inIdOrder() {
-    int[] order = new int[sizes.size()];
-    Arrays.setAll(order, stretch -> stretch);
-    return order;
+    return IntStream.range(0, times.size()).toArray();
   }
 
-  /** Joins the stretches that also follow each other in the curve. */
-  private void cut(int[] order) {
-    pageAfterIds.clear();
+  /** A page may have a row for each stretch, which costs less memory than the stretches do. */
+  private void cut(int[] newOrder) {
+    order = newOrder;
+    firstStretches.clear();
     pageEnds.clear();
+    int mostRows = Math.max(PAGE_ROWS, order.length);
     for (int i = 0, start = 0, end = 0; i < order.length; i++) {
-      int rows = sizes.getInt(order[i]);
-      if (i == 0 || order[i] != order[i - 1] + 1 || end - start + rows > PAGE_ROWS) {
+      int rows = rowsOf(order[i]);
+      if (i == 0 || end - start + rows > mostRows) {
         start = end;
-        pageAfterIds.add(afterIds.getLong(order[i]));
+        firstStretches.add(i);
         pageEnds.add(end);
       }
       end += rows;
       pageEnds.set(pageEnds.size() - 1, end);
     }
+    firstStretches.add(order.length);
   }
 
   /** Shows the history the page that has this row. */
   void turnTo(int row, History history) {
     int index = Bisection.first(pageEnds.size(), it -> pageEnds.getInt(it) > row);
     int first = index == 0 ? 0 : pageEnds.getInt(index - 1);
-    read(pageAfterIds.getLong(index), pageEnds.getInt(index) - first);
-    history.show(page, first, first + page.size);
+    int[] stretches =
+        Arrays.copyOfRange(order, firstStretches.getInt(index), firstStretches.getInt(index + 1));
+    history.holdOwn(first, pageEnds.getInt(index));
+    gather(stretches, history);
+  }
+
+  /** Reads stretches by rising id, as many at once as lie near, and puts each in its place. */
+  private void gather(int[] stretches, History history) {
+    int[] places = new int[stretches.length];
+    for (int i = 1; i < stretches.length; i++) {
+      places[i] = places[i - 1] + rowsOf(stretches[i - 1]);
+    }
+    IntArrays.radixSort(stretches, places);
+    for (int from = 0, to = 0; from < stretches.length; from = to) {
+      int start = starts.getInt(stretches[from]);
+      while (to < stretches.length && starts.getInt(stretches[to] + 1) - start <= PAGE_ROWS) {
+        to++;
+      }
+      read(afterIds.getLong(stretches[from]), starts.getInt(stretches[to - 1] + 1) - start);
+      for (int i = from; i < to; i++) {
+        history.copy(page, starts.getInt(stretches[i]) - start, places[i], rowsOf(stretches[i]));
+      }
+    }
+  }
+
+  private int rowsOf(int stretch) {
+    return starts.getInt(stretch + 1) - starts.getInt(stretch);
   }
 
   private void read(long afterId, int rows) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,12 +33,16 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.coverage.LastLimits;
 import skytile.exposure.Band;
+import skytile.exposure.Curve;
+import skytile.exposure.CurveSource;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Matches;
+import skytile.exposure.PagedCurve;
 import skytile.sky.Healpix;
+import skytile.world.Bisection;
 
 @ParameterizedClass
 @ValueSource(ints = {1, 2})
@@ -85,6 +90,30 @@ class RecipeTest {
         alert.put("history", List.of());
         assertThat(build(curve, curve, false).bytes(row)).isEqualTo(encode(alert));
       }
+    }
+  }
+
+  /** In order, as two archives, newest first and shuffled; each with and without many twins. */
+  @Test
+  void aCurveInPagesGivesTheSameBytesInFewReadsWhateverTheOrderOfItsTimes() {
+    for (int seed = 0; seed < 8; seed++) {
+      Random random = new Random(seed);
+      int visits = seed < 4 ? 40_000 : 4000;
+      List<Seen> curve = new ArrayList<>();
+      for (int visit = 1; visit <= visits; visit++) {
+        int[] ranks = {visit, 2 * visit % (visits + 1), visits - visit, random.nextInt(visits)};
+        double mjd = 50_000 + ranks[seed % 4] * 0.2;
+        Band band = Band.ofCode(random.nextInt(3));
+        for (int twin = seed < 4 ? 1 : random.nextInt(1, 25), n = 0; n < twin; n++) {
+          long id = Ids.alertId(visit, n);
+          curve.add(new Seen(id, mjd, band, DEC, random.nextInt(-900, 3000), 100, 0));
+        }
+      }
+      List<Seen> last = List.of(curve.getLast());
+      Paged paged = new Paged(curve);
+
+      assertThat(build(paged, last, false).bytes(0)).isEqualTo(build(curve, last, false).bytes(0));
+      assertThat(paged.reads).as("seed " + seed).isLessThan(100);
     }
   }
 
@@ -332,6 +361,55 @@ class RecipeTest {
   }
 
   private Alerts build(List<Seen> curve, List<Seen> wanted, boolean withHistory) {
+    return build(records(curve), wanted, withHistory);
+  }
+
+  private Alerts build(CurveSource curve, List<Seen> wanted, boolean withHistory) {
+    return recipe.build(
+        wanted.stream().mapToLong(_ -> OBJECT).toArray(),
+        wanted.stream().mapToLong(Seen::id).toArray(),
+        curve,
+        LastLimits.NONE,
+        withHistory);
+  }
+
+  /** A curve that is only given in pages, and counts them. */
+  private static final class Paged implements CurveSource, PagedCurve {
+    private final List<Seen> curve;
+    int reads;
+
+    Paged(List<Seen> curve) {
+      this.curve = curve;
+    }
+
+    @Override
+    public int recordBytes() {
+      return 0;
+    }
+
+    @Override
+    public Optional<PagedCurve> read(int object, Curve into) {
+      return Optional.of(this);
+    }
+
+    @Override
+    public LightCurves page(long afterId, long throughExposure, int detections) {
+      reads++;
+      int first = Bisection.first(curve.size(), row -> curve.get(row).id > afterId);
+      return records(
+          curve.subList(first, curve.size()).stream()
+              .limit(detections)
+              .takeWhile(seen -> seen.exposure() <= throughExposure)
+              .toList());
+    }
+
+    @Override
+    public <T> T remembered(Record key, Supplier<T> reading) {
+      return reading.get();
+    }
+  }
+
+  private static LightCurves records(List<Seen> curve) {
     byte[] bytes = new byte[curve.size() * DetectionCodec.MAX_BYTES];
     int end = 0;
     for (Seen s : curve) {
@@ -351,17 +429,12 @@ class RecipeTest {
     byte[] confidences = new byte[curve.size()];
     IntStream.range(0, curve.size())
         .forEach(row -> confidences[row] = (byte) curve.get(row).confidence());
-    return recipe.build(
-        wanted.stream().mapToLong(_ -> OBJECT).toArray(),
-        wanted.stream().mapToLong(Seen::id).toArray(),
-        new LightCurves(
-            new long[] {OBJECT},
-            Arrays.copyOf(bytes, end),
-            new int[] {end},
-            new int[] {curve.size()},
-            new Matches(confidences, new int[0])),
-        LastLimits.NONE,
-        withHistory);
+    return new LightCurves(
+        new long[] {OBJECT},
+        Arrays.copyOf(bytes, end),
+        new int[] {end},
+        new int[] {curve.size()},
+        new Matches(confidences, new int[0]));
   }
 
   private GenericRecord decode(byte[] bytes) throws IOException {
