@@ -16,13 +16,15 @@ import skytile.world.Unavailable;
 /**
  * What the {@link SkyIndex} needs of each group of pages, in one small file, so that a start reads
  * few pages. Its name has the group's last digest, so it fits no other history. The files are
- * derived: one that is missing or damaged is made again. Calls block, on any thread.
+ * derived: one that is missing, damaged or another group's is made again. Calls block, on any
+ * thread.
  */
 final class SkyFiles {
   static final int GROUP_PAGES = 32;
 
+  /** Its checksum shows that it is whole, and its own name that it is no other file's. */
   @Tag("RegisterSky")
-  record Packed(long[] exposures) {}
+  record Packed(long[] exposures, String name) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(SkyFiles.class);
 
@@ -50,7 +52,9 @@ final class SkyFiles {
     Optional<Packed> stored = Optional.empty();
     try {
       stored =
-          disk.read(name(group)).flatMap(it -> Envelope.decode(Packed.class, it, "the register"));
+          disk.read(name(group))
+              .flatMap(it -> Envelope.decode(Packed.class, it, "the register"))
+              .filter(it -> it.name().equals(name(group)));
     } catch (UncheckedIOException e) {
       LOG.debug("a sky file cannot be read: {}", e.getMessage());
     }
@@ -63,7 +67,8 @@ final class SkyFiles {
             CoverageIndex.pack(
                 group.stream()
                     .flatMap(page -> pages.read(page, PageFile::heads).stream())
-                    .map(DecidedExposure::exposure)));
+                    .map(DecidedExposure::exposure)),
+            name(group));
     try {
       disk.write(name(group), Envelope.encode(packed));
     } catch (UncheckedIOException e) {

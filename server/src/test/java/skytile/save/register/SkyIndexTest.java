@@ -132,6 +132,17 @@ class SkyIndexTest {
   }
 
   @Test
+  void aSkyFileWithAnothersBytesIsMadeAgain() {
+    List<RegisterRow> rows = fill();
+    List<String> names = files(".sky");
+    byte[] first = disk.read(names.get(0)).orElseThrow();
+    disk.write(names.get(0), disk.read(names.get(1)).orElseThrow());
+
+    assertThat(limits(restart(), LAST)).isEqualTo(expected(rows));
+    assertThat(disk.read(names.get(0)).orElseThrow()).isEqualTo(first);
+  }
+
+  @Test
   void aPageThatCannotBeReadGivesNoAnswerUntilItCan() {
     List<RegisterRow> rows = fill();
     for (String page : List.of(files(".page").get(1), files(".page").getLast())) {
