@@ -1,5 +1,7 @@
 package skytile.association;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
@@ -46,6 +48,25 @@ public final class Association {
   public boolean isWithin(Cone cone) {
     return IntStream.range(0, detections.size())
         .allMatch(at -> cone.contains(detections.vector(at)));
+  }
+
+  /**
+   * Those of some objects that the rule could read for any of these exposures: each detection's
+   * candidates, and the object with its own id. More objects only push candidates out. So pieces of
+   * a field may be thinned one by one, and the decisions are those of the whole field.
+   */
+  public static KnownObjects thinned(KnownObjects piece, List<Association> exposures) {
+    Catalog known = new Catalog(piece, exposures.getFirst().scale);
+    BitSet read = new BitSet(piece.size());
+    for (Association one : exposures) {
+      Candidates candidates = new Candidates(one.detections, known, one.scale);
+      IntStream.range(0, candidates.pairs()).map(candidates::object).forEach(read::set);
+      IntStream.range(0, one.detections.size())
+          .map(detection -> known.index().find(one.detections.ownId(detection)))
+          .filter(sameId -> sameId >= 0)
+          .forEach(read::set);
+    }
+    return piece.at(read.stream().toArray());
   }
 
   /** Decides, given at least the objects that {@link #area} holds, as of the exposure before. */

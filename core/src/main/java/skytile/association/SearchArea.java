@@ -72,6 +72,16 @@ public record SearchArea(long[] ranges, long[] masks) {
     return range == size() ? Long.MAX_VALUE : Math.max(id, start(range));
   }
 
+  /** Its ids past this one. */
+  public SearchArea after(long id) {
+    int range = rangeFrom(id + 1);
+    long[] rest = Arrays.copyOfRange(ranges, 2 * range, ranges.length);
+    if (rest.length > 0) {
+      rest[0] = Math.max(rest[0], id + 1);
+    }
+    return new SearchArea(rest, Arrays.copyOfRange(masks, range, masks.length));
+  }
+
   /** The first range that ends past an id, or {@link #size}. */
   private int rangeFrom(long id) {
     return Bisection.first(size(), range -> ranges[2 * range + 1] > id);

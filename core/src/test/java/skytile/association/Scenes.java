@@ -17,7 +17,7 @@ import skytile.sky.Position;
 public final class Scenes {
   private Scenes() {}
 
-  static Exposure exposure(List<Position> positions, IntToDoubleFunction fluxOfRow) {
+  public static Exposure exposure(List<Position> positions, IntToDoubleFunction fluxOfRow) {
     return exposure(positions, fluxOfRow, _ -> 0);
   }
 

@@ -247,8 +247,8 @@ class CoverageIndexTest {
       try {
         shapes.apply(legal + step).outline();
         legal += step;
-      } catch (BadInput beyond) {
-        continue;
+      } catch (BadInput _) {
+        // The next step is smaller.
       }
     }
     return shapes.apply(legal);

@@ -208,6 +208,11 @@ final class NodeReports {
     return fresh(node).filter(last -> last.report().logWaitingFor().isEmpty()).isPresent();
   }
 
+  /** What a node has just said that more shards may take of its disk. */
+  long spareBytes(int node) {
+    return fresh(node).map(last -> last.report().files().spareBytes()).orElse(0L);
+  }
+
   /** What a node has just reported of a shard. */
   Optional<NodeReport.Replica> replica(int node, int shard) {
     return fresh(node).map(last -> last.replicas().get(shard));

@@ -3,12 +3,16 @@ package skytile.control;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
@@ -21,6 +25,7 @@ import skytile.cluster.Placement;
 final class Rebalancer {
   private record Plan(List<Integer> voters, List<List<Integer>> replicas) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
   private static final int MOVES_A_NODE = 4;
 
   private final Executor background;
@@ -29,6 +34,9 @@ final class Rebalancer {
 
   /** For each shard that is moving, the exposure that its replicas must sync. */
   private final Map<Integer, Long> moving = new HashMap<>();
+
+  /** The nodes that have been named in the log for it. */
+  private final Set<Integer> lackingRoom = new HashSet<>();
 
   private List<Member> planned = List.of();
   private CompletableFuture<Plan> plan = new CompletableFuture<>();
@@ -61,6 +69,7 @@ final class Rebalancer {
 
   private Optional<ClusterMap> step(ClusterMap map, Plan target, long lastDecided) {
     List<List<Integer>> replicas = new ArrayList<>();
+    MoveRoom room = new MoveRoom(map, reports);
     for (int shard : map.allShards()) {
       replicas.add(
           step(
@@ -68,7 +77,8 @@ final class Rebalancer {
               map.replicas().get(shard),
               target.replicas().get(shard),
               lastDecided,
-              MOVES_A_NODE * map.members().size()));
+              MOVES_A_NODE * map.members().size(),
+              room));
     }
     return replicas.equals(map.replicas())
         ? Optional.empty()
@@ -76,11 +86,22 @@ final class Rebalancer {
   }
 
   private List<Integer> step(
-      int shard, List<Integer> now, List<Integer> wanted, long lastDecided, int maxMoves) {
+      int shard,
+      List<Integer> now,
+      List<Integer> wanted,
+      long lastDecided,
+      int maxMoves,
+      MoveRoom room) {
     if (!now.containsAll(wanted)) {
-      boolean newcomersAreUp =
-          wanted.stream().allMatch(node -> now.contains(node) || reports.isReady(node));
-      if (!newcomersAreUp || (moving.size() >= maxMoves && !moving.containsKey(shard))) {
+      List<Integer> newcomers = wanted.stream().filter(node -> !now.contains(node)).toList();
+      if (!newcomers.stream().allMatch(reports::isReady)
+          || (moving.size() >= maxMoves && !moving.containsKey(shard))) {
+        return now;
+      }
+      if (!room.take(shard, newcomers)) {
+        if (lackingRoom.addAll(newcomers)) {
+          LOG.warn("shard {} waits to move to nodes {}, for room on a disk", shard, newcomers);
+        }
         return now;
       }
       moving.put(shard, lastDecided);

@@ -46,6 +46,15 @@ public final class ExposureBatch {
     return shards.stream().map(patches::get).toList();
   }
 
+  long detections() {
+    return exposures.stream().mapToLong(one -> one.exposure().size()).sum();
+  }
+
+  /** As {@link Association#thinned}. */
+  KnownObjects thinned(KnownObjects piece) {
+    return Association.thinned(piece, exposures);
+  }
+
   /** Each exposure's decision, given each shard's objects as of the exposure before the first. */
   public List<Decision> decide(List<KnownObjects> proposed) {
     return decide(KnownObjects.sum(proposed), KnownObjects.NONE);

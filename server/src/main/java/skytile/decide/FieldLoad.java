@@ -122,14 +122,18 @@ final class FieldLoad {
       return CompletableFuture.supplyAsync(this::catalog, world.background());
     }
     Map<Integer, Patches> next = requests.next();
+    int limit = (int) (MAX_OBJECTS / next.size());
     return replicas
         .ask(
             List.copyOf(next.keySet()),
-            shards -> new Propose(asOf, shards.stream().map(next::get).toList()))
+            shards -> new Propose(asOf, shards.stream().map(next::get).toList(), limit))
         .thenComposeAsync(
             replies -> {
-              parts.addAll(ByShard.join(replies));
-              return readOn(requests);
+              List<KnownObjects> answers = ByShard.join(replies);
+              parts.addAll(answers);
+              return answers.stream().anyMatch(answer -> answer.size() >= limit)
+                  ? Futures.unavailable("a part of it has too many objects")
+                  : readOn(requests);
             },
             world.loop());
   }

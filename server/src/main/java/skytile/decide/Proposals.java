@@ -81,17 +81,27 @@ final class Proposals {
                       field ->
                           CompletableFuture.completedFuture(
                               List.of(prepared.getFirst().decide(field.objects()))))
-                  .orElseGet(() -> decide(new ExposureBatch(charter, prepared), asOf, added));
+                  .orElseGet(
+                      () -> decide(charter, new ExposureBatch(charter, prepared), asOf, added));
             })
         .thenApply(decisions -> new Ruling(exposures, decisions));
   }
 
   private CompletableFuture<List<Decision>> decide(
-      ExposureBatch batch, long asOf, CompletableFuture<KnownObjects> added) {
-    return replicas
-        .ask(batch.shards(), shards -> new Propose(asOf, batch.patches(shards)))
-        // A step of its own, so that the replies are garbage before the rule takes its memory.
-        .thenApplyAsync(replies -> KnownObjects.sum(ByShard.join(replies)), world.workers())
+      Charter charter, ExposureBatch batch, long asOf, CompletableFuture<KnownObjects> added) {
+    return new NearbyObjects(
+            charter,
+            batch,
+            world.workers(),
+            (patches, limit) ->
+                replicas
+                    .ask(
+                        List.copyOf(patches.keySet()),
+                        shards ->
+                            new Propose(asOf, shards.stream().map(patches::get).toList(), limit))
+                    .thenApply(ByShard::join),
+            NearbyObjects.Room.ofProcess(batch.detections()))
+        .read()
         .thenCombineAsync(added, batch::decide, world.workers());
   }
 }

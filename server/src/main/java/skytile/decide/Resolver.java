@@ -25,7 +25,6 @@ import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Payload;
 import skytile.save.ledger.PayloadWrites;
-import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 import skytile.world.World;
@@ -154,7 +153,6 @@ public final class Resolver {
     if (held.isEmpty()) {
       return;
     }
-    requireMemoryFor(held.getFirst());
     Optional<Early> foreseen =
         early.filter(one -> comesNext(one.batch()) && hasRows(held.getFirst(), one.rows()));
     early = Optional.empty();
@@ -165,24 +163,6 @@ public final class Resolver {
             .orElseGet(() -> resolve(after, held, Optional.empty()));
     current = Optional.of(batch);
     record(batch, foreseen.map(Early::decide).orElseGet(() -> store(batch)));
-  }
-
-  /**
-   * Stops this node before its heap runs out. The exposure was saved when the nodes had more
-   * memory, or by release 1. So large a one is alone in its batch.
-   */
-  private static void requireMemoryFor(HeldExposure held) {
-    int most = MemoryShare.maxDetections(MemoryShare.PROCESS_MIB);
-    if (held.exposure().detections() > most) {
-      throw new BadInput(
-          "saved exposure %s has %s detections, and a node with memory-mib=%s can decide %s. Start again with more: %s decides any exposure"
-              .formatted(
-                  held.exposure().id(),
-                  held.exposure().detections(),
-                  MemoryShare.PROCESS_MIB,
-                  most,
-                  MemoryShare.DEFAULT_MIB));
-    }
   }
 
   private Optional<Batch> workAhead(Batch batch) {

@@ -1,5 +1,6 @@
 package skytile.limit;
 
+import java.util.Optional;
 import skytile.exposure.Exposure;
 import skytile.world.BadInput;
 
@@ -94,6 +95,19 @@ public enum MemoryShare {
         : new BadInput.TooLarge(
             "%s. A node has memory-mib=%s, which lowers the limits on size: %s gives them in full"
                 .formatted(refusal.getMessage(), memoryMib, DEFAULT_MIB));
+  }
+
+  /**
+   * Why this process cannot take on an exposure that was saved when the nodes had more memory. The
+   * limit on uploads leaves room for all other work at once, so it carries twice that.
+   */
+  public static Optional<String> tooLittleFor(long exposureId, int detections) {
+    int most = maxDetections(2 * PROCESS_MIB);
+    return detections <= most
+        ? Optional.empty()
+        : Optional.of(
+            "exposure %s has %s detections, and memory-mib=%s carries %s. Start again with more: %s carries any exposure"
+                .formatted(exposureId, detections, PROCESS_MIB, most, DEFAULT_MIB / 2));
   }
 
   public static int maxDetections(int memoryMib) {

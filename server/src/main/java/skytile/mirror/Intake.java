@@ -59,17 +59,8 @@ final class Intake {
 
   /** Earlier rows are written first, so a disk that refuses them holds the feed back. */
   CompletableFuture<Void> rows(ExposureRecord exposure, byte[] file) {
-    // A mirror neither parses nor decides, and so carries as much as a node of twice its memory.
-    int most = MemoryShare.maxDetections(2 * MemoryShare.PROCESS_MIB);
-    BadInput.require(
-        exposure.detections() <= most,
-        "exposure %s has %s detections, and --memory-mib %s carries %s. Start again with more: %s carries any exposure"
-            .formatted(
-                exposure.id(),
-                exposure.detections(),
-                MemoryShare.PROCESS_MIB,
-                most,
-                MemoryShare.DEFAULT_MIB / 2));
+    Optional<String> lack = MemoryShare.tooLittleFor(exposure.id(), exposure.detections());
+    BadInput.require(lack.isEmpty(), lack.orElse(""));
     return undecided
         .map(CheckedRows::written)
         .orElse(CompletableFuture.completedFuture(null))

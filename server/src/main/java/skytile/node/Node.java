@@ -69,7 +69,7 @@ final class Node {
         new Services(
             world,
             network(self.peerPort()),
-            new SegmentStore(shards),
+            new SegmentStore(shards, Wiring.reserveBytes(settings)),
             new RegisterStore(new FolderDisk(data.register()), RegisterStore.PAGE_ROWS),
             new FolderDisk(data.exposures()),
             _ -> log,

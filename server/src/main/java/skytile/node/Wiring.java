@@ -78,7 +78,7 @@ public final class Wiring {
         new FileSettings(
             FileSettings.USUAL_INLINE_BYTES,
             settings.get(Setting.LOG_SLACK_MIB) * MIB,
-            settings.get(Setting.RESERVE_MIB) * MIB,
+            reserveBytes(settings),
             settings.get(Setting.SCRUB_MIB_PER_SECOND) * MIB / 4),
         Duration.ofSeconds(settings.get(Setting.DEAD_AFTER_SECONDS)),
         new TileSettings(
@@ -86,6 +86,10 @@ public final class Wiring {
             Duration.ofSeconds(settings.get(Setting.FLUSH_SECONDS)),
             settings.get(Setting.SCRUB_MIB_PER_SECOND) * MIB),
         StreamLimits.at(MemoryShare.PROCESS_MIB));
+  }
+
+  static long reserveBytes(Settings settings) {
+    return settings.get(Setting.RESERVE_MIB) * MIB;
   }
 
   static List<Topic> topics(Settings settings) {

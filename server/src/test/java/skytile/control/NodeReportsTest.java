@@ -16,6 +16,7 @@ import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.cluster.NoNetwork;
 import skytile.cluster.Peers;
+import skytile.cluster.Placement;
 import skytile.save.access.NodeReport;
 import skytile.world.Scheduler;
 
@@ -112,14 +113,44 @@ class NodeReportsTest {
     for (long applied : List.of(10, 250)) {
       List<NodeReport.Replica> replicas =
           List.of(
-              new NodeReport.Replica(0, applied, 0, false),
-              new NodeReport.Replica(1, 300, 0, false));
+              new NodeReport.Replica(0, applied, 0, false, 0),
+              new NodeReport.Replica(1, 300, 0, false, 0));
       nodeReports.add(
           new NodeReport(
               0, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "3.0.0", 0, 0, List.of(), true));
 
       assertThat(nodeReports.node(map, member, 0, 400).waitingFor())
           .contains("2 of its shards", "exposure " + applied + " of 400");
+    }
+  }
+
+  /** Node 3 has died, and each of the others has room for five of its shards. */
+  @Test
+  void aDeadNodesShardsMoveOnlyAsFarAsTheDisksHaveRoom() {
+    List<Member> members =
+        IntStream.range(0, 4).mapToObj(id -> new Member(id, "", 0, "", true)).toList();
+    ClusterMap first = Placement.found(new Charter(10, 2, 64, 3), members);
+    Rebalancer rebalancer = new Rebalancer(Runnable::run, nodeReports, Duration.ofSeconds(30));
+    ClusterMap map = first;
+    for (int step = 0; step < 90; step++, clock.nanos += 1_000_000_000) {
+      for (int node = 0; node < 3; node++) {
+        List<Integer> held = first.shardsOf(node);
+        List<NodeReport.Replica> replicas =
+            map.shardsOf(node).stream()
+                .map(
+                    it ->
+                        new NodeReport.Replica(
+                            it, 0, 0, held.contains(it), held.contains(it) ? 100 : 0))
+                .toList();
+        var files = new NodeReport.Files("", false, false, false, List.of(), 550);
+        nodeReports.add(
+            new NodeReport(node, 1, "", 0, files, replicas, 1, "2.0.0", 0, 0, List.of(), false));
+      }
+      var _ = nodeReports.noteAbsences(map);
+      map = rebalancer.step(map, 0).orElse(map);
+    }
+    for (int node = 0; node < 3; node++) {
+      assertThat(map.shardsOf(node)).hasSize(first.shardsOf(node).size() + 5);
     }
   }
 
@@ -134,7 +165,7 @@ class NodeReportsTest {
   private void report(ClusterMap map, int node, long applied) {
     List<NodeReport.Replica> replicas =
         map.shardsOf(node).stream()
-            .map(shard -> new NodeReport.Replica(shard, applied, 0, true))
+            .map(shard -> new NodeReport.Replica(shard, applied, 0, true, 0))
             .toList();
     nodeReports.add(
         new NodeReport(

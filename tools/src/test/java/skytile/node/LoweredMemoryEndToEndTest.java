@@ -3,6 +3,7 @@ package skytile.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,41 +16,77 @@ import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
-import skytile.world.BadInput;
 
+@Timeout(240)
 class LoweredMemoryEndToEndTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  @TempDir Path dir;
+
   @Test
-  @Timeout(180)
-  void aLeaderThatCannotDecideASavedExposureStopsAndNamesTheSetting(@TempDir Path dir)
-      throws Exception {
-    StringBuilder rows = new StringBuilder("ra,dec,flux,fluxErr\n");
-    new Random(1).doubles(200_000, 0, 360).forEach(ra -> rows.append(ra).append(",0,1,1\n"));
-    Upload upload = new Upload(1, 61_000, "r", Upload.CSV, rows.toString().getBytes(UTF_8));
-    try (TestCluster cluster =
-            TestCluster.start(dir, 3, Map.of("memory-mib", "1024", "replicas", "1"));
+  void aSavedExposurePastTheLoweredLimitIsPublished() throws Exception {
+    try (TestCluster cluster = withUndecided(200_000);
         Client client = cluster.client()) {
+      restartWith(cluster, 512);
+      awaitPublished(client);
+    }
+  }
+
+  @Test
+  void oneThatNoNodeCanCarryWaitsForMoreMemoryAndStopsNone() throws Exception {
+    try (TestCluster cluster = withUndecided(460_000);
+        Client client = cluster.client()) {
+      restartWith(cluster, 512);
+      while (!logs().contains("exposure 1 has 460000 detections, and memory-mib=")) {
+        Thread.sleep(100);
+      }
+      assertThat(client.get("/v1/status", "*/*", PATIENCE).json().path("backlog").asInt()).isOne();
+      for (int node = 0; node < 3; node++) {
+        assertThat(cluster.local().node(node).process()).isPresent();
+      }
+
+      restartWith(cluster, 1024);
+      awaitPublished(client);
+    }
+  }
+
+  private TestCluster withUndecided(int detections) throws Exception {
+    StringBuilder rows = new StringBuilder("ra,dec,flux,fluxErr\n");
+    new Random(1).doubles(detections, 0, 360).forEach(ra -> rows.append(ra).append(",0,1,1\n"));
+    Upload upload = new Upload(1, 61_000, "r", Upload.CSV, rows.toString().getBytes(UTF_8));
+    TestCluster cluster = TestCluster.start(dir, 3, Map.of("memory-mib", "2048", "replicas", "1"));
+    try (Client client = cluster.client()) {
       cluster.kill(2); // Its tiles keep the exposure undecided.
-      assertThat(client.save(upload, Duration.ofMinutes(1))).isInstanceOf(Outcome.Saved.class);
+      assertThat(client.save(upload, PATIENCE)).isInstanceOf(Outcome.Saved.class);
     }
-    for (String node : new String[] {"node-0", "node-1"}) {
-      Path file = dir.resolve(node).resolve("node.properties");
-      Files.writeString(file, Files.readString(file).replace("memory-mib=1024", "memory-mib=512"));
+    return cluster;
+  }
+
+  private void restartWith(TestCluster cluster, int memoryMib) throws Exception {
+    cluster.local().kill();
+    for (int node = 0; node < 3; node++) {
+      Path file = dir.resolve("node-" + node).resolve("node.properties");
+      Files.writeString(
+          file, Files.readString(file).replaceAll("memory-mib=\\d+", "memory-mib=" + memoryMib));
     }
-    try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
-      cluster.startNode(0);
-      try {
-        cluster.startNode(1);
-      } catch (BadInput _) {
-        // It led, and stopped, before it was seen to listen.
-      }
-      while (cluster.node(0).process().isPresent() && cluster.node(1).process().isPresent()) {
-        Thread.sleep(50);
-      }
+    LocalCluster lowered = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS);
+    for (int node = 0; node < 3; node++) {
+      lowered.startNode(node);
     }
-    assertThat(
-            Files.readString(dir.resolve("node-0/node.log"))
-                + Files.readString(dir.resolve("node-1/node.log")))
-        .contains("skytile: saved exposure 1 has 200000 detections, and a node with memory-mib=")
-        .doesNotContain("OutOfMemoryError");
+  }
+
+  private void awaitPublished(Client client) throws Exception {
+    while (client.get("/v1/status", "*/*", PATIENCE).json().path("lastPublished").asInt() < 1) {
+      Thread.sleep(100);
+    }
+    assertThat(logs()).doesNotContain("OutOfMemoryError");
+  }
+
+  private String logs() throws IOException {
+    StringBuilder all = new StringBuilder();
+    for (int node = 0; node < 3; node++) {
+      all.append(Files.readString(dir.resolve("node-" + node).resolve("node.log")));
+    }
+    return all.toString();
   }
 }

@@ -132,7 +132,7 @@ public final class TileLookups {
                     list.exposureId(),
                     requester,
                     readers.shareOf(requester),
-                    store -> store.anchors(list.ranges(), list.limit())))
+                    store -> store.anchors(list.ranges(), list.exposureId(), list.limit())))
         .thenApply(
             reply ->
                 new ByShard<>(

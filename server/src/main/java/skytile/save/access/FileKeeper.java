@@ -113,7 +113,12 @@ public final class FileKeeper {
             .map(Map.Entry::getKey)
             .toList();
     return new NodeReport.Files(
-        waitingFor(), isStuck, files.isShortOfSpace(), refusesRows, unobtainable);
+        waitingFor(),
+        isStuck,
+        files.isShortOfSpace(),
+        refusesRows,
+        unobtainable,
+        files.spareBytes());
   }
 
   private String waitingFor() {

@@ -48,14 +48,16 @@ public record NodeReport(
    *     share
    * @param refusesRows whether its disk is too full for uploads, or fails to write
    * @param unobtainable the first files that no node has given it for a long time
+   * @param spareBytes how much of its disk further shards may take
    */
   public record Files(
       String waitingFor,
       boolean isStuck,
       boolean isShortOfSpace,
       boolean refusesRows,
-      List<FileName> unobtainable) {
-    public static final Files WELL = new Files("", false, false, false, List.of());
+      List<FileName> unobtainable,
+      long spareBytes) {
+    public static final Files WELL = new Files("", false, false, false, List.of(), Long.MAX_VALUE);
   }
 
   /**
@@ -63,8 +65,9 @@ public record NodeReport(
    *
    * @param synced 0 while the replica is damaged, since its disk then vouches for nothing
    * @param current whether it has caught up, and is whole
+   * @param bytes on its disk
    */
-  public record Replica(int shard, long applied, long synced, boolean current) {}
+  public record Replica(int shard, long applied, long synced, boolean current, long bytes) {}
 
   /**
    * The answer.

@@ -176,6 +176,11 @@ public final class LocalFiles {
     return freeBytes < settings.reserveBytes();
   }
 
+  /** What more shards may take. It leaves uploads as much room as the reserve has. */
+  public long spareBytes() {
+    return Math.max(0, freeBytes - 2 * settings.reserveBytes());
+  }
+
   /** Why the disk takes no new file, if it takes none. */
   public Optional<String> writeFailure() {
     return probe.failure();

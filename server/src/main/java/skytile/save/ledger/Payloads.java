@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -13,8 +14,10 @@ import skytile.exposure.Band;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
+import skytile.limit.MemoryShare;
 import skytile.save.log.ReplicatedLog;
 import skytile.wire.NumberArray;
+import skytile.world.Futures;
 
 /**
  * Reads the rows and decisions of held exposures, wherever they lie. Any thread may call. A file
@@ -34,7 +37,13 @@ public final class Payloads {
     this.workers = workers;
   }
 
+  /** It is unavailable on a node that has too little memory for it. */
   public CompletableFuture<Exposure> exposure(HeldExposure held) {
+    Optional<String> lack =
+        MemoryShare.tooLittleFor(held.exposure().id(), held.exposure().detections());
+    if (lack.isPresent()) {
+      return Futures.unavailable(lack.get());
+    }
     Payload rows = held.detections();
     return read(rows, 0, rows.bytes())
         .thenApplyAsync(

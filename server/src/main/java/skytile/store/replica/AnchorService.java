@@ -16,8 +16,9 @@ public final class AnchorService {
    * Asks for the objects in some small patches of sky.
    *
    * @param asOf the objects are counted as this exposure left them
+   * @param limit each shard gives only so many, with the lowest ids; or all, if it is 0
    */
-  public record Propose(long asOf, List<Patches> shards)
+  public record Propose(long asOf, List<Patches> shards, int limit)
       implements Request.Saving<ByShard<KnownObjects>> {}
 
   /** The part of the search area that lies in one shard. */
@@ -32,16 +33,18 @@ public final class AnchorService {
             ByShard.of(
                 request.shards(),
                 Patches::shard,
-                patches -> objects(world, shards, request.asOf(), patches, requester)));
+                patches -> objects(world, shards, request, patches, requester)));
   }
 
   private static CompletableFuture<KnownObjects> objects(
-      World world, Shards shards, long asOf, Patches patches, Requester requester) {
+      World world, Shards shards, Propose request, Patches patches, Requester requester) {
+    long asOf = request.asOf();
+    int limit = request.limit() == 0 ? Integer.MAX_VALUE : request.limit();
     return shards.read(
         patches.shard(),
         asOf,
         requester,
         world.readers(),
-        store -> store.objects(patches.area(), asOf));
+        store -> store.objects(patches.area(), asOf, limit));
   }
 }

@@ -188,6 +188,7 @@ final class Replica {
         shard,
         provedStore().map(ShardStore::applied).orElse(0L),
         needsCopy() ? 0 : synced(),
-        is(Condition.CURRENT));
+        is(Condition.CURRENT),
+        store().map(ShardStore::diskBytes).orElse(0L));
   }
 }

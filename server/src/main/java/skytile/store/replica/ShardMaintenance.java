@@ -207,11 +207,17 @@ final class ShardMaintenance {
     return due;
   }
 
-  /** A large merge takes long, so it goes on in the next round, after the other shards' turns. */
+  /**
+   * A large merge takes long, so it goes on in the next round, after the other shards' turns. One
+   * that has ended may have made room for theirs.
+   */
   private void mergeAWhile(ShardStore open) {
     for (int step = 0; step < MERGE_STEPS_A_TURN && !isGivingWay && !rests(); step++) {
       if (!open.merge(pace)) {
-        return;
+        if (step == 0) {
+          return;
+        }
+        break;
       }
     }
     world.loop().execute(() -> mergeMayBeDue = true);

@@ -10,13 +10,16 @@ import skytile.world.Invariants;
 /** Writes copied pages as runs, and works out their sums. */
 final class CopyWriter implements Store.Replacement {
   private final RegionWriter writer;
+  private final UpkeepSpace room;
   private final Region region;
   private final BiFunction<List<Run>, Lineage, ShardStore> install;
   private long lastExposure;
 
   /** Takes over the writer. {@code install} takes over the runs, even if it fails. */
-  CopyWriter(RegionWriter writer, BiFunction<List<Run>, Lineage, ShardStore> install) {
+  CopyWriter(
+      RegionWriter writer, UpkeepSpace room, BiFunction<List<Run>, Lineage, ShardStore> install) {
     this.writer = writer;
+    this.room = room;
     this.install = install;
     region = writer.unwritten();
   }
@@ -28,11 +31,13 @@ final class CopyWriter implements Store.Replacement {
 
   @Override
   public void addLightCurves(LightCurves page) {
+    room.requireForCopy(page.recordBytes());
     writer.addLightCurves(page, OffsetSums.of(page));
   }
 
   @Override
   public void addVisit(Visit visit) {
+    room.requireForCopy((long) Long.BYTES * visit.objectIds().length);
     writer.addVisit(visit);
     lastExposure = visit.exposureId();
   }

@@ -8,7 +8,8 @@ import skytile.store.shard.Leaf.Field;
 final class IndexSums {
   private IndexSums() {}
 
-  static KnownObjects of(PackedRun run, SearchArea area) {
+  /** Gives at least the first {@code limit} objects. Any after those may have partial sums. */
+  static KnownObjects of(PackedRun run, SearchArea area, int limit) {
     RunningSums sums = new RunningSums();
     TableCursor<Leaf> index = run.index(SeekHints.ranges(area.ranges()));
     long end = run.region().toObjectId();
@@ -25,7 +26,7 @@ final class IndexSums {
       }
       long last = keys[keys.length - 1];
       from = area.firstFrom(leaf.get(Field.CONTINUES, keys.length - 1) == 0 ? last + 1 : last);
-      found = from < end && index.leaveLeaf(from);
+      found = from < end && sums.objects() <= limit && index.leaveLeaf(from);
     }
     return sums.finish();
   }

@@ -23,6 +23,9 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
 
   private static final int READ_AHEAD_OBJECTS = 2048;
 
+  /** So many blocks of light curves are about a page at most. */
+  private static final int FIRST_PIECES = 256;
+
   /** The pieces of a page, and where the next one starts. */
   record Selection(CurveReader reader, CurvePosition next) {}
 
@@ -63,15 +66,39 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     }
   }
 
-  long[] anchors(long[] ranges, int limit) {
+  long[] anchors(long[] ranges, long through, int limit) {
     long[] all = {};
     // Newest first, so that the largest list is copied only once.
-    for (Layer layer : within(ranges, Long.MAX_VALUE).reversed()) {
+    for (Layer layer : within(ranges, through).reversed()) {
       LongArrayList found = new LongArrayList();
-      scan(layer, ranges, cursor -> found.add(cursor.key()) && found.size() < limit);
+      if (layer.region().through() <= through) {
+        scan(layer, ranges, cursor -> found.add(cursor.key()) && found.size() < limit);
+      } else {
+        Layers alone = new Layers(List.of(layer));
+        LongArrayList unsure = new LongArrayList();
+        scan(
+            layer,
+            ranges,
+            cursor -> {
+              if (unsure.add(cursor.key()) && unsure.size() == FIRST_PIECES) {
+                alone.moveFounded(unsure, through, found);
+              }
+              return found.size() < limit;
+            });
+        alone.moveFounded(unsure, through, found);
+      }
       all = union(all, found, limit);
     }
     return all;
+  }
+
+  /** Empties a list of objects into another, but for those that are later than an exposure. */
+  private void moveFounded(LongArrayList objects, long through, LongArrayList founded) {
+    long[] ids = objects.toLongArray();
+    objects.clear();
+    CurveReader firstPieces = reader(ids, through, 1);
+    Arrays.stream(ids).forEach(id -> firstPieces.take(id, CurveReader.WHOLE));
+    founded.addElements(founded.size(), firstPieces.read(false).objectIds());
   }
 
   private static long[] union(long[] left, LongArrayList others, int limit) {
@@ -89,7 +116,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   }
 
   /** A layer's history is read only if it has no sums, or they take in later exposures. */
-  KnownObjects objects(SearchArea area, long through) {
+  KnownObjects objects(SearchArea area, long through, int limit) {
     KnownObjects all = KnownObjects.NONE;
     // Newest first, so that the largest list is copied only once.
     for (Layer layer : within(area.ranges(), through).reversed()) {
@@ -98,19 +125,20 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
           all.plus(
               switch (layer) {
                 case MemoryLayer memory when isWhole -> memory.sumsIn(area);
-                case PackedRun run when isWhole -> IndexSums.of(run, area);
-                default ->
-                    area.select(new Layers(List.of(layer)).sumHistories(area.ranges(), through));
+                case PackedRun run when isWhole -> IndexSums.of(run, area, limit);
+                default -> new Layers(List.of(layer)).sumHistories(area, through, limit);
               });
+      all = all.resized(Math.min(all.size(), limit));
     }
     return all;
   }
 
-  private KnownObjects sumHistories(long[] ranges, long through) {
+  private KnownObjects sumHistories(SearchArea area, long through, int limit) {
     RunningSums sums = new RunningSums();
-    long[] ids = anchors(ranges, Integer.MAX_VALUE);
+    long[] inRanges = anchors(area.ranges(), Long.MAX_VALUE, Integer.MAX_VALUE);
+    long[] ids = Arrays.stream(area.find(inRanges)).mapToLong(at -> inRanges[at]).toArray();
     long afterId = CurveReader.WHOLE;
-    for (int next = 0; next < ids.length; ) {
+    for (int next = 0; next < ids.length && sums.objects() <= limit; ) {
       CurveReader reader = reader(ids, through, PAGE_BYTES);
       while (next < ids.length && !reader.isFull()) {
         afterId = reader.take(ids[next], afterId);
@@ -159,7 +187,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
 
   /** Of a curve that fills a page by itself, only the start is read. */
   long readAhead(long[] ranges, long fromObjectId) {
-    long[] ids = anchors(Ranges.from(ranges, fromObjectId), READ_AHEAD_OBJECTS);
+    long[] ids = anchors(Ranges.from(ranges, fromObjectId), Long.MAX_VALUE, READ_AHEAD_OBJECTS);
     CurveReader reader = reader(ids, Long.MAX_VALUE, PAGE_BYTES);
     int taken = 0;
     while (taken < ids.length && !reader.isFull()) {

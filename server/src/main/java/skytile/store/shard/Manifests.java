@@ -225,6 +225,11 @@ final class Manifests {
     sweep();
   }
 
+  /** The numbers of those that take up room. */
+  synchronized Set<Long> flushFiles() {
+    return Set.copyOf(flushFiles);
+  }
+
   synchronized void scrub() {
     written.ifPresent(list -> list.mend(disk));
   }

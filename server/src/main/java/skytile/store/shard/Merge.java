@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * Rewrites layers of consecutive exposures as packed runs, a step at a time, so that it can give
@@ -16,7 +18,7 @@ final class Merge implements AutoCloseable {
   private final Layers inputs;
   private final Region region;
   private final RegionWriter writer;
-  private final MergeSpace room;
+  private final UpkeepSpace room;
   private final long inputBytes;
   private long promisedBytes;
 
@@ -31,6 +33,7 @@ final class Merge implements AutoCloseable {
     writer = new RegionWriter(files, region);
     room = files.room();
     inputBytes = inputs.runs().stream().mapToLong(Run::bytes).sum();
+    room.begin(inputs.runs());
     promise(inputBytes);
   }
 
@@ -41,15 +44,17 @@ final class Merge implements AutoCloseable {
             runs.stream()
                 .collect(groupingBy(run -> run.region().through(), LinkedHashMap::new, toList()))
                 .values());
-
+    IntFunction<List<Run>> runsFrom =
+        level -> levels.stream().skip(level).flatMap(List::stream).toList();
+    Predicate<List<Run>> fits = files.room().fitting(pace);
     int first =
         MergePolicy.firstDue(
             levels.stream().map(Merge::describe).toList(),
             pace,
             files.tuning().maxDepth(),
             from -> depth(levels.subList(from, levels.size())),
-            files.room()::fits);
-    return levels.stream().skip(first).flatMap(List::stream).toList();
+            from -> fits.test(runsFrom.apply(from)));
+    return runsFrom.apply(first);
   }
 
   private static MergePolicy.Level describe(List<Run> level) {

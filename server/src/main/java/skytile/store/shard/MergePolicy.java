@@ -1,8 +1,8 @@
 package skytile.store.shard;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.function.LongPredicate;
 
 /**
  * Which of a shard's levels to merge. A level is the runs of one range of exposures, and a merge
@@ -38,14 +38,18 @@ final class MergePolicy {
    *
    * @param maxDepth how many of the levels that could be merged a live read may have to open
    * @param depthFrom the most levels, from a given one on, that a read of one place must open
-   * @param fits whether the disk has room for a merge of so many bytes
+   * @param fitsFrom whether the disk has room for a merge from a given level on
    */
   static int firstDue(
-      List<Level> levels, Pace pace, int maxDepth, IntUnaryOperator depthFrom, LongPredicate fits) {
+      List<Level> levels,
+      Pace pace,
+      int maxDepth,
+      IntUnaryOperator depthFrom,
+      IntPredicate fitsFrom) {
     if (pace == Pace.IDLE || levels.stream().anyMatch(Level::isFormat1)) {
-      return firstOutgrown(levels, 0, IDLE_RATIO, fits);
+      return firstOutgrown(levels, 0, IDLE_RATIO, fitsFrom);
     }
-    int first = firstOutgrown(levels, 0, BUSY_RATIO, fits);
+    int first = firstOutgrown(levels, 0, BUSY_RATIO, fitsFrom);
     int bound = pace == Pace.BACKLOG ? BACKLOG_DEPTHS * maxDepth : maxDepth;
     if (levels.size() <= MAX_LEVELS
         && (levels.size() - first <= bound || depthFrom.applyAsInt(first) <= bound)) {
@@ -54,16 +58,17 @@ final class MergePolicy {
     int sections = (int) levels.reversed().stream().takeWhile(Level::isSection).count();
     return sections < FEWEST_SECTIONS
         ? first
-        : firstOutgrown(levels, levels.size() - sections, BUSY_RATIO, fits);
+        : firstOutgrown(levels, levels.size() - sections, BUSY_RATIO, fitsFrom);
   }
 
-  private static int firstOutgrown(List<Level> levels, int oldest, int ratio, LongPredicate fits) {
+  private static int firstOutgrown(
+      List<Level> levels, int oldest, int ratio, IntPredicate fitsFrom) {
     int first = levels.size();
     long newerBytes = 0;
     for (int at = levels.size() - 1; at >= oldest; at--) {
       Level level = levels.get(at);
       if ((level.bytes() <= ratio * newerBytes || level.isSection() || level.isFormat1())
-          && fits.test(level.bytes() + newerBytes)) {
+          && fitsFrom.test(at)) {
         first = at;
       }
       newerBytes += level.bytes();

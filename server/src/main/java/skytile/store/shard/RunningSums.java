@@ -25,6 +25,11 @@ final class RunningSums {
     }
   }
 
+  /** The last of them may be unfinished. */
+  int objects() {
+    return size;
+  }
+
   KnownObjects finish() {
     return sums.resized(size);
   }

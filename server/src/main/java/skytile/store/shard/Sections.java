@@ -23,12 +23,21 @@ final class Sections {
         open.computeIfAbsent(
             label.number(), number -> new Shared(disk.open(FlushFile.name(number))));
     file.users++;
+    file.bytesInUse += label.bytes();
     return new Section(file, label);
+  }
+
+  /** The length of the open sections of each flush file that has any, by its number. */
+  synchronized Map<Long, Long> bytesInUse() {
+    Map<Long, Long> bytes = new HashMap<>();
+    open.forEach((number, file) -> bytes.put(number, file.bytesInUse));
+    return bytes;
   }
 
   private synchronized void release(Section section) {
     if (!section.isClosed) {
       section.isClosed = true;
+      section.file.bytesInUse -= section.label.bytes();
       if (--section.file.users == 0) {
         open.remove(section.label.number());
         section.file.input.ifPresent(Disk.Input::close);
@@ -39,6 +48,7 @@ final class Sections {
   private static final class Shared {
     final Optional<Disk.Input> input;
     int users;
+    long bytesInUse;
 
     Shared(Optional<Disk.Input> input) {
       this.input = input;

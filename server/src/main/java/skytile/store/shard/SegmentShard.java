@@ -226,6 +226,7 @@ final class SegmentShard implements ShardStore {
     }
     return new CopyWriter(
         new RegionWriter(files, region),
+        files.room(),
         (written, through) -> {
           synchronized (merges) {
             synchronized (manifestLock) {
@@ -304,9 +305,9 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public long[] anchors(long[] ranges, int limit) {
+  public long[] anchors(long[] ranges, long through, int limit) {
     try (Layers layers = snapshot()) {
-      return layers.anchors(ranges, limit);
+      return layers.anchors(ranges, through, limit);
     }
   }
 
@@ -325,9 +326,9 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public KnownObjects objects(SearchArea area, long through) {
+  public KnownObjects objects(SearchArea area, long through, int limit) {
     try (Layers layers = snapshot()) {
-      return layers.objects(area, through);
+      return layers.objects(area, through, limit);
     }
   }
 

@@ -22,21 +22,30 @@ public final class SegmentStore implements Store {
 
   private final Disk disk;
   private final Tuning tuning;
-  private final MergeSpace room;
+  private final UpkeepSpace room;
   private final Manifests manifests;
   private final Sections sections;
   private final Map<Integer, ShardFiles> shards = new ConcurrentHashMap<>();
 
   public SegmentStore(Disk disk) {
-    this(disk, Tuning.DEFAULT);
+    this(disk, 0);
+  }
+
+  /** Its merges and copies leave so much of the disk free. */
+  public SegmentStore(Disk disk, long reserveBytes) {
+    this(disk, Tuning.DEFAULT, reserveBytes);
   }
 
   SegmentStore(Disk disk, Tuning tuning) {
+    this(disk, tuning, 0);
+  }
+
+  SegmentStore(Disk disk, Tuning tuning, long reserveBytes) {
     this.disk = disk;
     this.tuning = tuning;
-    this.room = new MergeSpace(disk);
     this.manifests = new Manifests(disk);
     this.sections = new Sections(disk);
+    this.room = new UpkeepSpace(disk, reserveBytes, manifests, sections);
   }
 
   @Override
@@ -155,6 +164,7 @@ public final class SegmentStore implements Store {
   private static Replacement whole(ShardFiles files, RegionWriter writer) {
     return new CopyWriter(
         writer,
+        files.room(),
         (runs, through) -> {
           Manifest manifest = Manifest.of(through, runs);
           try {

@@ -29,7 +29,7 @@ final class ShardFiles {
   private final Disk disk;
   private final int shard;
   private final Tuning tuning;
-  private final MergeSpace room;
+  private final UpkeepSpace room;
   private final Manifests manifests;
   private final Sections sections;
   private final String manifestName;
@@ -51,7 +51,7 @@ final class ShardFiles {
       Disk disk,
       int shard,
       Tuning tuning,
-      MergeSpace room,
+      UpkeepSpace room,
       Manifests manifests,
       Sections sections) {
     this.manifests = manifests;
@@ -88,7 +88,7 @@ final class ShardFiles {
     return tuning;
   }
 
-  MergeSpace room() {
+  UpkeepSpace room() {
     return room;
   }
 

@@ -82,17 +82,26 @@ public interface ShardStore extends AutoCloseable {
   void scrub(long bytes);
 
   /**
-   * The ids of the objects in the ranges, rising, and at most {@code limit} of them.
+   * The ids of the objects in the ranges that an exposure left, rising, and at most {@code limit}
+   * of them.
    *
    * @param ranges pairs of an inclusive start and an exclusive end, rising and disjoint
    */
-  long[] anchors(long[] ranges, int limit);
+  long[] anchors(long[] ranges, long through, int limit);
+
+  default long[] anchors(long[] ranges, int limit) {
+    return anchors(ranges, Long.MAX_VALUE, limit);
+  }
 
   /**
    * The objects in an area, with their counts and sums exactly as of an exposure that has been
-   * applied. Usually only the index is read.
+   * applied: the first {@code limit} of them. Usually only the index is read.
    */
-  KnownObjects objects(SearchArea area, long through);
+  KnownObjects objects(SearchArea area, long through, int limit);
+
+  default KnownObjects objects(SearchArea area, long through) {
+    return objects(area, through, Integer.MAX_VALUE);
+  }
 
   default KnownObjects objects(long[] ranges, long through) {
     return objects(SearchArea.of(ranges), through);

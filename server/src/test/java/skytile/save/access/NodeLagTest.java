@@ -20,6 +20,6 @@ class NodeLagTest {
   }
 
   private static List<NodeReport.Replica> tiles(long applied) {
-    return List.of(new NodeReport.Replica(0, applied, 0, true));
+    return List.of(new NodeReport.Replica(0, applied, 0, true, 0));
   }
 }

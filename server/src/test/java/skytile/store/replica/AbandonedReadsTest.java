@@ -91,7 +91,7 @@ class AbandonedReadsTest {
     List<AlertSource.Order> orders = List.of(new AlertSource.Order(0, rows));
     return Stream.of(
             new AnchorService.Propose(
-                1, List.of(new AnchorService.Patches(0, SearchArea.of(0, 99)))),
+                1, List.of(new AnchorService.Patches(0, SearchArea.of(0, 99))), 0),
             LIVE,
             new AlertSource.FindAlert(List.of(0), Ids.alertId(1, 0)),
             new TileLookups.ReadLightCurve(0, 1, OBJECT),

@@ -300,6 +300,12 @@ final class ModelShard {
     KnownObjects all = KnownObjects.sum(List.copyOf(sums.headMap(through, true).values()));
     assertThat(describe(store.objects(ranges, through)).toList())
         .isEqualTo(describe(all).filter(row -> isIn(ranges, row.getFirst())).toList());
+    List<List<Long>> inRanges = describe(all).filter(row -> isIn(ranges, row.getFirst())).toList();
+    int limit = 1 + Math.floorMod(Arrays.hashCode(ranges) + through, inRanges.size() + 1);
+    assertThat(describe(store.objects(SearchArea.of(ranges), through, limit)).toList())
+        .isEqualTo(inRanges.stream().limit(limit).toList());
+    assertThat(store.anchors(ranges, through, limit))
+        .isEqualTo(inRanges.stream().limit(limit).mapToLong(List::getFirst).toArray());
     long mask = (through + 1) * 0x9e3779b97f4a7c15L;
     long[] masks = new long[ranges.length / 2];
     Arrays.fill(masks, mask);

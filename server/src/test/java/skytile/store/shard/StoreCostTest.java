@@ -1,6 +1,7 @@
 package skytile.store.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
@@ -176,6 +179,52 @@ class StoreCostTest {
       assertThat(disk.freeBytes()).isGreaterThan(free / 3);
     }
     assertThat(disk.list().stream().filter(name -> name.endsWith(".run"))).hasSize(12);
+  }
+
+  /** A night's flush files, and less room above the reserve than they take. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 0.5, 0.8, 1.5})
+  void mergesOfFlushFilesLeaveHalfOfTheRoomAndGiveAllOfItBack(double roomShare) {
+    long reserve = 50_000;
+    Store store = new SegmentStore(disk, Tuning.DEFAULT, reserve);
+    List<ShardStore> shards = IntStream.rangeClosed(1, 24).mapToObj(store::open).toList();
+    AgedField field = new AgedField(0, 30_000);
+    for (int exposure = 1; exposure <= 30; exposure++) {
+      for (ShardStore each : shards) {
+        each.append(List.of(field.slice(exposure)), ModelShard.at(exposure));
+      }
+      store.flush(shards);
+    }
+    long room = (long) (roomShare * disk.usedBytes());
+    disk.fillUp(reserve + room);
+
+    long least = room;
+    for (boolean goesOn = true; goesOn; ) {
+      goesOn = false;
+      for (ShardStore each : shards) {
+        while (each.merge(Pace.IDLE)) {
+          goesOn = true;
+          least = Math.min(least, disk.freeBytes() - reserve);
+        }
+      }
+    }
+    assertThat(least).isGreaterThan(room * 45 / 100);
+    assertThat(disk.list()).noneMatch(name -> name.endsWith(".runs"));
+    assertThat(disk.freeBytes()).isGreaterThan(reserve + room);
+  }
+
+  @Test
+  void aCopyStopsAtTheReserve() {
+    new AgedField(0, 300_000).age(shard, 20);
+    SimulatedDisk small = new SimulatedDisk(2);
+    small.fillUp(shard.diskBytes());
+    Store store = new SegmentStore(small, shard.diskBytes() / 2);
+
+    try (Store.Replacement copy = store.replace(0)) {
+      LightCurves all = shard.page(copy.region(), CurvePosition.at(0), 100_000).curves();
+      assertThatThrownBy(() -> copy.addLightCurves(all)).hasMessageContaining("reserve-mib");
+    }
+    assertThat(small.usedBytes()).isZero();
   }
 
   @Test
