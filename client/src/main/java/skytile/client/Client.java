@@ -1,5 +1,6 @@
 package skytile.client;
 
+import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -61,7 +62,7 @@ public final class Client implements AutoCloseable {
                 .build();
     while (true) {
       Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
-      Outcome outcome = Outcome.of(failover.ask(put, silence, left, witness));
+      Outcome outcome = Outcome.of(failover.ask(put, silence, left, upload::isReceipt, witness));
       if (!(outcome instanceof Outcome.Backlogged(Duration retryAfter))
           || retryAfter.toNanos() >= deadlineNanos - System.nanoTime()) {
         return outcome;
@@ -72,14 +73,19 @@ public final class Client implements AutoCloseable {
 
   /** The first final reply to a GET of a path with its query, or the last 503 or silence. */
   public Reply get(String target, String accept, Duration patience) throws InterruptedException {
+    return get(target, accept, patience, _ -> true);
+  }
+
+  private Reply get(String target, String accept, Duration patience, Predicate<Reply> isGenuine)
+      throws InterruptedException {
     return failover.ask(
-        node -> request(node, target).header("Accept", accept).build(), SILENCE, patience, _ -> {});
+        node -> request(node, target).header("Accept", accept).build(), SILENCE, patience, isGenuine, _ -> {});
   }
 
   /** The same with the token, for JSON. */
   public Reply getWithToken(String target, Duration patience) throws InterruptedException {
     return failover.ask(
-        node -> authorized(request(node, target)).build(), SILENCE, patience, _ -> {});
+        node -> authorized(request(node, target)).build(), SILENCE, patience, _ -> true, _ -> {});
   }
 
   /** The same for a POST with the token and no body, which must be safe to repeat. */
@@ -88,6 +94,7 @@ public final class Client implements AutoCloseable {
         node -> authorized(request(node, target)).POST(HttpRequest.BodyPublishers.noBody()).build(),
         SILENCE,
         patience,
+        reply -> reply.status() != 200 || !reply.hasType("text/"),
         _ -> {});
   }
 
@@ -103,8 +110,13 @@ public final class Client implements AutoCloseable {
     return get(target, "application/json", READ_PATIENCE).succeeded().json();
   }
 
+  /** The same, where only an answer with this field is a node's. */
+  public JsonNode json(String target, String field) throws InterruptedException {
+    return get(target, "application/json", READ_PATIENCE, reply -> reply.json().has(field)).succeeded().json();
+  }
+
   public Status status() throws InterruptedException {
-    JsonNode json = json("/v1/status");
+    JsonNode json = json("/v1/status", "lastSaved");
     return new Status(
         json.required("lastSaved").asLong(),
         json.required("lastPublished").asLong(),
@@ -116,7 +128,7 @@ public final class Client implements AutoCloseable {
   public List<SavedExposure> exposures(long fromId) throws InterruptedException {
     List<SavedExposure> all = new ArrayList<>();
     for (long from = fromId; ; from = all.getLast().exposureId() + 1) {
-      JsonNode page = json("/v1/exposures?limit=1000&from=" + from);
+      JsonNode page = json("/v1/exposures?limit=1000&from=" + from, "exposures");
       for (JsonNode each : page.required("exposures")) {
         all.add(
             new SavedExposure(

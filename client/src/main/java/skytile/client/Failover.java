@@ -1,5 +1,6 @@
 package skytile.client;
 
+import java.util.function.Predicate;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -40,12 +41,15 @@ final class Failover {
   /**
    * Returns the first final reply, or the last other one once patience runs out.
    *
+   * @param isGenuine whether a success is a node's answer to this request. Any other counts as no
+   *     answer, since a proxy may say 200 to anything.
    * @param witness hears of every request's end, also of those that are abandoned
    */
   Reply ask(
       Function<URI, HttpRequest> request,
       Duration silence,
       Duration patience,
+      Predicate<Reply> isGenuine,
       Consumer<Reply> witness)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
@@ -64,6 +68,9 @@ final class Failover {
           continue;
         }
         open.remove(reply.node());
+        if (reply.status() / 100 == 2 && !isGenuine.test(reply)) {
+          reply = Reply.none(reply.node(), reply.fromAStranger());
+        }
         witness.accept(reply);
         if (reply.status() != 0) {
           untrusted.replied();

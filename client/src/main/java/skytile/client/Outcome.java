@@ -22,10 +22,7 @@ public sealed interface Outcome {
 
   static Outcome of(Reply reply) {
     return switch (reply.status()) {
-      case 200, 201 ->
-          reply.isAPage()
-              ? new Unknown(reply.toString())
-              : new Saved(reply.status() == 200, reply.json());
+      case 200, 201 -> new Saved(reply.status() == 200, reply.json());
       case 425 -> new TooEarly(reply.json().path("lastSaved").asLong());
       case 429 ->
           new Backlogged(

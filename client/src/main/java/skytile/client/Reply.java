@@ -53,6 +53,10 @@ public record Reply(URI node, int status, HttpHeaders headers, byte[] body) {
     if (status == 0 || json.isObject() || hasType("text/plain")) {
       return json.path("message").asText(json.path("error").asText(text));
     }
+    return fromAStranger();
+  }
+
+  String fromAStranger() {
     return "a proxy or another server at %s answered %s, not skytile".formatted(node, status)
         + switch (status) {
           case 404 -> ": check the URL's path";
@@ -63,11 +67,11 @@ public record Reply(URI node, int status, HttpHeaders headers, byte[] body) {
   }
 
   /** Whether this is a web page, such as a proxy's form for signing in, which may come as a 200. */
-  boolean isAPage() {
+  private boolean isAPage() {
     return hasType("text/html");
   }
 
-  private boolean hasType(String type) {
+  boolean hasType(String type) {
     return headers.firstValue("Content-Type").orElse("").startsWith(type);
   }
 

@@ -1,5 +1,6 @@
 package skytile.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -36,6 +37,12 @@ public record Upload(
   public Upload withCoverage(byte[] table) {
     var both = Subscription.Body.multipart(Map.of("detections", body, "coverage", table));
     return new Upload(exposureId, mjd, band, both.contentType(), both.bytes(), parameters);
+  }
+
+  /** Whether a reply is what a node says once it has saved this exposure. */
+  boolean isReceipt(Reply reply) {
+    JsonNode json = reply.json();
+    return json.path("exposureId").asLong() == exposureId && json.has("detections");
   }
 
   String target() {

@@ -46,7 +46,7 @@ class ClientTest {
 
   @Test
   void anUploadGetsPastASilentNodeAndOneWithoutAMajorityAndThenGoesStraightOn() throws Exception {
-    cluster(SILENT, json(503, "{}"), json(201, "{}"));
+    cluster(SILENT, json(503, "{}"), FakeNode::acknowledge);
     List<Integer> statuses = new ArrayList<>();
     assertThat(client.save(UPLOAD, PATIENCE, reply -> statuses.add(reply.status())))
         .isInstanceOf(Outcome.Saved.class);
@@ -54,6 +54,26 @@ class ClientTest {
     client.save(UPLOAD.with("previous", 0), PATIENCE);
     assertThat(nodes.get(0).queries).hasSize(1);
     assertThat(nodes.get(2).queries).endsWith("band=r&mjd=61000.5&previous=0");
+  }
+
+  @Test
+  void onlyANodesReceiptForThatExposureMeansSaved() throws Exception {
+    cluster(
+        FakeNode.answering(200, Map.of("Content-Type", "text/plain"), "back soon".getBytes(UTF_8)),
+        json(200, "{\"status\": \"maintenance\"}"),
+        json(201, "{\"exposureId\": 4, \"detections\": 1}"),
+        json(200, ""),
+        json(202, "{}"),
+        FakeNode::acknowledge);
+    assertThat(client.save(UPLOAD, PATIENCE))
+        .isInstanceOfSatisfying(
+            Outcome.Saved.class, it -> assertThat(it.answer().path("exposureId").asInt()).isEqualTo(5));
+  }
+
+  @Test
+  void aProxysSuccessIsNoStatus() throws Exception {
+    cluster(json(200, "{}"), json(200, "{\"lastSaved\": 3, \"lastPublished\": 2, \"backlog\": 1}"));
+    assertThat(client.status().lastSaved()).isEqualTo(3);
   }
 
   @Test
@@ -363,7 +383,7 @@ class ClientTest {
     cluster(
         FakeNode.answering(200, Map.of("Content-Type", "text/html"), "<p>Sign in".getBytes(UTF_8)));
     assertThat(
-            client.save(new Upload(1, 61_000, "r", Upload.CSV, new byte[0]), Duration.ofMinutes(1)))
+            client.save(new Upload(1, 61_000, "r", Upload.CSV, new byte[0]), Duration.ofSeconds(5)))
         .isInstanceOfSatisfying(
             Outcome.Unknown.class, it -> assertThat(it.cause()).contains("a proxy"));
   }

@@ -1,5 +1,6 @@
 package skytile.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -114,6 +115,12 @@ public final class FakeNode implements AutoCloseable {
     exchange.sendResponseHeaders(status, 0);
     exchange.getResponseBody().write(body);
     exchange.getResponseBody().flush();
+  }
+
+  /** Acknowledges the upload, as a node does. */
+  public static void acknowledge(HttpExchange exchange) throws IOException {
+    String id = exchange.getRequestURI().getPath().replaceFirst(".*/", "");
+    answering(201, Map.of(), ("{\"detections\": 0, \"exposureId\": " + id + "}").getBytes(UTF_8)).handle(exchange);
   }
 
   public static HttpHandler answering(int status, Map<String, String> headers, byte[] body) {

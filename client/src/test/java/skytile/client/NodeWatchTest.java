@@ -69,7 +69,7 @@ class NodeWatchTest {
 
   @Test
   void aLargeUploadGoesToAnotherNodeLongBeforeItsTimeIsUp() throws Exception {
-    cluster(_ -> {}, FakeNode.answering(201, Map.of(), new byte[0]));
+    cluster(_ -> {}, FakeNode::acknowledge);
     nodes.get(1).fitness = fitness(200, Duration.ZERO);
     Upload eightSeconds = new Upload(1, 61_000, "r", Upload.CSV, new byte[60_000_000]);
 

@@ -1,5 +1,9 @@
 package skytile.telescope;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
@@ -18,22 +22,21 @@ import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
-/** Refuses an exposure that comes as chip files and lacks some, since none can be added later. */
+/** Refuses an exposure that comes divided by chip and lacks some, since none can be added later. */
 final class ChipSets {
   /** The usual chips are those with detections in so many of the last published ids. */
   private static final int RECENT_IDS = 2;
 
-  /** So large a part of them may lack a file, since a chip may die or detect nothing. */
-  private static final double MAX_ABSENT = 0.1;
-
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final Staged staged;
+  private final ChipTables chipTables;
   private final Map<String, BitSet> withoutRows;
   private final Map<Integer, Integer> exposuresInTable = new HashMap<>();
 
   ChipSets(Staged staged, List<Path> missingChips) {
     this.staged = staged;
+    chipTables = staged.chipTables();
     withoutRows = bySet(Stream.concat(staged.emptyFiles().stream(), missingChips.stream()));
     staged.groups().stream()
         .flatMap(spooled -> spooled.tables.stream())
@@ -55,24 +58,38 @@ final class ChipSets {
         .formatted(absent.cardinality(), which, absent.nextSetBit(0), FileNames.MISSING);
   }
 
-  /** Holds each to the chips that are given, or else to the usual ones. */
+  /** Holds each to the chips that are given, or else to the usual ones and to each other's. */
   void check(List<Step> fresh, Optional<BitSet> given, Optional<Client> client)
       throws InterruptedException {
-    List<SpooledExposure> sets =
-        fresh.stream()
-            .map(Step::group)
-            .filter(spooled -> isChipFiles(spooled, given.isPresent()))
-            .toList();
+    check(
+        fresh,
+        spooled -> statesItsChips(spooled, given.isPresent()) || isChipFiles(spooled, given.isPresent()),
+        given,
+        client);
+  }
+
+  /** The same for a watched file that is not named as a chip's, but says that it holds some. */
+  void checkStated(List<Step> fresh, Optional<BitSet> given, Client client)
+      throws InterruptedException {
+    check(fresh, spooled -> statesItsChips(spooled, given.isPresent()), given, Optional.of(client));
+  }
+
+  private void check(
+      List<Step> fresh, Predicate<SpooledExposure> isByChip, Optional<BitSet> given, Optional<Client> client)
+      throws InterruptedException {
+    List<SpooledExposure> sets = fresh.stream().map(Step::group).filter(isByChip).toList();
     BitSet usual =
         given.isEmpty() && client.isPresent() && !sets.isEmpty()
             ? recent(client.get())
             : new BitSet();
+    sets.forEach(spooled -> usual.or(spooled.chips));
     for (SpooledExposure spooled : sets) {
       BitSet absent = (BitSet) given.orElse(usual).clone();
       absent.andNot(spooled.chips);
+      chipTables.of(spooled).ifPresent(absent::andNot);
       absent.andNot(
           withoutRows.getOrDefault(setOf(staged.firstSource(spooled).file()), new BitSet()));
-      if (absent.cardinality() > (given.isPresent() ? 0 : MAX_ABSENT * usual.cardinality())) {
+      if (!absent.isEmpty()) {
         throw new BadInput(
             "%s: %s; or send it as it is, with --chips any"
                 .formatted(
@@ -80,24 +97,60 @@ final class ChipSets {
                     describe(
                         absent, given.isPresent() ? "--chips" : "chips of the last exposures")));
       }
-      usual.or(spooled.chips);
     }
+  }
+
+  /** As a FITS file's extensions do, or files that each hold a raft. */
+  private boolean statesItsChips(SpooledExposure spooled, boolean isAsked) {
+    return staged.firstSource(spooled).namesItsChip()
+        && chipTables.of(spooled).isPresent()
+        && (isAsked || hasItsOwnTables(spooled));
   }
 
   /** Unasked, this leaves alone tables of several chips or exposures, such as light curves. */
   private boolean isChipFiles(SpooledExposure spooled, boolean isAsked) {
+    return (spooled.spansFiles || isNamedAsAChip(spooled, isAsked))
+        && (isAsked
+            || (spooled.chips.cardinality() <= spooled.tables.size() && hasItsOwnTables(spooled)));
+  }
+
+  private boolean hasItsOwnTables(SpooledExposure spooled) {
+    return spooled.tables.stream().allMatch(table -> exposuresInTable.getOrDefault(table, 0) == 1);
+  }
+
+  /** Whether its file is called {@code ccd3.csv} or {@code 3.csv}, or {@code e7_003.csv}. */
+  private boolean isNamedAsAChip(SpooledExposure spooled, boolean isAsked) {
     Source first = staged.firstSource(spooled);
     String name = FileNames.nameOf(first.file());
-    boolean isNamedAsAChip =
-        !name.equals(FileNames.withoutChip(name))
-            || (!first.namesItsChip()
-                && name.matches("[0-9]+\\.[^0-9]*")
-                && FileNames.chip(first.file()).isPresent());
-    return (spooled.spansFiles || isNamedAsAChip)
-        && (isAsked
-            || (spooled.chips.cardinality() <= spooled.tables.size()
-                && spooled.tables.stream()
-                    .allMatch(table -> exposuresInTable.getOrDefault(table, 0) == 1)));
+    OptionalInt chip = FileNames.chip(first.file());
+    boolean isOnlyANumber = name.matches("[0-9]+\\.[^0-9]*");
+    if (!name.equals(FileNames.withoutChip(name))) {
+      return true;
+    } else if (chip.isEmpty()) {
+      return false;
+    } else if (!first.namesItsChip()) {
+      return isOnlyANumber || (isAsked && Counters.in(name).size() > 1);
+    }
+    return first.chips().stream().allMatch(own -> own == chip.getAsInt())
+        && (isOnlyANumber || Counters.in(name).size() > 1 || chip.getAsInt() != spooled.stamp.id());
+  }
+
+  /** Those that can give up an exposure. The others only set one chip's file aside. */
+  List<Path> ofExposures(List<Path> skips) {
+    Set<String> chipNames = new HashSet<>();
+    for (SpooledExposure spooled : skips.isEmpty() ? List.<SpooledExposure>of() : staged.groups()) {
+      Path file = staged.firstSource(spooled).file();
+      if (spooled.spansFiles
+          || (isNamedAsAChip(spooled, true) && FileNames.chip(file).orElse(-1) != spooled.stamp.id())) {
+        chipNames.add(FileNames.apartFromChip(file));
+      }
+    }
+    return skips.stream()
+        .filter(
+            skip ->
+                (FileNames.nameOf(skip).matches("[0-9]+\\.skip") && !Listing.isFolder(skip))
+                    || !chipNames.contains(FileNames.apartFromChip(FileNames.unskipped(skip))))
+        .toList();
   }
 
   /** The same for all the chip files of one exposure. */
@@ -109,7 +162,8 @@ final class ChipSets {
 
   private static BitSet recent(Client client) throws InterruptedException {
     BitSet chips = new BitSet();
-    long last = client.status().lastPublished();
+    Client.Status status = client.status();
+    long last = status.lastPublished() == 0 ? status.lastSaved() : status.lastPublished();
     if (last == 0) {
       return chips;
     }

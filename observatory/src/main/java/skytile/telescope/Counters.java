@@ -1,5 +1,6 @@
 package skytile.telescope;
 
+import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -25,8 +26,7 @@ final class Counters {
     long expected(List<Path> skips) {
       return firstAfter(
           from,
-          skips.stream()
-              .map(FileNames::nameOf)
+          givingUp(skips)
               .filter(name -> name.startsWith(prefix))
               .map(name -> DIGITS.matcher(name.substring(prefix.length())))
               .filter(Matcher::lookingAt)
@@ -53,13 +53,20 @@ final class Counters {
 
   /** A {@code .skip} gives up the {@code exposureId=} in its name, or else its only number. */
   static Set<Long> skippedIds(List<Path> skips) {
-    return skips.stream()
-        .map(skip -> FileNames.withoutChip(FileNames.nameOf(skip)))
+    return givingUp(skips)
         .map(name -> name.replaceFirst("(?i).*exposureId=([0-9]+).*", "$1"))
         .map(name -> DIGITS.matcher(name).results().toList())
         .filter(numbers -> numbers.size() == 1)
         .map(numbers -> Long.valueOf(numbers.getFirst().group()))
         .collect(Collectors.toSet());
+  }
+
+  /** To set aside one chip's file, or an attempt that was abandoned, gives up no exposure. */
+  private static Stream<String> givingUp(List<Path> skips) {
+    return skips.stream()
+        .filter(skip -> !Listing.isTemporary(FileNames.unskipped(skip)))
+        .map(FileNames::nameOf)
+        .filter(name -> name.equals(FileNames.withoutChip(name)));
   }
 
   static long firstAfter(long number, Set<Long> givenUp) {
@@ -70,7 +77,7 @@ final class Counters {
     return next;
   }
 
-  private static List<MatchResult> in(String name) {
+  static List<MatchResult> in(String name) {
     return TIME_OR_COUNTER.matcher(name).results().filter(each -> each.group(1) != null).toList();
   }
 }

@@ -68,6 +68,18 @@ final class FileNames {
     return nameOf(path).endsWith(SKIP);
   }
 
+  /** The name that a file had before it was given up. */
+  static Path unskipped(Path skip) {
+    return withoutEnding(skip, SKIP);
+  }
+
+  /** By way of the URI, which keeps a name's bytes in any locale. */
+  static Path withoutEnding(Path path, String ending) {
+    return nameOf(path).endsWith(ending)
+        ? Path.of(URI.create(path.toUri().toString().replaceFirst(Pattern.quote(ending) + "/?$", "")))
+        : path;
+  }
+
   static boolean isMissingChip(Path path) {
     return nameOf(path).endsWith(MISSING);
   }

@@ -111,11 +111,12 @@ public final class Ingest {
                 ? new SavedExposures(client::get).from(Numbering.firstIdNeeded(spooled))
                 : Collections.emptyNavigableMap(),
             settings);
-    Optional<String> gap = plan.gap(inputs.skips());
+    ChipSets chipSets = new ChipSets(staged, inputs.missingChips());
+    Optional<String> gap = plan.gap(chipSets.ofExposures(inputs.skips()));
     if (gap.isPresent() && !settings.allowGaps()) {
       throw new BadInput(gap.get());
     }
-    new ChipSets(staged, inputs.missingChips()).check(plan.fresh(), settings.chips(), client);
+    chipSets.check(plan.fresh(), settings.chips(), client);
     return plan;
   }
 

@@ -32,8 +32,8 @@ record Inputs(
       Listing listing = Listing.below(path);
       if (!listing.temporary().isEmpty()) {
         throw new BadInput(unfinished(listing.temporary().getFirst()));
-      } else if (paths.size() > 1 && Listing.isTemporary(path.toAbsolutePath().normalize())) {
-        throw new BadInput(unfinished(path)); // As a shell's * would bring it.
+      } else if (Listing.isTemporary(path.toAbsolutePath().normalize())) {
+        throw new BadInput(unfinished(path));
       }
       for (Path file : listing.named()) {
         if (FileNames.isSkipped(file)) {

@@ -27,13 +27,16 @@ import java.util.stream.Stream;
  */
 record Listing(List<Path> named, List<Path> temporary) {
   private static final Pattern ENDING =
-      Pattern.compile("(?i)\\.(tmp|temp|part|partial|filepart)(\\..*)?$");
+      Pattern.compile("(?i)\\.(tmp|temp|part|partial|filepart|crdownload|inprogress|_COPYING_)(\\..*)?$");
   private static final Pattern RSYNC = Pattern.compile("^\\.(.+)\\.[A-Za-z0-9]{6}$");
 
-  /** Hidden files that desktops, editors and file systems leave about. */
+  /** Where Hadoop, Spark and Hive keep what a job has not committed. */
+  private static final Pattern UNCOMMITTED = Pattern.compile("_temporary|_tmp\\..*|__magic.*");
+
+  /** Hidden files that desktops, editors, file systems and Hadoop's writers leave about. */
   private static final Pattern LITTER =
       Pattern.compile(
-          "\\.((skytile-|_|git|nfs|Trash|~lock).*|.*\\.sw[op]|DS_Store|directory|keep|snapshot"
+          "\\.((skytile-|_|git|nfs|Trash|~lock).*|.*\\.(sw[op]|crc)|DS_Store|directory|keep|snapshot"
               + "|stfolder|ipynb_checkpoints)");
 
   static Listing of(Path folder) throws IOException {
@@ -75,9 +78,7 @@ record Listing(List<Path> named, List<Path> temporary) {
     } else if (visited.add(entry.toRealPath())) {
       Listing here = of(entry);
       for (Path path : here.temporary) {
-        if ((isFolder(path) ? children(path) : List.of(path))
-            .stream()
-                .anyMatch(file -> FileNames.isTable(file) || FileNames.isTable(finalName(file)))) {
+        if (mayBringATable(path)) {
           temporary.add(path);
         }
       }
@@ -85,6 +86,20 @@ record Listing(List<Path> named, List<Path> temporary) {
         descend(path, visited);
       }
     }
+  }
+
+  private static boolean mayBringATable(Path temporary) throws IOException {
+    if (UNCOMMITTED.matcher(nameOf(temporary)).matches()) {
+      return true;
+    } else if (!isFolder(temporary)) {
+      return FileNames.isTable(temporary) || FileNames.isTable(finalName(temporary));
+    }
+    for (Path child : children(temporary)) {
+      if (mayBringATable(child)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Throws where it cannot tell, since a folder that is passed over loses its tables. */
@@ -100,7 +115,7 @@ record Listing(List<Path> named, List<Path> temporary) {
 
   static boolean isTemporary(Path path) {
     String name = nameOf(path);
-    return !FileNames.isSkipped(path) && (name.startsWith(".") || ENDING.matcher(name).find());
+    return !FileNames.isSkipped(path) && (name.startsWith(".") || ENDING.matcher(name).find() || UNCOMMITTED.matcher(name).matches());
   }
 
   static boolean isRsyncs(Path temporary) {
@@ -108,7 +123,7 @@ record Listing(List<Path> named, List<Path> temporary) {
   }
 
   static String finalName(Path temporary) {
-    String name = RSYNC.matcher(nameOf(temporary)).replaceFirst("$1").replaceFirst("^\\.", "");
+    String name = RSYNC.matcher(nameOf(temporary)).replaceFirst("$1").replaceFirst("^[._]", "");
     return ENDING.matcher(name).replaceFirst("");
   }
 

@@ -40,7 +40,7 @@ final class SavedExposures {
     long from = Math.max(1, client.get().status().lastSaved() - RECENT_IDS + 1);
     return client
         .get()
-        .json("/v1/exposures?from=" + from)
+        .json("/v1/exposures?from=" + from, "exposures")
         .required("exposures")
         .valueStream()
         .map(each -> each.path("hasCoverage").asBoolean())

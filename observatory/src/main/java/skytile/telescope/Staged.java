@@ -93,6 +93,10 @@ final class Staged implements Closeable {
     return !reading.coverage.tables().isEmpty();
   }
 
+  ChipTables chipTables() {
+    return new ChipTables(reading);
+  }
+
   List<Path> emptyFiles() {
     return reading.emptyFiles;
   }
@@ -143,7 +147,7 @@ final class Staged implements Closeable {
   private void assignCoverage(List<Path> missingChips) {
     reading.coverage.assign(groups(), spooled -> firstSource(spooled).file());
     Map<String, BitSet> missing = ChipSets.bySet(missingChips.stream());
-    ChipTables chipTables = new ChipTables(reading);
+    ChipTables chipTables = chipTables();
     BitSet ownerless = (BitSet) reading.withStrayRows.clone();
     groups().forEach(spooled -> spooled.tables.forEach(ownerless::clear));
     for (SpooledExposure spooled : groups()) {

@@ -78,7 +78,7 @@ final class IngestOptions {
       paramLabel = "LIST",
       description =
           "The chips that an exposure in chip files must have, or 'any'. Default: 0-199 with"
-              + " --watch, and otherwise nine tenths of the last exposures' chips.")
+              + " --watch, and otherwise all of the last exposures' chips.")
   private @Nullable String chips;
 
   private Optional<BitSet> chips() {

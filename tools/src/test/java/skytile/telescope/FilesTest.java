@@ -1,5 +1,6 @@
 package skytile.telescope;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -308,6 +309,82 @@ class FilesTest {
     assertThatThrownBy(listed::awaitStillness).hasMessageContaining("still being written");
     Files.setLastModifiedTime(file, FileTime.fromMillis(400));
     assertThat(IngestRun.ingest("--dry-run", file).refusal()).contains("rsync");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e1.csv.part", ".e1.csv.Xq3z9A", "e1.csv._COPYING_", "e1.part/0.csv"})
+  void anUnfinishedNameIsRefusedThoughItIsTheOnlyPath(String name) throws IOException {
+    write(dir, name, HEADER + "1,60000,r,1,1,1,1\n");
+    assertThat(IngestRun.ingest("--dry-run", dir.resolve(Path.of(name).getName(0))).refusal())
+        .contains("an unfinished file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_temporary/0/try_1/b.csv", "_temporary/0/x", ".staging-1/x/y/b.csv"})
+  void whatAJobHasNotCommittedRefusesItsFolder(String name) throws IOException {
+    write(dir, "a.csv", HEADER + "1,60000,r,1,1,1,1\n");
+    write(dir, ".a.csv.crc", "crc");
+    write(dir, "_SUCCESS", "");
+    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(2);
+    write(dir, name, HEADER + "1,60000,r,2,1,1,1\n");
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("an unfinished file");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"e7/2.csv, true", "e7_002.csv, true", "e7_002.csv, false", "sensor2.csv, true"})
+  void oneChipsFileIsNoWholeExposure(String name, boolean statesItsChip) throws IOException {
+    Path file = write(dir, name, (statesItsChip ? "chip," : "note,") + HEADER + "2,7,60000,r,1,1,1,1\n");
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", file).refusal()).contains("of the --chips");
+  }
+
+  @Test
+  void aFileWithATableForEachChipIsHeldToTheChips() throws IOException {
+    String table =
+        """
+        <TABLE><PARAM name="CCDNUM" datatype="int" value="%s"/>
+        <FIELD name="ra" datatype="double"/><FIELD name="dec" datatype="double"/>
+        <FIELD name="flux" datatype="float"/><FIELD name="fluxErr" datatype="float"/>
+        <DATA><TABLEDATA>%s</TABLEDATA></DATA></TABLE>
+        """;
+    String row = "<TR><TD>1</TD><TD>1</TD><TD>1</TD><TD>1</TD></TR>";
+    String tables = "";
+    for (int chip = 0; chip < 3; chip++) {
+      tables += table.formatted(chip, chip == 2 ? "" : row.replaceFirst("1", "" + chip));
+      Path file =
+          write(dir, "band=g/mjd=60000/all.vot", "<VOTABLE version='1.4'><RESOURCE>" + tables + "</RESOURCE></VOTABLE>");
+      IngestRun run = IngestRun.ingest("--dry-run", "--chips=0-2", file);
+      if (chip < 2) {
+        assertThat(run.refusal()).contains((2 - chip) + " of the --chips");
+      } else {
+        assertThat(run.results()).hasSize(2);
+      }
+    }
+  }
+
+  @Test
+  void unaskedEachExposureNeedsEveryChipThatTheOthersHave() throws IOException {
+    for (int chip = 0; chip < 20; chip++) {
+      for (int id = chip == 19 ? 2 : 1; id <= 2; id++) {
+        write(dir, "e" + id + "/" + chip + ".csv", HEADER + id + ",60000,r," + chip + ",1,1,1\n");
+      }
+    }
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("exposure 1", "chip 19");
+    write(dir, "e1/19.csv", HEADER);
+    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e5/6.csv.part.skip", "e5/6.csv.skip", "e6.csv.part.skip", "e6-chip0.csv.skip"})
+  void aChipOrAnAttemptThatIsSetAsideGivesUpNoExposure(String skip) throws IOException {
+    for (int chip = 0; chip < 2; chip++) {
+      for (int id : List.of(5, 7)) {
+        write(dir, "e" + id + "/" + chip + ".csv", HEADER + id + ",60000,r," + chip + ",1,1,1\n");
+      }
+    }
+    write(dir, skip, "");
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("overtake exposure 6");
+    write(dir, "e6.csv.skip", "");
+    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
   }
 
   @Test

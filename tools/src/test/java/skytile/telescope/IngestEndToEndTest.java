@@ -117,7 +117,10 @@ class IngestEndToEndTest {
       assertThat(IngestRun.ingest("--dir", home, lacking).refusal())
           .contains("80 of the chips of the last exposures", "--chips any");
       assertThat(IngestRun.ingest("--dir", home, "--chips=any", lacking).results()).hasSize(1);
-      assertThat(IngestRun.ingest("--dir", home, chipFiles(6, 199)).results())
+      assertThat(IngestRun.ingest("--dir", home, chipFiles(6, 199)).refusal())
+          .contains("1 of the chips of the last exposures", "chip 199");
+      write(dir, "e6/199.csv.missing", "");
+      assertThat(IngestRun.ingest("--dir", home, dir.resolve("e6")).results())
           .containsExactly("saved 1 exposure (id 6) with 199 detections");
     }
   }

@@ -80,14 +80,14 @@ class SenderTest {
   private void answer(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     long id = Long.parseLong(path.substring(path.lastIndexOf('/') + 1));
-    boolean isEarly = id - 1 > lastSaved.get();
-    if (isEarly) {
+    if (id - 1 > lastSaved.get()) {
       tooEarly.add(id);
+      byte[] body = ("{\"lastSaved\": " + lastSaved + "}").getBytes(UTF_8);
+      FakeNode.answering(425, Map.of(), body).handle(exchange);
     } else {
       LockSupport.parkNanos(HOLD.toNanos());
       lastSaved.accumulateAndGet(id, Math::max);
+      FakeNode.acknowledge(exchange);
     }
-    byte[] body = ("{\"lastSaved\": " + lastSaved + "}").getBytes(UTF_8);
-    FakeNode.answering(isEarly ? 425 : 201, Map.of(), body).handle(exchange);
   }
 }
