@@ -1,6 +1,5 @@
 package skytile.client;
 
-import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A cluster's public HTTP interface, on whichever node answers. Safe for any number of threads. */
 public final class Client implements AutoCloseable {
@@ -79,7 +79,11 @@ public final class Client implements AutoCloseable {
   private Reply get(String target, String accept, Duration patience, Predicate<Reply> isGenuine)
       throws InterruptedException {
     return failover.ask(
-        node -> request(node, target).header("Accept", accept).build(), SILENCE, patience, isGenuine, _ -> {});
+        node -> request(node, target).header("Accept", accept).build(),
+        SILENCE,
+        patience,
+        isGenuine,
+        _ -> {});
   }
 
   /** The same with the token, for JSON. */
@@ -112,7 +116,9 @@ public final class Client implements AutoCloseable {
 
   /** The same, where only an answer with this field is a node's. */
   public JsonNode json(String target, String field) throws InterruptedException {
-    return get(target, "application/json", READ_PATIENCE, reply -> reply.json().has(field)).succeeded().json();
+    return get(target, "application/json", READ_PATIENCE, reply -> reply.json().has(field))
+        .succeeded()
+        .json();
   }
 
   public Status status() throws InterruptedException {

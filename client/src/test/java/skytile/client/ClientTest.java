@@ -67,7 +67,8 @@ class ClientTest {
         FakeNode::acknowledge);
     assertThat(client.save(UPLOAD, PATIENCE))
         .isInstanceOfSatisfying(
-            Outcome.Saved.class, it -> assertThat(it.answer().path("exposureId").asInt()).isEqualTo(5));
+            Outcome.Saved.class,
+            it -> assertThat(it.answer().path("exposureId").asInt()).isEqualTo(5));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package skytile.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -120,7 +121,8 @@ public final class FakeNode implements AutoCloseable {
   /** Acknowledges the upload, as a node does. */
   public static void acknowledge(HttpExchange exchange) throws IOException {
     String id = exchange.getRequestURI().getPath().replaceFirst(".*/", "");
-    answering(201, Map.of(), ("{\"detections\": 0, \"exposureId\": " + id + "}").getBytes(UTF_8)).handle(exchange);
+    answering(201, Map.of(), ("{\"detections\": 0, \"exposureId\": " + id + "}").getBytes(UTF_8))
+        .handle(exchange);
   }
 
   public static HttpHandler answering(int status, Map<String, String> headers, byte[] body) {

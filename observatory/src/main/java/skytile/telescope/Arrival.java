@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -92,6 +93,16 @@ record Arrival(String name, List<Path> paths, long fingerprint) {
   boolean isOnlyCoverage() throws IOException {
     List<Path> tables = tablesAndMissing();
     return !tables.isEmpty() && tables.stream().allMatch(FileNames::isCoverage);
+  }
+
+  /** When the last of its paths came or changed, by the file system's clock. */
+  Instant came() throws IOException {
+    Instant came = Instant.EPOCH;
+    for (Path path : paths) {
+      Instant changed = Copies.Times.of(path).changed();
+      came = changed.isAfter(came) ? changed : came;
+    }
+    return came;
   }
 
   /** Changes when any of these is written, replaced, or as a folder gains or loses a file. */

@@ -1,16 +1,16 @@
 package skytile.telescope;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.OptionalInt;
-import java.util.function.Predicate;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.client.AlertStream;
 import skytile.client.Client;
@@ -63,7 +63,8 @@ final class ChipSets {
       throws InterruptedException {
     check(
         fresh,
-        spooled -> statesItsChips(spooled, given.isPresent()) || isChipFiles(spooled, given.isPresent()),
+        spooled ->
+            statesItsChips(spooled, given.isPresent()) || isChipFiles(spooled, given.isPresent()),
         given,
         client);
   }
@@ -75,7 +76,10 @@ final class ChipSets {
   }
 
   private void check(
-      List<Step> fresh, Predicate<SpooledExposure> isByChip, Optional<BitSet> given, Optional<Client> client)
+      List<Step> fresh,
+      Predicate<SpooledExposure> isByChip,
+      Optional<BitSet> given,
+      Optional<Client> client)
       throws InterruptedException {
     List<SpooledExposure> sets = fresh.stream().map(Step::group).filter(isByChip).toList();
     BitSet usual =
@@ -141,7 +145,8 @@ final class ChipSets {
     for (SpooledExposure spooled : skips.isEmpty() ? List.<SpooledExposure>of() : staged.groups()) {
       Path file = staged.firstSource(spooled).file();
       if (spooled.spansFiles
-          || (isNamedAsAChip(spooled, true) && FileNames.chip(file).orElse(-1) != spooled.stamp.id())) {
+          || (isNamedAsAChip(spooled, true)
+              && FileNames.chip(file).orElse(-1) != spooled.stamp.id())) {
         chipNames.add(FileNames.apartFromChip(file));
       }
     }

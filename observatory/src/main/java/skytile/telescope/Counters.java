@@ -1,14 +1,19 @@
 package skytile.telescope;
 
-import java.util.stream.Stream;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The numbers in names that count exposures, as times, dates and chips do not. */
 final class Counters {
@@ -20,18 +25,31 @@ final class Counters {
 
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
 
-  /** Two names are the same up to a counter, which rises from one to the other. */
-  record Rise(String prefix, long from, long to) {
-    /** The first number after {@code from} that has no {@code .skip} with the same prefix. */
+  /**
+   * A counter that rises from one name to the next.
+   *
+   * @param prefix of the later name, up to the counter
+   * @param earlierName if the names' times differ, so that those between have prefixes of their own
+   */
+  record Rise(String prefix, long from, long to, Optional<String> earlierName) {
+    /** The first number after {@code from} that has no {@code .skip} of its own. */
     long expected(List<Path> skips) {
-      return firstAfter(
-          from,
-          givingUp(skips)
-              .filter(name -> name.startsWith(prefix))
-              .map(name -> DIGITS.matcher(name.substring(prefix.length())))
-              .filter(Matcher::lookingAt)
-              .map(number -> Long.valueOf(number.group()))
-              .collect(Collectors.toSet()));
+      return firstAfter(from, givenUp(skips));
+    }
+
+    Set<Long> givenUp(List<Path> skips) {
+      return givingUp(skips).flatMap(this::numberIn).collect(Collectors.toSet());
+    }
+
+    private Stream<Long> numberIn(String skip) {
+      if (skip.startsWith(prefix)) {
+        Matcher number = DIGITS.matcher(skip.substring(prefix.length()));
+        return number.lookingAt() ? Stream.of(Long.valueOf(number.group())) : Stream.empty();
+      }
+      return earlierName.stream()
+          .filter(earlier -> FileNames.isBefore(earlier, skip) && FileNames.isBefore(skip, prefix))
+          .flatMap(_ -> in(skip).stream().skip(in(prefix).size()).limit(1))
+          .map(Counters::valueOf);
     }
   }
 
@@ -40,15 +58,63 @@ final class Counters {
   static Optional<Rise> rise(String before, String name) {
     List<MatchResult> earlier = in(before);
     List<MatchResult> later = in(name);
-    for (int at = 0; at < Math.min(earlier.size(), later.size()); at++) {
-      String prefix = name.substring(0, later.get(at).start());
-      long from = Long.parseLong(earlier.get(at).group());
-      long to = Long.parseLong(later.get(at).group());
-      if (from < to && prefix.equals(before.substring(0, earlier.get(at).start()))) {
-        return Optional.of(new Rise(prefix, from, to));
-      }
-    }
-    return Optional.empty();
+    IntFunction<String> prefix = at -> name.substring(0, later.get(at).start());
+    IntToLongFunction step = at -> valueOf(later.get(at)) - valueOf(earlier.get(at));
+    boolean isTimed = earlier.size() == later.size() && differInTime(before, name);
+    return IntStream.range(0, Math.min(earlier.size(), later.size()))
+        .filter(at -> step.applyAsLong(at) != 0)
+        .filter(
+            at -> isTimed || prefix.apply(at).equals(before.substring(0, earlier.get(at).start())))
+        .boxed()
+        // After a time, a field's number may change as well. It has no leading zeros, and leaps.
+        .max(
+            Comparator.comparing((Integer at) -> later.get(at).group().startsWith("0"))
+                .thenComparing(at -> step.applyAsLong(at) == 1))
+        .filter(at -> step.applyAsLong(at) > 0)
+        .map(
+            at ->
+                new Rise(
+                    prefix.apply(at),
+                    valueOf(earlier.get(at)),
+                    valueOf(later.get(at)),
+                    Optional.of(before).filter(_ -> isTimed)));
+  }
+
+  /** Whether the first difference between two names lies in a time or a date. */
+  private static boolean differInTime(String before, String name) {
+    int at = Arrays.mismatch(before.toCharArray(), name.toCharArray());
+    return TIME_OR_COUNTER
+        .matcher(name)
+        .results()
+        .anyMatch(each -> each.group(1) == null && each.start() <= at && at < each.end());
+  }
+
+  /**
+   * The name, such as e9 for e10, that may be missing since the one before and that sorts after
+   * this one as text. With none before, only a round number can have overtaken its neighbor in that
+   * way.
+   */
+  static Optional<String> shorter(String before, String name, List<Path> skips) {
+    Optional<Rise> round =
+        in(name).stream()
+            .reduce((_, last) -> last)
+            .filter(last -> last.group().matches("10+"))
+            .map(
+                last ->
+                    new Rise(name.substring(0, last.start()), 0, valueOf(last), Optional.empty()));
+    return rise(before, name)
+        .or(() -> round)
+        .filter(rise -> rise.earlierName.isEmpty() && name.startsWith(rise.prefix + rise.to))
+        .flatMap(
+            rise -> {
+              long nines = Math.powExact(10L, Long.toString(rise.to).length() - 1) - 1;
+              return Optional.of(rise.prefix + nines)
+                  .filter(_ -> rise.from < nines && !rise.givenUp(skips).contains(nines));
+            });
+  }
+
+  private static long valueOf(MatchResult counter) {
+    return Long.parseLong(counter.group());
   }
 
   /** A {@code .skip} gives up the {@code exposureId=} in its name, or else its only number. */

@@ -1,9 +1,6 @@
 package skytile.telescope;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -39,6 +36,11 @@ final class CoverageWait {
     lastHadFile = Optional.of(hasFile);
   }
 
+  /** After a restore, the arrival that was saved last is another. */
+  void forget() {
+    lastHadFile = Optional.empty();
+  }
+
   Optional<String> reason(Arrival arrival, Instant now) throws IOException, InterruptedException {
     if (option.equals(Optional.of(false))) {
       return Optional.empty();
@@ -65,11 +67,7 @@ final class CoverageWait {
       waitingAt = arrival.name();
       waitingSince = now;
     }
-    Instant came = Instant.EPOCH;
-    for (Path path : arrival.paths()) {
-      Instant changed = ((FileTime) Files.getAttribute(path, "unix:ctime")).toInstant();
-      came = changed.isAfter(came) ? changed : came;
-    }
+    Instant came = arrival.came();
     return came.isBefore(waitingSince) ? came : waitingSince;
   }
 }

@@ -76,7 +76,8 @@ final class FileNames {
   /** By way of the URI, which keeps a name's bytes in any locale. */
   static Path withoutEnding(Path path, String ending) {
     return nameOf(path).endsWith(ending)
-        ? Path.of(URI.create(path.toUri().toString().replaceFirst(Pattern.quote(ending) + "/?$", "")))
+        ? Path.of(
+            URI.create(path.toUri().toString().replaceFirst(Pattern.quote(ending) + "/?$", "")))
         : path;
   }
 
@@ -90,8 +91,12 @@ final class FileNames {
 
   /** Such as {@code coverage.csv}, {@code e7-coverage.fits} or {@code e7-coverage.csv.missing}. */
   static boolean isCoverage(Path file) {
-    return standsForAChip(file)
-        && COVERAGE.matcher(ENDINGS.matcher(nameOf(file)).replaceFirst("")).matches();
+    return isCoverage(nameOf(file));
+  }
+
+  static boolean isCoverage(String name) {
+    return (isTable(name) || name.endsWith(MISSING))
+        && COVERAGE.matcher(ENDINGS.matcher(name).replaceFirst("")).matches();
   }
 
   /**

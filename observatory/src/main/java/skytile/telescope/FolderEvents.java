@@ -30,6 +30,9 @@ final class FolderEvents implements Closeable {
   private static final int IN_MOVED_FROM_DELETE = 0x240;
   private static final int IN_MOVED_TO = 0x80;
 
+  /** Or else the writer of a deleted file would go on being reported under its name. */
+  private static final int IN_EXCL_UNLINK = 0x4000000;
+
   // An event is four ints (watch, mask, cookie, length) and a padded name of that length.
   private static final int MASK_AT = 4;
   private static final int LENGTH_AT = 12;
@@ -80,7 +83,7 @@ final class FolderEvents implements Closeable {
   private static int watch(Path folder) {
     try (Arena arena = Arena.ofConfined()) {
       int opened = (int) LinuxCalls.INOTIFY_INIT.invokeExact(NONBLOCK_CLOEXEC);
-      int mask = IN_MODIFY_CREATE | IN_MOVED_FROM_DELETE | IN_MOVED_TO;
+      int mask = IN_MODIFY_CREATE | IN_MOVED_FROM_DELETE | IN_MOVED_TO | IN_EXCL_UNLINK;
       MemorySegment path = LinuxCalls.bytesOf(folder, arena);
       if (opened >= 0 && (int) LinuxCalls.INOTIFY_ADD_WATCH.invokeExact(opened, path, mask) < 0) {
         LinuxCalls.CLOSE.invokeExact(opened);

@@ -3,6 +3,7 @@ package skytile.telescope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
@@ -86,10 +87,12 @@ final class FolderIndex implements Closeable {
   private boolean takeEvents() {
     while (events != null) {
       List<FolderEvents.Event> taken = events.take();
-      for (FolderEvents.Event event : taken) {
-        switch (event.change()) {
-          case GONE -> gone(event.entry());
-          case RENAMED_IN, WRITTEN -> changed(event.entry());
+      // An event only says where to look: after an exchange, a name that is "gone" is there.
+      for (Path entry : taken.stream().map(FolderEvents.Event::entry).distinct().toList()) {
+        if (Files.notExists(entry, LinkOption.NOFOLLOW_LINKS)) {
+          gone(entry);
+        } else {
+          changed(entry);
         }
       }
       if (events.hasLostSome()) {
@@ -121,7 +124,10 @@ final class FolderIndex implements Closeable {
       names.add(FileNames.nameOf(entry));
       if (open.add(entry)) {
         open.addAll(
-            Objects.requireNonNullElse(retiredByStem.remove(FileNames.stem(entry)), Set.of()));
+            Objects.requireNonNullElse(
+                retiredByStem.remove(
+                    FileNames.stem(FileNames.withoutEnding(entry, FileNames.DONE))),
+                Set.of()));
       }
     }
   }

@@ -4,9 +4,8 @@ import static skytile.telescope.FileNames.isBefore;
 import static skytile.telescope.FileNames.nameOf;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,20 +17,33 @@ import java.util.Optional;
  *
  * @param unsent in order
  * @param temporary the unfinished files, each as an arrival of its own
- * @param lastSent the name of the arrival that was saved last, or ""
+ * @param last the arrival that was saved last
  */
-record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, String lastSent) {
+record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, SentLog.Proof last) {
+  /** Long ids that are this far apart are of two nights, as Rubin's begin with the date. */
+  private static final long NEW_NIGHT = 50_000;
+
+  /** Its name, or "". */
+  String lastSent() {
+    return last.name();
+  }
+
   /** Why an arrival with these exposures is not next by its id or, with none, by its name. */
   Optional<String> gap(Arrival arrival, Numbering plan) {
-    if (plan.fresh().getFirst().keepsItsId()) {
+    Numbering.Step first = plan.fresh().getFirst();
+    if (first.keepsItsId()) {
       return plan.gap(skips);
+    } else if (followsByLongId(plan)) {
+      long missing = Counters.firstAfter(last.ownId(), Counters.skippedIds(skips));
+      return Optional.of(Numbering.overtaking(first, missing))
+          .filter(_ -> missing < first.group().stamp.id());
     }
-    return Counters.rise(lastSent, arrival.name())
+    return Counters.rise(lastSent(), arrival.name())
         .filter(rise -> rise.expected(skips) < rise.to())
         .map(
             rise ->
                 "it would overtake %s%s, which has not come since %s. If that never will, create %1$s%2$s.skip in the folder, or allow all gaps with --gaps"
-                    .formatted(rise.prefix(), rise.expected(skips), lastSent));
+                    .formatted(rise.prefix(), rise.expected(skips), lastSent()));
   }
 
   /** Whether a gap before it would show. None does before a survey's first id, unless that is 1. */
@@ -39,18 +51,56 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, St
     Numbering.Step first = plan.fresh().getFirst();
     return first.keepsItsId()
         ? first.previous() != 0 || first.id() == 1
-        : Counters.rise(lastSent, arrival.name()).isPresent();
+        : followsByLongId(plan) || Counters.rise(lastSent(), arrival.name()).isPresent();
+  }
+
+  private boolean followsByLongId(Numbering plan) {
+    Numbering.Step first = plan.fresh().getFirst();
+    long step = first.group().stamp.id() - last.ownId();
+    return plan.repeats().isEmpty() && first.isRenumbered() && step > 0 && step < NEW_NIGHT;
+  }
+
+  /** An interrupted rsync leaves no sign of the files that it had yet to send. */
+  Optional<String> mayHaveOvertaken(Arrival arrival) throws IOException {
+    Optional<String> shorter = Counters.shorter(lastSent(), arrival.name(), skips);
+    if (shorter.isPresent() && !isSameWidth(arrival)) {
+      for (Path file : arrival.files()) {
+        if (Copies.Times.of(file).isCopy()) {
+          return Optional.of(
+              "it is a copy, and rsync sends it before %s. If nothing before it will come, create %1$s.skip in the folder"
+                  .formatted(shorter.get()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether a name has had its turn, unless the names start again with this arrival. */
+  boolean isPast(String name, Arrival arrival) {
+    return FileNames.isNoLater(name, lastSent()) && isBefore(lastSent(), arrival.name());
+  }
+
+  private boolean isSameWidth(Arrival arrival) {
+    return lastSent().replaceAll("[0-9]", "0").equals(arrival.name().replaceAll("[0-9]", "0"));
   }
 
   /** The unfinished files that are named as part of this arrival, or as one before it. */
-  List<Arrival> namedBefore(Arrival arrival) {
-    return temporary.stream()
-        .filter(each -> isComparable(each, arrival))
-        .filter(
-            each ->
-                !FileNames.isNoLater(placeOf(each), lastSent)
-                    && !isBefore(arrival.name(), placeOf(each)))
-        .toList();
+  List<Arrival> namedBefore(Arrival arrival) throws IOException {
+    List<Arrival> all = new ArrayList<>();
+    for (Arrival each : temporary) {
+      String place = placeOf(each);
+      if (isComparable(each, arrival)
+          && !isBefore(arrival.name(), place)
+          && !(isPast(place, arrival) && isOfThePast(each))) {
+        all.add(each);
+      }
+    }
+    return all;
+  }
+
+  /** An attempt that was left before the last arrival came, or a late coverage. */
+  private boolean isOfThePast(Arrival temporary) throws IOException {
+    return FileNames.isCoverage(placeOf(temporary)) || !temporary.came().isAfter(last.came());
   }
 
   /**
@@ -60,14 +110,11 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, St
    */
   List<Arrival> maybeBefore(Arrival arrival) throws IOException {
     List<Arrival> all = new ArrayList<>(namedBefore(arrival));
-    boolean isSameWidth =
-        lastSent.replaceAll("[0-9]", "0").equals(arrival.name().replaceAll("[0-9]", "0"));
-    FileTime came = (FileTime) Files.getAttribute(arrival.paths().getFirst(), "unix:ctime");
+    Instant came = Copies.Times.of(arrival.paths().getFirst()).changed();
     for (Arrival each : temporary) {
       Path path = each.paths().getFirst();
-      if ((Listing.isRsyncs(path) && !isSameWidth)
-          || (!isComparable(each, arrival)
-              && ((FileTime) Files.getAttribute(path, "creationTime")).compareTo(came) < 0)) {
+      if ((Listing.isRsyncs(path) && !isSameWidth(arrival))
+          || (!isComparable(each, arrival) && Copies.Times.of(path).born().isBefore(came))) {
         all.add(each);
       }
     }

@@ -5,6 +5,7 @@ import static skytile.telescope.FileNames.nameOf;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -27,11 +28,13 @@ import java.util.stream.Stream;
  */
 record Listing(List<Path> named, List<Path> temporary) {
   private static final Pattern ENDING =
-      Pattern.compile("(?i)\\.(tmp|temp|part|partial|filepart|crdownload|inprogress|_COPYING_)(\\..*)?$");
+      Pattern.compile(
+          "(?i)\\.(tmp|temp|part|partial|filepart|crdownload|inprogress|_COPYING_)(\\..*)?$");
   private static final Pattern RSYNC = Pattern.compile("^\\.(.+)\\.[A-Za-z0-9]{6}$");
 
   /** Where Hadoop, Spark and Hive keep what a job has not committed. */
-  private static final Pattern UNCOMMITTED = Pattern.compile("_temporary|_tmp\\..*|__magic.*");
+  private static final Pattern UNCOMMITTED =
+      Pattern.compile("_temporary|_tmp\\..*|__magic.*|\\.(spark|hive)-staging.*");
 
   /** Hidden files that desktops, editors, file systems and Hadoop's writers leave about. */
   private static final Pattern LITTER =
@@ -91,15 +94,16 @@ record Listing(List<Path> named, List<Path> temporary) {
   private static boolean mayBringATable(Path temporary) throws IOException {
     if (UNCOMMITTED.matcher(nameOf(temporary)).matches()) {
       return true;
-    } else if (!isFolder(temporary)) {
-      return FileNames.isTable(temporary) || FileNames.isTable(finalName(temporary));
     }
-    for (Path child : children(temporary)) {
-      if (mayBringATable(child)) {
-        return true;
-      }
+    boolean isDeep = isFolder(temporary) && ENDING.matcher(nameOf(temporary)).find();
+    try (Stream<Path> files =
+        Files.walk(temporary, isDeep ? Integer.MAX_VALUE : 1, FileVisitOption.FOLLOW_LINKS)) {
+      return files.anyMatch(
+          file ->
+              !isLitter(file) && (FileNames.isTable(file) || FileNames.isTable(finalName(file))));
+    } catch (NoSuchFileException renamedSinceListed) {
+      return FileNames.isTable(finalName(temporary));
     }
-    return false;
   }
 
   /** Throws where it cannot tell, since a folder that is passed over loses its tables. */
@@ -115,7 +119,10 @@ record Listing(List<Path> named, List<Path> temporary) {
 
   static boolean isTemporary(Path path) {
     String name = nameOf(path);
-    return !FileNames.isSkipped(path) && (name.startsWith(".") || ENDING.matcher(name).find() || UNCOMMITTED.matcher(name).matches());
+    return !FileNames.isSkipped(path)
+        && (name.startsWith(".")
+            || ENDING.matcher(name).find()
+            || UNCOMMITTED.matcher(name).matches());
   }
 
   static boolean isRsyncs(Path temporary) {

@@ -129,13 +129,16 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
               && !Collections.disjoint(before.group().tables, step.group().tables);
       long missing = Counters.firstAfter(step.previous(), givenUp);
       if (missing < step.id() && step.previous() != 0 && !inOneTable) {
-        return Optional.of(
-            "%s would overtake exposure %s, which could then never be saved; send that first. If it will never come, create %2$s.skip in the folder, or allow all gaps with --gaps"
-                .formatted(step.group().stamp, missing));
+        return Optional.of(overtaking(step, missing));
       }
       before = step;
     }
     return Optional.empty();
+  }
+
+  static String overtaking(Step step, long missing) {
+    return "%s would overtake exposure %s, which could then never be saved; send that first. If it will never come, create %2$s.skip in the folder, or allow all gaps with --gaps"
+        .formatted(step.group().stamp, missing);
   }
 
   /** Without an id, nothing tells one exposure's chips from exposures in quick succession. */

@@ -97,8 +97,8 @@ public final class Readiness {
     return look != null && nanoTime.getAsLong() - look.sinceNanos >= duration.toNanos();
   }
 
-  /** Why an arrival that has stopped changing is not whole. */
-  Optional<String> lacks(Arrival arrival) throws IOException {
+  /** Why an arrival that has stopped changing is not whole. The others wait in the same folder. */
+  Optional<String> lacks(Arrival arrival, List<Arrival> others) throws IOException {
     BitSet absent = arrival.isChips() ? (BitSet) chips.clone() : new BitSet();
     arrival.files().stream()
         .filter(FileNames::standsForAChip)
@@ -113,7 +113,9 @@ public final class Readiness {
       }
       List<Path> tables = inside.named().stream().filter(FileNames::isTable).toList();
       Optional<String> doubt =
-          tables.isEmpty() ? Optional.of("it holds no table") : doubt(arrival, entry, tables);
+          tables.isEmpty()
+              ? Optional.of("it holds no table")
+              : doubt(arrival, entry, tables, others);
       if (doubt.isPresent()) {
         return doubt;
       }
@@ -121,10 +123,12 @@ public final class Readiness {
     return Optional.empty();
   }
 
-  private Optional<String> doubt(Arrival arrival, Path entry, List<Path> tables)
-      throws IOException {
+  private Optional<String> doubt(
+      Arrival arrival, Path entry, List<Path> tables, List<Arrival> others) throws IOException {
     boolean marked = isMarked(entry);
-    boolean eachShowsItsEnd = true;
+    // That each file is whole says nothing of a subfolder's files that have yet to come.
+    boolean isCounted = !Listing.isFolder(entry) || tables.stream().allMatch(this::isExpected);
+    boolean eachShowsItsEnd = isCounted;
     for (Path file : tables) {
       Optional<String> sign = Writers.signOfWork(file);
       if (sign.isPresent()) {
@@ -140,7 +144,9 @@ public final class Readiness {
     }
     if (trust == Trust.MARKERS && !marked) {
       return Optional.of("there is no marker " + FileNames.markerOf(entry));
-    } else if (eachShowsItsEnd || hasSettled(arrival) || wasRenamed(entry)) {
+    } else if (marked && Listing.isFolder(entry) && renames.of(entry) != Renames.Seen.RENAMED) {
+      return Copies.doubt(entry, tables, isCounted, others);
+    } else if (marked || eachShowsItsEnd || hasSettled(arrival) || wasRenamed(entry)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -152,6 +158,16 @@ public final class Readiness {
                    + " run with --trust-renames; if it never pauses for N seconds, with --settle"
                    + " N.")
                 .formatted(FileNames.nameOf(entry), FileNames.markerOf(entry)));
+  }
+
+  private boolean isExpected(Path table) {
+    return FileNames.isCoverage(table)
+        ? !chips.isEmpty()
+        : FileNames.chip(table).stream().anyMatch(chips::get);
+  }
+
+  long nanoTime() {
+    return nanoTime.getAsLong();
   }
 
   private boolean wasRenamed(Path entry) throws IOException {

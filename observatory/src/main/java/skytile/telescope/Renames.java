@@ -14,11 +14,14 @@ import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import skytile.world.FolderDisk;
 
 /**
@@ -42,17 +45,21 @@ public final class Renames implements Closeable {
   private static final Pattern LINE = Pattern.compile("entry (\\S+) (\\S+ RENAMED|0 DOUBTED)");
   private static final String WRITTEN = "0 DOUBTED";
 
+  private final Path folder;
   private final Path notes;
   private final Map<String, String> entries = new HashMap<>();
   private final StringBuilder unsaved = new StringBuilder();
-  private final FolderEvents events;
   private final Thread listener = Thread.ofPlatform().daemon().name("renames").unstarted(this::run);
+  private FolderEvents events;
+  private @Nullable Object identity;
+  private boolean isClosed;
   private int lines;
 
   /** Of the name that went last, which the kernel reports just before the name that it got. */
   private boolean isFromRsync;
 
   public Renames(Path folder, Path notes) throws IOException {
+    this.folder = folder;
     this.notes = notes;
     if (FolderDisk.exists(notes)) {
       Files.readAllLines(notes, ISO_8859_1).stream()
@@ -60,12 +67,33 @@ public final class Renames implements Closeable {
           .filter(Matcher::matches)
           .forEach(line -> entries.put(line.group(1), line.group(2)));
     }
+    identity = identityNow();
+    forgetTheAbsent();
+    events = new FolderEvents(folder);
+    listener.start();
+  }
+
+  private @Nullable Object identityNow() throws IOException {
+    return Files.readAttributes(folder, BasicFileAttributes.class).fileKey();
+  }
+
+  private void forgetTheAbsent() throws IOException {
     entries
         .keySet()
         .retainAll(Listing.of(folder).named().stream().map(Renames::key).collect(toSet()));
     compact();
-    events = new FolderEvents(folder);
-    listener.start();
+  }
+
+  /** The kernel's watch stays with a folder that is moved away, deleted or unmounted. */
+  private void followTheFolder() throws IOException {
+    Object now = identityNow();
+    if (!isClosed && (events.hasLostSome() || !Objects.equals(now, identity))) {
+      FolderEvents fresh = new FolderEvents(folder);
+      events.close();
+      events = fresh;
+      identity = now;
+      forgetTheAbsent();
+    }
   }
 
   synchronized Seen of(Path entry) throws IOException {
@@ -81,7 +109,7 @@ public final class Renames implements Closeable {
       try {
         Thread.sleep(POLL);
         catchUp();
-      } catch (IOException _) {
+      } catch (IOException | UncheckedIOException _) {
         // What is not saved stays due, so the next question meets the same fault and reports it.
       } catch (InterruptedException closed) {
         return;
@@ -90,10 +118,13 @@ public final class Renames implements Closeable {
   }
 
   private synchronized void catchUp() throws IOException {
+    followTheFolder();
     for (FolderEvents.Event event : events.take()) {
       Path entry = event.entry();
       if (event.change() == FolderEvents.Change.GONE) {
-        entries.remove(key(entry));
+        if (Files.notExists(entry)) {
+          entries.remove(key(entry));
+        }
         isFromRsync = Listing.isRsyncs(entry);
       } else if (mayBeSendable(entry)) {
         String now = sighting(event);
@@ -158,6 +189,7 @@ public final class Renames implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
+    isClosed = true;
     listener.interrupt();
     events.close();
   }

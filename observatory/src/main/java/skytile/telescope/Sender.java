@@ -8,6 +8,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.client.Client;
@@ -57,8 +59,19 @@ final class Sender {
    * it is just what version 2 made of the same files.
    */
   void deliver(Staged staged, Numbering plan, boolean jump) throws InterruptedException {
+    deliver(staged, plan, jump, _ -> {});
+  }
+
+  /** The same with a witness, who sees last under each id what the cluster has saved. */
+  void deliver(Staged staged, Numbering plan, boolean jump, Consumer<Exposure> witness)
+      throws InterruptedException {
+    BiFunction<Step, Exposure, Upload> upload =
+        (step, exposure) -> {
+          witness.accept(exposure);
+          return Uploads.checked(exposure).with("previous", step.previous()).with("jump", jump);
+        };
     Function<Step, Upload> encoder =
-        step -> upload(step, staged.exposure(step.group(), step.id()), jump);
+        step -> upload.apply(step, staged.exposure(step.group(), step.id()));
     for (List<Step> repeats = plan.repeats(); !repeats.isEmpty(); ) {
       try {
         send("compared", repeats, encoder);
@@ -70,15 +83,11 @@ final class Sender {
         send(
             "compared",
             List.of(refusal.step),
-            step -> upload(step, staged.asInVersion2(step.group(), step.id()), jump));
+            step -> upload.apply(step, staged.asInVersion2(step.group(), step.id())));
         repeats = repeats.subList(repeats.indexOf(refusal.step) + 1, repeats.size());
       }
     }
     send("saved", plan.fresh(), encoder);
-  }
-
-  private static Upload upload(Step step, Exposure exposure, boolean jump) {
-    return Uploads.checked(exposure).with("previous", step.previous()).with("jump", jump);
   }
 
   /**

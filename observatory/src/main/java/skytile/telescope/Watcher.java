@@ -1,21 +1,22 @@
 package skytile.telescope;
 
+import static skytile.telescope.Hold.waitIf;
+
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import skytile.client.Client.SavedExposure;
+import skytile.telescope.Deliveries.Delivery;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -24,9 +25,8 @@ import skytile.world.Unavailable;
  * next ({@link Inbox}). One that is not holds the queue, since an exposure that is saved short can
  * never be completed, and one that is overtaken can never be saved.
  */
-public final class Watcher {
+public final class Watcher implements Closeable {
   private static final Duration POLL = Duration.ofMillis(200);
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** How often the cluster, or a file that could not go, is tried while nothing changes. */
   private static final Duration RETRY = Duration.ofSeconds(2);
@@ -39,13 +39,6 @@ public final class Watcher {
 
   private static final String TOO_LATE = "came too late, and is left out";
 
-  /** Why the head of the queue cannot go. */
-  private static final class Hold extends Exception {
-    Hold(String state, Arrival at, String reason) {
-      super(state + " at " + at.name() + ": " + reason, null, false, false);
-    }
-  }
-
   private final Path folder;
   private final Path log;
   private final IngestSettings settings;
@@ -56,16 +49,18 @@ public final class Watcher {
   private final FolderIndex index;
   private final SentLog sent;
   private final SavedExposures register;
-  private final Sender sender;
+  private final Deliveries deliveries;
   private final Set<Path> ignored = new HashSet<>();
 
   /** Not in the log, but before one that is saved. They are compared when there is time. */
   private final Set<String> unconfirmed = new HashSet<>();
 
-  private final Set<String> saidLeftOut = new HashSet<>();
+  /** Only their coverage is there. It may be late, or their detections may yet come. */
+  private final Set<String> loneCoverage = new HashSet<>();
+
   private Optional<Arrival> lastCompared = Optional.empty();
   private boolean knowsItsPlace;
-  private long retryNanos = System.nanoTime();
+  private long retryNanos;
   private Optional<Inbox> heldAt = Optional.empty();
   private String lastTrouble = "";
   private volatile Optional<Long> waitingSinceNanos = Optional.empty();
@@ -95,7 +90,8 @@ public final class Watcher {
     sent = new SentLog(log);
     register = new SavedExposures(connection);
     coverageWait = new CoverageWait(coverage, register::haveCoverage);
-    sender = new Sender(connection, PATIENCE, output);
+    deliveries = new Deliveries(settings, connection, register, sent, output);
+    retryNanos = readiness.nanoTime();
   }
 
   /** How long arrivals have waited with none of them saved. Any thread may ask. */
@@ -106,9 +102,14 @@ public final class Watcher {
   /** Ends only when its thread is interrupted. */
   public void run() throws IOException, InterruptedException {
     output.note("watching " + folder);
-    try (index) {
+    try (Watcher _ = this) {
       pollForEver();
     }
+  }
+
+  @Override
+  public void close() throws IOException {
+    index.close();
   }
 
   private void pollForEver() throws InterruptedException {
@@ -127,26 +128,26 @@ public final class Watcher {
     }
   }
 
-  private void poll() throws IOException, InterruptedException {
+  void poll() throws IOException, InterruptedException {
     Inbox inbox = look();
     List<Arrival> queue = queueOf(inbox);
-    if (queue.isEmpty()) {
+    if (queue.stream().allMatch(each -> loneCoverage.contains(each.name()))) {
       waitingSinceNanos = Optional.empty();
     } else {
       startWaiting();
     }
     readiness.lookAt(Stream.concat(queue.stream(), inbox.temporary().stream()).toList());
-    if (System.nanoTime() - retryNanos >= 0) {
+    if (readiness.nanoTime() - retryNanos >= 0) {
       heldAt = Optional.empty();
       if (!knowsItsPlace || wasRestored()) {
         findPlace();
         return;
       }
-      retryNanos = System.nanoTime() + RETRY.toNanos();
+      retryNanos = readiness.nanoTime() + RETRY.toNanos();
     }
     try {
       for (int at = 0; at < queue.size() && take(queue.get(at), inbox); at++) {
-        inbox = new Inbox(inbox.unsent(), inbox.temporary(), inbox.skips(), sent.lastName());
+        inbox = new Inbox(inbox.unsent(), inbox.temporary(), inbox.skips(), sent.last());
       }
     } catch (Hold hold) {
       trouble(String.valueOf(hold.getMessage()));
@@ -170,26 +171,30 @@ public final class Watcher {
         index.retire(List.of(path));
       }
     }
-    Map<Boolean, List<Arrival>> bySent =
-        Arrival.among(listing.named()).stream().collect(Collectors.partitioningBy(sent::has));
-    List<Arrival> done = bySent.getOrDefault(true, List.of());
-    done.stream()
-        .limit(Math.max(0, done.size() - STILL_WATCHED))
-        .forEach(each -> index.retire(each.paths()));
+    List<Arrival> all = Arrival.among(listing.named());
+    List<Arrival> done =
+        all.stream().filter(sent::has).sorted(Comparator.comparingLong(sent::idOf)).toList();
+    int old = Math.max(0, done.size() - STILL_WATCHED);
+    done.subList(0, old).forEach(each -> index.retire(each.paths()));
+    for (Arrival each : done.subList(old, done.size())) {
+      sent.forgetIfChanged(each);
+    }
+    List<Arrival> unsent = all.stream().filter(each -> !sent.has(each)).toList();
+    loneCoverage.retainAll(unsent.stream().map(Arrival::name).collect(Collectors.toSet()));
     return new Inbox(
-        bySent.getOrDefault(false, List.of()),
+        unsent,
         listing.temporary().stream()
             .filter(path -> !FileNames.nameOf(path).startsWith(FileNames.nameOf(log)))
             .map(path -> new Arrival(folder.relativize(path).toString(), List.of(path), 0))
             .toList(),
         listing.named().stream().filter(FileNames::isSkipped).toList(),
-        sent.lastName());
+        sent.last());
   }
 
   private List<Arrival> queueOf(Inbox inbox) {
     return inbox.unsent().stream()
         .filter(arrival -> !unconfirmed.contains(arrival.name()))
-        .limit(LOOK_AHEAD)
+        .limit(LOOK_AHEAD + loneCoverage.size())
         .toList();
   }
 
@@ -224,7 +229,8 @@ public final class Watcher {
     unsent.subList(0, saved).stream()
         .filter(each -> !sent.has(each))
         .forEach(each -> unconfirmed.add(each.name()));
-    String lastName = sent.lastName();
+    coverageWait.forget();
+    String lastName = sent.last().name();
     for (Arrival each : Arrival.among(index.listing().named())) {
       if (each.name().equals(lastName)) {
         coverageWait.follow(each.hasCoverageFile());
@@ -238,43 +244,49 @@ public final class Watcher {
    * late. Nothing new is sent.
    */
   private boolean confirm(Arrival arrival) throws IOException, InterruptedException {
-    if (confirm(arrival, _ -> true)) {
+    if (confirm(arrival, true)) {
       return true;
     }
-    boolean isLate =
-        arrival.hasCoverageFile() && confirm(arrival, file -> !FileNames.isCoverage(file));
+    boolean isLate = arrival.hasCoverageFile() && confirm(arrival, false);
     if (isLate) {
       noteLateCoverage(arrival, TOO_LATE);
     }
     return isLate;
   }
 
-  private boolean confirm(Arrival arrival, Predicate<Path> wanted)
+  private boolean confirm(Arrival arrival, boolean withCoverage)
       throws IOException, InterruptedException {
-    try (Staged staged = read(arrival, wanted)) {
-      Numbering plan = plan(arrival, staged);
-      if (plan.fresh().isEmpty()) {
-        send(arrival, staged, plan);
+    try (Delivery delivery = deliveries.read(arrival, withCoverage)) {
+      if (delivery.plan.fresh().isEmpty()) {
+        delivery.send();
       }
-      return plan.fresh().isEmpty();
+      return delivery.plan.fresh().isEmpty();
     } catch (Hold reportedAtItsTurn) {
       return false;
     }
   }
 
-  /** Whether only its coverage is new, and its exposure is saved. It then holds nothing up. */
-  private boolean isLate(Arrival arrival, String lastSent)
+  /** Whether only its coverage is new, and its exposure may be saved. Others may then pass it. */
+  private boolean isLate(Arrival arrival, SentLog.Proof last)
       throws IOException, InterruptedException {
-    boolean isPassed = !lastSent.isEmpty() && FileNames.isNoLater(arrival.name(), lastSent);
+    boolean isPassed = !last.name().isEmpty() && FileNames.isNoLater(arrival.name(), last.name());
     if (arrival.isOnlyCoverage()) {
       // With no log, the cluster may have any exposure, unless it has none.
-      boolean isLate = isPassed || (lastSent.isEmpty() && !register.from(Long.MAX_VALUE).isEmpty());
-      if (isLate) {
-        index.retire(arrival.paths());
+      if (!loneCoverage.contains(arrival.name())
+          && (isPassed || (last.name().isEmpty() && !register.from(Long.MAX_VALUE).isEmpty()))) {
+        loneCoverage.add(arrival.name());
         noteLateCoverage(arrival, isPassed ? TOO_LATE : "is left out, unless its detections come");
       }
-      return isLate;
-    } else if (!isPassed || lastCompared.equals(Optional.of(arrival))) {
+      // A file comes back with its detections. No event would report those of a subfolder.
+      if (isPassed
+          && arrival.came().isBefore(last.came())
+          && arrival.files().equals(arrival.paths())) {
+        index.retire(arrival.paths());
+      }
+      return loneCoverage.contains(arrival.name());
+    }
+    loneCoverage.remove(arrival.name());
+    if (!isPassed || lastCompared.equals(Optional.of(arrival))) {
       return false;
     }
     boolean isSaved = confirm(arrival);
@@ -293,34 +305,58 @@ public final class Watcher {
     if (readiness.hasChanged(arrival) || !readiness.isStill(arrival)) {
       return false;
     }
-    if (isLate(arrival, inbox.lastSent())) {
+    if (isLate(arrival, inbox.last())) {
       return true;
     }
     awaitWriters(inbox.namedBefore(arrival));
-    waitIf(arrival, readiness.lacks(arrival));
+    waitIf(arrival, readiness.lacks(arrival, inbox.unsent()));
     if (heldAt.equals(Optional.of(inbox)) || wasRestored()) {
       return false;
     }
     // Unless it goes now, it is read again only once the folder changes, or at the next retry.
     heldAt = Optional.of(inbox);
-    try (Staged staged = read(arrival, _ -> true)) {
-      Numbering plan = plan(arrival, staged);
-      if (!plan.fresh().isEmpty() && !staged.hasCoverage() && !arrival.hasCoverageFile()) {
-        waitIf(arrival, coverageWait.reason(arrival, Instant.now()));
-      }
-      if (readiness.hasChanged(arrival)
-          || !(plan.fresh().isEmpty() || isNext(arrival, plan, inbox))) {
-        return false;
-      }
-      staged.leftOut().stream()
-          .filter(line -> saidLeftOut.add(line.replaceFirst(", as in .*", "")))
-          .forEach(output::note);
-      send(arrival, staged, plan);
+    if (!send(arrival, inbox, true)) {
+      return false;
     }
     coverageWait.follow(arrival.hasCoverageFile());
     heldAt = Optional.empty();
     waitingSinceNanos = Optional.of(System.nanoTime());
     lastTrouble = "";
+    return true;
+  }
+
+  private boolean send(Arrival arrival, Inbox inbox, boolean withCoverage)
+      throws Hold, IOException, InterruptedException {
+    try (Delivery delivery = deliveries.read(arrival, withCoverage)) {
+      Numbering plan = delivery.plan;
+      Optional<SentLog.Content> lost = delivery.contradicted();
+      if (lost.isPresent() && withCoverage && arrival.hasCoverageFile()) {
+        return send(arrival, inbox, false);
+      } else if (lost.isPresent()) {
+        throw Hold.forAPerson(
+            arrival,
+            ("the cluster has lost exposure %s, which was sent from %s, and this is not what was"
+                 + " saved. Put those files back as they were.%nTo issue other alerts under the"
+                 + " same ids, which stops subscribers and mirrors that have the old ones, delete"
+                 + " %s and restart the watcher.")
+                .formatted(lost.get().id(), lost.get().name(), log));
+      }
+      if (!plan.fresh().isEmpty() && !sent.wasLost(plan)) {
+        delivery.awaitStatedChips();
+        if (!delivery.staged.hasCoverage() && !arrival.hasCoverageFile()) {
+          waitIf(arrival, coverageWait.reason(arrival, Instant.now()));
+        }
+      }
+      if (readiness.hasChanged(arrival)
+          || !(plan.fresh().isEmpty() || isNext(arrival, plan, inbox))) {
+        return false;
+      }
+      delivery.noteColumnsLeftOut();
+      delivery.send();
+    }
+    if (!withCoverage) {
+      noteLateCoverage(arrival, TOO_LATE);
+    }
     return true;
   }
 
@@ -339,70 +375,31 @@ public final class Watcher {
         waitIf(arrival, Writers.signOfWork(each.paths().getFirst()));
       }
     }
-    return queueOf(now).indexOf(arrival) == 0;
+    for (Arrival each : queueOf(now)) {
+      if (each.equals(arrival)) {
+        waitIf(arrival, now.mayHaveOvertaken(arrival));
+        return true;
+      } else if (!loneCoverage.contains(each.name()) || !each.isOnlyCoverage()) {
+        break;
+      } else if (!now.isPast(each.name(), arrival)) {
+        throw Hold.waiting(
+            each,
+            "only its coverage has come, and it could not be saved after the later ones. If its"
+                + " detections will not come, delete it.");
+      }
+    }
+    return false;
   }
 
   private void awaitWriters(List<Arrival> temporary) throws Hold, IOException {
     for (Arrival each : temporary) {
       if (!readiness.hasSettled(each) || each.files().stream().anyMatch(Writers::hasWriter)) {
-        throw new Hold(
-            "waiting",
+        throw Hold.waiting(
             each,
             "its writer may yet finish it, and it could not be saved after the later ones. If it"
                 + " was abandoned, delete it.");
       }
     }
-  }
-
-  private static void waitIf(Arrival arrival, Optional<String> reason) throws Hold {
-    if (reason.isPresent()) {
-      throw new Hold("waiting", arrival, reason.get());
-    }
-  }
-
-  private Staged read(Arrival arrival, Predicate<Path> wanted) throws Hold, IOException {
-    try {
-      List<Path> tables = arrival.tablesAndMissing().stream().filter(wanted).toList();
-      BadInput.require(tables.stream().anyMatch(FileNames::isTable), "it holds no table");
-      return Staged.read(tables, settings, output);
-    } catch (BadInput e) {
-      throw faultIn(arrival, e);
-    } catch (IOException e) {
-      throw new Hold("waiting", arrival, e.toString());
-    }
-  }
-
-  private Numbering plan(Arrival arrival, Staged staged) throws Hold, InterruptedException {
-    NavigableMap<Long, SavedExposure> saved =
-        register.from(Numbering.firstIdNeeded(staged.groups()));
-    try {
-      return Numbering.of(staged.groups(), saved, settings);
-    } catch (BadInput e) {
-      throw faultIn(arrival, e);
-    }
-  }
-
-  private void send(Arrival arrival, Staged staged, Numbering plan)
-      throws Hold, IOException, InterruptedException {
-    try {
-      sender.deliver(staged, plan, settings.allowJumps());
-    } catch (Sender.Refusal refusal) {
-      // The file has passed every check but the comparison with what is saved. Any other refusal
-      // is about the token, a proxy or another sender.
-      if (refusal.status == 409 && !plan.repeats().isEmpty()) {
-        throw faultIn(arrival, refusal);
-      }
-      throw refusal;
-    }
-    output.result(arrival.name() + ": " + Ingest.summary("saved", plan));
-    sent.add(arrival, (plan.fresh().isEmpty() ? plan.repeats() : plan.fresh()).getLast());
-  }
-
-  private static Hold faultIn(Arrival arrival, BadInput fault) {
-    return new Hold(
-        "holding the queue",
-        arrival,
-        fault.getMessage() + "\nMend it, or give it up by adding .skip to its name.");
   }
 
   private void startWaiting() {

@@ -1,6 +1,5 @@
 package skytile.telescope;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.table.Fuzz;
@@ -320,7 +320,8 @@ class FilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"_temporary/0/try_1/b.csv", "_temporary/0/x", ".staging-1/x/y/b.csv"})
+  @ValueSource(
+      strings = {"_temporary/0/try_1/b.csv", "_temporary/0/x", ".spark-staging-1/x/y/b.csv"})
   void whatAJobHasNotCommittedRefusesItsFolder(String name) throws IOException {
     write(dir, "a.csv", HEADER + "1,60000,r,1,1,1,1\n");
     write(dir, ".a.csv.crc", "crc");
@@ -333,8 +334,10 @@ class FilesTest {
   @ParameterizedTest
   @CsvSource({"e7/2.csv, true", "e7_002.csv, true", "e7_002.csv, false", "sensor2.csv, true"})
   void oneChipsFileIsNoWholeExposure(String name, boolean statesItsChip) throws IOException {
-    Path file = write(dir, name, (statesItsChip ? "chip," : "note,") + HEADER + "2,7,60000,r,1,1,1,1\n");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", file).refusal()).contains("of the --chips");
+    Path file =
+        write(dir, name, (statesItsChip ? "chip," : "note,") + HEADER + "2,7,60000,r,1,1,1,1\n");
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", file).refusal())
+        .contains("of the --chips");
   }
 
   @Test
@@ -351,7 +354,10 @@ class FilesTest {
     for (int chip = 0; chip < 3; chip++) {
       tables += table.formatted(chip, chip == 2 ? "" : row.replaceFirst("1", "" + chip));
       Path file =
-          write(dir, "band=g/mjd=60000/all.vot", "<VOTABLE version='1.4'><RESOURCE>" + tables + "</RESOURCE></VOTABLE>");
+          write(
+              dir,
+              "band=g/mjd=60000/all.vot",
+              "<VOTABLE version='1.4'><RESOURCE>" + tables + "</RESOURCE></VOTABLE>");
       IngestRun run = IngestRun.ingest("--dry-run", "--chips=0-2", file);
       if (chip < 2) {
         assertThat(run.refusal()).contains((2 - chip) + " of the --chips");
@@ -374,7 +380,8 @@ class FilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"e5/6.csv.part.skip", "e5/6.csv.skip", "e6.csv.part.skip", "e6-chip0.csv.skip"})
+  @ValueSource(
+      strings = {"e5/6.csv.part.skip", "e5/6.csv.skip", "e6.csv.part.skip", "e6-chip0.csv.skip"})
   void aChipOrAnAttemptThatIsSetAsideGivesUpNoExposure(String skip) throws IOException {
     for (int chip = 0; chip < 2; chip++) {
       for (int id : List.of(5, 7)) {

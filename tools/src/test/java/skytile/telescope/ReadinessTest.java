@@ -237,10 +237,11 @@ class ReadinessTest {
   private List<String> readyAfter(Duration quiet) throws IOException {
     Readiness readiness = new Readiness(settle, chips, trust, renames, () -> nanos);
     List<String> names = new ArrayList<>();
-    for (Arrival arrival : Arrival.among(Listing.of(dir).named())) {
+    List<Arrival> all = Arrival.among(Listing.of(dir).named());
+    for (Arrival arrival : all) {
       readiness.hasChanged(arrival);
       nanos += quiet.toNanos();
-      if (readiness.isStill(arrival) && readiness.lacks(arrival).isEmpty()) {
+      if (readiness.isStill(arrival) && readiness.lacks(arrival, all).isEmpty()) {
         names.add(arrival.name());
       }
     }

@@ -1,0 +1,171 @@
+package skytile.telescope;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.telescope.IngestRun.write;
+import static skytile.telescope.WatchRig.row;
+import static skytile.telescope.WatchRig.table;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.Chips;
+
+/** The real rsync fills the folder. A filter stands for an interruption, so that no test races. */
+@EnabledOnOs(OS.LINUX)
+class RsyncTest {
+  @TempDir Path dir;
+  private Path inbox;
+  private WatchRig rig;
+
+  @BeforeEach
+  void start() throws IOException {
+    inbox = Files.createDirectory(dir.resolve("inbox"));
+    rig = new WatchRig(inbox);
+    rig.restart();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    rig.close();
+  }
+
+  @Test
+  void aMarkerDoesNotVouchForAChipThatAnEarlierRunCopied() throws Exception {
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    writeChips("e1", 1);
+    rsync("-a", "out/", "inbox/");
+    Files.writeString(dir.resolve("out/e1/1.csv"), row(1, 1, 2), APPEND);
+    write(dir, "out/e1.done", "");
+    rsync("-a", "--exclude=*.csv", "out/", "inbox/");
+    assertThat(rig.settle()).isEmpty();
+    assertThat(rig.output()).contains("copied before the marker was made", "touch");
+    rsync("-a", "out/", "inbox/");
+    // On a busy machine, only the next subfolder may show that rsync has been through.
+    writeChips("e2", 2);
+    rsync("-a", "out/", "inbox/");
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(3);
+
+    write(dir, "out/e2.done", "");
+    rsync("-a", "out/", "inbox/");
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(run("touch", "inbox/e2.done")).isZero();
+    assertThat(rig.settle()).containsExactly(1, 2);
+  }
+
+  @Test
+  void withNoListOfChipsASubfolderWaitsUntilRsyncHasLeftIt() throws Exception {
+    writeChips("e1", 1);
+    write(dir, "out/e1.done", "");
+    rsync("-a", "--exclude=*.csv", "out/", "inbox/");
+    rsync("-a", "out/e1/0.csv", "inbox/e1/");
+    assertThat(rig.settle()).isEmpty();
+    rsync("-a", "--exclude=*.csv", "out/", "inbox/");
+    assertThat(rig.settle()).isEmpty();
+    writeChips("e2", 2);
+    rsync("-a", "out/", "inbox/");
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(2);
+  }
+
+  @Test
+  void aMarkerThatIsCopiedAfterItsFinishedFolderCountsAtOnce() throws Exception {
+    writeChips("e1", 1);
+    write(dir, "out/e1.done", "");
+    rsync("-a", "out/e1", "inbox/");
+    rsync("-a", "out/e1.done", "inbox/");
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEntryThatNoNumberOrdersWaitsForThoseThatRsyncSendsAfterIt(boolean isAfterAGap)
+      throws Exception {
+    rig.allowsGaps = isAfterAGap;
+    rig.restart();
+    if (isAfterAGap) {
+      write(dir, "out/e5.csv", table(0, 5, 0));
+      rsync("-a", "out/", "inbox/");
+      assertThat(rig.settle()).containsExactly(5);
+    }
+    for (int number = 8; number <= 10; number++) {
+      write(dir, "out/e" + number + ".csv", table(0, number, 0));
+    }
+    rsync("-a", "out/e10.csv", "inbox/");
+    assertThat(rig.settle()).doesNotContain(10);
+    assertThat(rig.output()).contains("e9.skip");
+    rsync("-a", "out/", "inbox/");
+    assertThat(rig.settle()).endsWith(8, 9, 10);
+  }
+
+  /** Each call of rsync in turn fails, having copied only one chip. */
+  @Test
+  void theGuidesWayIsSafeWhereverItIsInterrupted() throws Exception {
+    String guide = Files.readString(Path.of("docs/operators/telescope.md"));
+    int from = guide.indexOf("for marker in");
+    String loop = guide.substring(from, guide.indexOf("```", from)).replace("summit:", "");
+    rig.allowsGaps = true;
+    rig.restart();
+    for (int number = 8; number <= 11; number++) {
+      writeChips("e" + number, number);
+      if (number < 11) {
+        write(dir, "out/e" + number + ".done", "");
+      }
+    }
+    String failing =
+        """
+        calls=0
+        rsync() {
+          if ((++calls == %s)); then
+            command rsync --exclude=1.csv --exclude='*.done' "$@"
+            return 20
+          fi
+          command rsync "$@"
+        }
+        """;
+    for (int number = 8; number <= 10; number++) {
+      for (int failure = 1; failure <= 3; failure++) {
+        run("bash", "-c", failing.formatted(failure) + loop);
+        assertThat(rig.settle())
+            .isEqualTo(IntStream.range(8, failure < 3 ? number : number + 1).boxed().toList());
+      }
+    }
+    assertThat(rig.saved.values()).allMatch(each -> each.size() == 2);
+  }
+
+  private void writeChips(String name, int number) throws IOException {
+    for (int chip = 0; chip < 2; chip++) {
+      write(dir, "out/" + name + "/" + chip + ".csv", table(number, number, chip));
+    }
+  }
+
+  /** With pauses, since the watcher goes by the files' times. */
+  private void rsync(String... arguments) throws Exception {
+    Thread.sleep(120);
+    assertThat(run(Stream.concat(Stream.of("rsync"), Stream.of(arguments)).toArray(String[]::new)))
+        .isZero();
+    Thread.sleep(20);
+  }
+
+  private int run(String... command) throws Exception {
+    return new ProcessBuilder(command)
+        .directory(dir.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.DISCARD)
+        .start()
+        .waitFor();
+  }
+}

@@ -1,0 +1,246 @@
+package skytile.telescope;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.telescope.IngestRun.write;
+import static skytile.telescope.WatchRig.COVERAGE;
+import static skytile.telescope.WatchRig.row;
+import static skytile.telescope.WatchRig.table;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.Chips;
+
+@EnabledOnOs(OS.LINUX)
+class WatcherTest {
+  @TempDir Path dir;
+  private Path inbox;
+  private WatchRig rig;
+
+  @BeforeEach
+  void start() throws IOException {
+    inbox = Files.createDirectory(dir.resolve("inbox"));
+    rig = new WatchRig(inbox);
+    rig.restart();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSubfolderWhoseCoverageComesFirstKeepsItsPlace(boolean isNewFolder) throws Exception {
+    deliver("e9.csv", table(0, 1, 0));
+    assertThat(rig.settle()).containsExactly(1);
+    tidy();
+    if (isNewFolder) {
+      Files.delete(rig.log);
+      rig.restart();
+    }
+    write(inbox, "e2/coverage.csv", COVERAGE);
+    rig.settle();
+    deliver("e3.csv", table(0, 3, 0));
+    assertThat(rig.settle()).containsExactly(1);
+    write(inbox, "e2/0.csv", table(0, 2, 0));
+    write(inbox, "e2.done", "");
+    assertThat(rig.settle()).containsExactly(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterARestoreALateCoverageIsStillLeftOut(boolean isOldLog) throws Exception {
+    deliver("e1.csv", table(1, 1, 0));
+    rig.settle();
+    deliver("e1-coverage.csv", COVERAGE);
+    rig.settle();
+    if (isOldLog) {
+      Files.writeString(
+          rig.log,
+          Files.readString(rig.log)
+              .replaceAll(".* content\n", "")
+              .replaceAll("( \\S+){3} saved", " saved"));
+      rig.restart();
+    }
+    rig.restoreTo(0);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).coverage().isEmpty()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"e2.csv, 2", "e3.csv, 3"})
+  void afterARestoreNothingElseTakesALostId(String name, int number) throws Exception {
+    rig.allowsGaps = true;
+    rig.restart();
+    deliver("e1.csv", table(0, 1, 0));
+    deliver("e2.csv", table(0, 2, 0));
+    assertThat(rig.settle()).containsExactly(1, 2);
+    Files.delete(inbox.resolve("e2.csv"));
+    rig.restoreTo(1);
+    rig.restart();
+    deliver(name, table(0, number, 1));
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.output()).contains("has lost exposure 2, which was sent from e2.csv");
+    deliver("e2.csv", table(0, 2, 0));
+    assertThat(rig.settle()).startsWith(1, 2);
+  }
+
+  @Test
+  void afterARestoreNoEntryWaitsForACoverageThatItNeverHad() throws Exception {
+    deliver("e1.csv", table(1, 1, 0));
+    deliver("e2-coverage.csv", COVERAGE);
+    deliver("e2.csv", table(2, 2, 0));
+    assertThat(rig.settle()).containsExactly(1, 2);
+    rig.coverage = Optional.empty();
+    rig.restart();
+    rig.settle();
+    rig.restoreTo(0);
+    assertThat(rig.settle()).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 20270105T030030_0001, 20270105T030100_0002, 20270105T030130_0003",
+    "0, 20270105T030030_r_f4_0001, 20270105T030100_g_f9_0002, 20270105T030130_i_f5_0003",
+    "0, 20270105_0998, 20270105_0999, 20270106_1000",
+    "2027010500000, v2027010500001, v2027010500002, v2027010500003"
+  })
+  void aMissingNumberIsWaitedForOrSkipped(long base, String first, String second, String third)
+      throws Exception {
+    deliver(first + ".csv", table(base == 0 ? 0 : base + 1, 1, 0));
+    assertThat(rig.settle()).containsExactly(1);
+    rig.restart();
+    deliver(third + ".csv", table(base == 0 ? 0 : base + 3, 3, 0));
+    assertThat(rig.settle()).containsExactly(1);
+    write(inbox, second + ".csv.skip", "");
+    assertThat(rig.settle()).containsExactly(1, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e1.csv", "e3.csv"})
+  void anUnfinishedFileIsNotOvertakenWhenNamesStartAgain(String lastNights) throws Exception {
+    deliver(lastNights, table(0, 1, 0));
+    assertThat(rig.settle()).containsExactly(1);
+    tidy();
+    Thread.sleep(20); // So that the clock that stamps files has moved.
+    Path slow = write(inbox, "e1.csv.part", table(0, 2, 0));
+    deliver("e2.csv", table(0, 3, 0));
+    assertThat(rig.settle()).containsExactly(1);
+    Files.move(slow, inbox.resolve("e1.csv"));
+    assertThat(rig.settle()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aFileThatIsDeletedUnderItsWriterHoldsNothingUp() throws Exception {
+    rig.settle();
+    try (OutputStream out = Files.newOutputStream(inbox.resolve("e1.csv"))) {
+      Files.delete(inbox.resolve("e1.csv"));
+      out.write('x');
+    }
+    deliver("e2.csv", table(2, 2, 0));
+    assertThat(rig.settle()).containsExactly(2);
+  }
+
+  @Test
+  void aFileThatIsExchangedIsStillThere() throws Exception {
+    deliver("e1.csv", "faulty\n");
+    assertThat(rig.settle()).isEmpty();
+    Path mended = write(dir, "mended", table(1, 1, 0));
+    String exchange =
+        "import ctypes, os, sys; a, b = map(os.fsencode, sys.argv[1:]);"
+            + " sys.exit(ctypes.CDLL(None).renameat2(-100, a, -100, b, 2))";
+    assertThat(
+            new ProcessBuilder("python3", "-c", exchange, "" + mended, inbox + "/e1.csv")
+                .start()
+                .waitFor())
+        .isZero();
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @Test
+  void renamesIntoAFolderThatWasReplacedAreSeen() throws Exception {
+    rig.settle();
+    Files.move(inbox, dir.resolve("last-night"));
+    Files.createDirectory(inbox);
+    write(inbox, "e1.csv", table(1, 1, 0));
+    assertThat(rig.settle()).isEmpty();
+    deliver("e1.csv", table(1, 1, 0));
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @Test
+  void aWriteInsideASubfolderThatWasSentIsReported() throws Exception {
+    Path chip = write(inbox, "e1/0.csv", table(1, 1, 0));
+    write(inbox, "e1.done", "");
+    assertThat(rig.settle()).containsExactly(1);
+    Files.writeString(chip, row(1, 1, 1), APPEND);
+    rig.settle();
+    assertThat(rig.output()).contains("holding the queue at e1", "409");
+  }
+
+  @Test
+  void aChecksumFileHoldsNothingUp() throws Exception {
+    write(inbox, ".e1.csv.crc", "crc");
+    deliver("e1.csv", table(1, 1, 0));
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @Test
+  void parquetVouchesNeitherForItsFolderNorForAWriterThatAppends() throws Exception {
+    byte[] whole =
+        Files.readAllBytes(Path.of("core/src/test/resources/skytile/table/snappy.parquet"));
+    Path part =
+        Files.write(Files.createDirectory(inbox.resolve("e1")).resolve("part-0.parquet"), whole);
+    assertThat(rig.settle()).isEmpty();
+    Files.delete(part);
+    Files.delete(inbox.resolve("e1"));
+    String appended =
+        new String(whole, ISO_8859_1).replace("parquet-cpp-arrow", "fastparquet-pytho");
+    Files.writeString(inbox.resolve("e1.parquet"), appended, ISO_8859_1);
+    assertThat(rig.settle()).isEmpty();
+    Files.write(inbox.resolve("e1.parquet"), whole);
+    assertThat(rig.settle()).hasSize(1);
+  }
+
+  @Test
+  void aFileThatSaysThatItIsOneChipWaitsForTheOthers() throws Exception {
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    deliver(
+        "mjd=60001 band=r.vot",
+        """
+        <VOTABLE version="1.4"><RESOURCE><TABLE><PARAM name="CCDNUM" datatype="int" value="0"/>
+        <FIELD name="ra" datatype="double"/><FIELD name="dec" datatype="double"/>
+        <FIELD name="flux" datatype="float"/><FIELD name="fluxErr" datatype="float"/>
+        <DATA><TABLEDATA><TR><TD>1</TD><TD>1</TD><TD>1</TD><TD>1</TD></TR></TABLEDATA></DATA>
+        </TABLE></RESOURCE></VOTABLE>
+        """);
+    assertThat(rig.settle()).isEmpty();
+    assertThat(rig.output()).contains("1 of the --chips");
+  }
+
+  private void deliver(String name, String text) throws IOException {
+    Files.move(write(dir, "next", text), inbox.resolve(name), ATOMIC_MOVE);
+  }
+
+  private void tidy() throws IOException {
+    for (Path entry : Listing.of(inbox).named()) {
+      Files.delete(entry);
+    }
+  }
+}
