@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -157,6 +158,11 @@ public final class Binding {
       }
     }
     return binding.withPairedUnits();
+  }
+
+  /** From the scale of the table's times to TAI. */
+  public DoubleUnaryOperator toTai() {
+    return conversions[Field.MJD.slot].timeScale()::toTai;
   }
 
   private static int findRa(Table table, Mapping mapping) {

@@ -225,6 +225,10 @@ final class Conversion {
         : value;
   }
 
+  TimeScale timeScale() {
+    return timeScale;
+  }
+
   /** Such as " (x 57.3)" or " (from UTC)"; empty if the values are kept as they are. */
   String describe() {
     StringJoiner steps = new StringJoiner(", ", " (", ")").setEmptyValue("");

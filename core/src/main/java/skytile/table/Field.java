@@ -90,6 +90,12 @@ public enum Field {
                         + NAMED_BY_USERS.stream().map(Field::label).toList()));
   }
 
+  /** Whether a column of this name would be taken for the field. */
+  public boolean isCalled(String name) {
+    String key = ColumnNames.key(name);
+    return key.equals(ColumnNames.key(label)) || aliasKeys.contains(key);
+  }
+
   /** Its other names, each as a {@link ColumnNames#key}. */
   List<String> aliasKeys() {
     return aliasKeys;

@@ -131,11 +131,23 @@ final class FileNames {
 
   /** Values such as {@code band=r} anywhere in the path, and a chip such as {@code ccd17.csv}. */
   static Map<Field, String> values(Path file) {
-    Map<Field, String> values = new EnumMap<>(Field.class);
+    Map<Field, String> values = partitions(file);
     for (Matcher each = VALUE.matcher(file.toString()); each.find(); ) {
       values.put(Field.labelled(each.group(1)), each.group(2));
     }
     CHIP.matcher(nameOf(file)).results().forEach(chip -> values.put(Field.CHIP, chip.group(1)));
+    return values;
+  }
+
+  /** A partitioned data set has columns only in its folders' names, such as {@code detector=17}. */
+  private static Map<Field, String> partitions(Path file) {
+    Map<Field, String> values = new EnumMap<>(Field.class);
+    for (Path folder : folderOf(file)) {
+      List<String> pair = List.of(folder.toString().split("=", -1));
+      Stream.of(Field.EXPOSURE_ID, Field.MJD, Field.BAND, Field.CHIP)
+          .filter(field -> pair.size() == 2 && field.isCalled(pair.getFirst()))
+          .forEach(field -> values.put(field, pair.getLast()));
+    }
     return values;
   }
 
@@ -153,12 +165,19 @@ final class FileNames {
         + (named.equals(name) ? name.replaceFirst("[0-9]+(?=[^0-9]*$)", "*") : named);
   }
 
-  /** The chip that a file holds if it is one of several: the one it names, or its last number. */
+  /**
+   * The chip that a file holds if it is one of several: the one its path names, or its last number.
+   */
   static OptionalInt chip(Path file) {
-    String name = isCoverage(file) ? "" : nameOf(file);
-    return Stream.concat(
+    if (isCoverage(file)) {
+      return OptionalInt.empty();
+    }
+    String name = nameOf(file);
+    return Stream.of(
             NUMBER.matcher(name).results().map(MatchResult::group),
+            Stream.ofNullable(partitions(file).get(Field.CHIP)).filter(NUMBER.asMatchPredicate()),
             CHIP.matcher(name).results().map(chip -> chip.group(1)))
+        .flatMap(numbers -> numbers)
         .reduce((_, last) -> last)
         .map(BigInteger::new)
         .filter(number -> number.compareTo(BigInteger.valueOf(Ids.MAX_CHIP)) <= 0)

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.DoubleUnaryOperator;
 import skytile.exposure.BadRow;
 import skytile.exposure.CheckedExposure;
 import skytile.exposure.Detection;
@@ -68,6 +69,7 @@ final class FileReading {
   private final IngestSettings settings;
   private final Skipped skipped;
   private long rows;
+  private DoubleUnaryOperator toTai = DoubleUnaryOperator.identity();
 
   /** The file or table that a fault would be in. */
   private String reading = "";
@@ -100,6 +102,7 @@ final class FileReading {
       return;
     }
     Binding binding = Binding.ofFile(table, settings.mapping(), FileNames.values(file));
+    toTai = binding.toTai();
     sources.add(Source.of(name, file, binding));
     DetectionReader reader = new DetectionReader(binding, OptionalInt.empty());
     Row cursor = binding.newRow();
@@ -164,7 +167,7 @@ final class FileReading {
 
   private SpooledExposure groupOf(ExposureStamp stamp) {
     Object key = stamp.id() == ExposureStamp.NO_ID ? stamp : Long.valueOf(stamp.id());
-    return groups.computeIfAbsent(key, _ -> new SpooledExposure(stamp, sources.size() - 1));
+    return groups.computeIfAbsent(key, _ -> new SpooledExposure(stamp, sources.size() - 1, toTai));
   }
 
   private Spool.Entry append(SpooledExposure spooled, Row row, boolean bad, Detection detection) {

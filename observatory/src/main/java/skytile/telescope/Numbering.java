@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import skytile.client.Client.SavedExposure;
 import skytile.exposure.Ids;
 import skytile.exposure.Jumps;
@@ -53,6 +55,7 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     } else {
       plan.numberOn(spooled, saved, lastSaved);
       plan.checkApartInTime(saved);
+      plan.checkNoneIsSavedUnconverted(saved);
     }
     if (!settings.partialCoverage()) {
       plan.fresh.forEach(step -> step.group().checkCoverageFits());
@@ -153,6 +156,29 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
                 .formatted(stamp, previousMjd));
       }
       previousMjd = stamp.mjd();
+    }
+  }
+
+  /** An exposure is known by its time, which an earlier release may have read in another scale. */
+  private void checkNoneIsSavedUnconverted(Map<Long, SavedExposure> saved) {
+    if (fresh.isEmpty()) {
+      return;
+    }
+    NavigableMap<Double, List<SavedExposure>> byTime =
+        new TreeMap<>(saved.values().stream().collect(Collectors.groupingBy(SavedExposure::mjd)));
+    double minute = 60 * SpooledExposure.SAME_TIME_DAYS;
+    for (Step step : fresh) {
+      double mjd = step.group().stamp.mjd();
+      Optional<SavedExposure> twin =
+          byTime.subMap(mjd - minute, mjd + minute).values().stream()
+              .flatMap(List::stream)
+              .filter(step.group()::isUnconverted)
+              .findFirst();
+      if (twin.isPresent()) {
+        throw new BadInput(
+            "%s seems to be saved already as exposure %s, with its time not converted to TAI. To compare it with that, add --unit mjd=TAI; if it is another exposure, give it an exposureId"
+                .formatted(step.group().stamp, twin.get().exposureId()));
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -63,7 +64,7 @@ final class SentLog {
           arrival.name(),
           exposure.id(),
           exposure.mjd(),
-          "%016x%016x".formatted(hash.high(), hash.low()));
+          HexFormat.of().toHexDigits(hash.high()) + HexFormat.of().toHexDigits(hash.low()));
     }
   }
 

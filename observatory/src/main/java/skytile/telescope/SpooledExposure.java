@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.DoubleUnaryOperator;
+import skytile.client.Client.SavedExposure;
 import skytile.exposure.Assembly;
 import skytile.exposure.Exposure;
 import skytile.table.ExposureStamp;
@@ -36,7 +38,15 @@ final class SpooledExposure {
   /** The chips that have a table, if the rows come as a table for each chip. */
   Optional<BitSet> chipTables = Optional.empty();
 
+  /** From the time scale of its first table. */
+  private final DoubleUnaryOperator toTai;
+
   SpooledExposure(ExposureStamp stamp, int firstTable) {
+    this(stamp, firstTable, DoubleUnaryOperator.identity());
+  }
+
+  SpooledExposure(ExposureStamp stamp, int firstTable, DoubleUnaryOperator toTai) {
+    this.toTai = toTai;
     this.stamp = stamp;
     latestMjd = stamp.mjd();
     tables.add(firstTable);
@@ -52,6 +62,14 @@ final class SpooledExposure {
     stamp = earliest;
     latestMjd = latest;
     return true;
+  }
+
+  /** Whether this may have been saved by a release that took its time for TAI. */
+  boolean isUnconverted(SavedExposure saved) {
+    return saved.mjd() != stamp.mjd()
+        && saved.alerts() == detections
+        && saved.band().equals(stamp.band().letter())
+        && toTai.applyAsDouble(saved.mjd()) == stamp.mjd();
   }
 
   void checkCoverageFits() {

@@ -17,6 +17,10 @@ import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.DoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -25,9 +29,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.client.Client.SavedExposure;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
+import skytile.table.Field;
 import skytile.table.Fuzz;
+import skytile.table.Mapping;
 import skytile.world.BadInput;
 
 /** What ingest makes of files, before any cluster is involved. */
@@ -344,15 +351,18 @@ class FilesTest {
   void aFileWithATableForEachChipIsHeldToTheChips() throws IOException {
     String table =
         """
-        <TABLE><PARAM name="CCDNUM" datatype="int" value="%s"/>
+        <TABLE><PARAM name="CCDNUM" datatype="int" value="CHIP"/>
         <FIELD name="ra" datatype="double"/><FIELD name="dec" datatype="double"/>
         <FIELD name="flux" datatype="float"/><FIELD name="fluxErr" datatype="float"/>
-        <DATA><TABLEDATA>%s</TABLEDATA></DATA></TABLE>
+        <DATA><TABLEDATA>ROWS</TABLEDATA></DATA></TABLE>
         """;
     String row = "<TR><TD>1</TD><TD>1</TD><TD>1</TD><TD>1</TD></TR>";
     String tables = "";
     for (int chip = 0; chip < 3; chip++) {
-      tables += table.formatted(chip, chip == 2 ? "" : row.replaceFirst("1", "" + chip));
+      tables +=
+          table
+              .replace("CHIP", "" + chip)
+              .replace("ROWS", chip == 2 ? "" : row.replaceFirst("1", "" + chip));
       Path file =
           write(
               dir,
@@ -392,6 +402,37 @@ class FilesTest {
     assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("overtake exposure 6");
     write(dir, "e6.csv.skip", "");
     assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
+  }
+
+  @Test
+  void aPartitionedDataSetsFoldersGiveItsColumns() throws IOException {
+    String folder = "visit=7/mjd=60000.5/filter=g/detector=";
+    write(dir, folder + "17/part-0.csv", ROWS + "1,1,1,1\n");
+    write(dir, folder + "17/part-1.csv", ROWS + "2,1,1,1\n");
+    write(dir, folder + "3/part-0.csv", ROWS + "3,1,1,1\n");
+    Exposure read = only(dir);
+    assertThat(List.of(read.id(), read.band().letter())).isEqualTo(List.of(7L, "g"));
+    assertThat(read.keys()).containsExactly(Ids.key(3, 0), Ids.key(17, 0), Ids.key(17, 1));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=3,4,17", dir).refusal()).contains("chip 4");
+  }
+
+  @Test
+  void aFileThatWasSavedWithItsTimeUnconvertedIsNoNewExposure() throws IOException {
+    Path file = write(dir, "e.csv", "obs_mjd_utc,band," + ROWS + "61000.25,r,1,1,1,1\n");
+    Mapping mapping = new Mapping(Map.of(Field.MJD, "obs_mjd_utc"), Map.of(), Map.of());
+    IngestSettings settings =
+        new IngestSettings(mapping, false, false, false, false, Optional.empty());
+    try (Staged staged = Staged.read(List.of(file), settings, SILENT)) {
+      DoubleFunction<Numbering> after =
+          mjd ->
+              Numbering.of(
+                  staged.groups(),
+                  new TreeMap<>(Map.of(1L, new SavedExposure(1, mjd, "r", 1))),
+                  settings);
+      assertThatThrownBy(() -> after.apply(61000.25))
+          .hasMessageContainingAll("exposure 1", "--unit mjd=TAI");
+      assertThat(after.apply(61000.2501).fresh()).hasSize(1);
+    }
   }
 
   @Test

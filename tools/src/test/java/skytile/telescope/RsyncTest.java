@@ -129,7 +129,7 @@ class RsyncTest {
         """
         calls=0
         rsync() {
-          if ((++calls == %s)); then
+          if ((++calls == FAILURE)); then
             command rsync --exclude=1.csv --exclude='*.done' "$@"
             return 20
           fi
@@ -138,7 +138,7 @@ class RsyncTest {
         """;
     for (int number = 8; number <= 10; number++) {
       for (int failure = 1; failure <= 3; failure++) {
-        run("bash", "-c", failing.formatted(failure) + loop);
+        run("bash", "-c", failing.replace("FAILURE", "" + failure) + loop);
         assertThat(rig.settle())
             .isEqualTo(IntStream.range(8, failure < 3 ? number : number + 1).boxed().toList());
       }

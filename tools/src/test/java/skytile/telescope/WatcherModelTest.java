@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -122,7 +123,9 @@ class WatcherModelTest {
   }
 
   private String name(int number) {
-    return hasTimes ? "20270105T03%02d00_%04d".formatted(number, number) : "e" + number;
+    return hasTimes
+        ? String.format(Locale.ROOT, "20270105T03%02d00_%04d", number, number)
+        : "e" + number;
   }
 
   private Deque<Step> writer(int number) {
