@@ -25,6 +25,9 @@ public final class AvroFraming {
   /** A block as it is stored: still compressed, if the container has a codec. */
   public record Block(long records, byte[] bytes) {}
 
+  /** The size of a block, whose bytes come just before its marker. */
+  public record Extent(long records, long bytes) {}
+
   /** A header that is longer than {@link #MAX_HEADER_BYTES}. */
   public static final class HeaderTooLarge extends IOException {
     HeaderTooLarge() {
@@ -83,10 +86,12 @@ public final class AvroFraming {
     return block;
   }
 
-  public void skipBlock(InputStream in) throws IOException {
-    readCount(in);
-    in.skipNBytes(readCount(in));
+  /** Passes over the block at which the stream stands. */
+  public Extent skipBlock(InputStream in) throws IOException {
+    Extent block = new Extent(readCount(in), readCount(in));
+    in.skipNBytes(block.bytes());
     readMarker(in);
+    return block;
   }
 
   private void readMarker(InputStream in) throws IOException {

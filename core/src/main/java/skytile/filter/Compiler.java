@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,7 +63,10 @@ final class Compiler {
           "<<", Arithmetic.SHIFT_LEFT,
           ">>", Arithmetic.SHIFT_RIGHT);
 
+  private record Compiled(Term term, int steps, int fieldsRead) {}
+
   private final WhereText text;
+  private final IdentityHashMap<Expression, Compiled> compiled = new IdentityHashMap<>();
   private int steps;
   private boolean hasRealRemainder;
   private int fieldsRead;
@@ -90,14 +94,34 @@ final class Compiler {
     return Typing.condition(term(node));
   }
 
+  /** IN and BETWEEN run their left side many times, but hold one copy of it. */
   private Term term(Expression node) {
+    Compiled known = compiled.get(node);
+    if (known != null) {
+      fieldsRead += known.fieldsRead();
+      spend(known.steps());
+      return known.term();
+    }
+    int stepsBefore = steps;
+    int fieldsBefore = fieldsRead;
+    Term term = newTerm(node);
+    compiled.put(node, new Compiled(term, steps - stepsBefore, fieldsRead - fieldsBefore));
+    return term;
+  }
+
+  private void spend(int more) {
+    steps += more;
+    if (steps > MAX_STEPS) {
+      throw new BadInput("the limit is " + MAX_STEPS + " values and operations");
+    }
+  }
+
+  private Term newTerm(Expression node) {
     // Leaves know their place, so a mistake is reported at the last one that was read.
     if (node.getASTNode() != null) {
       character = node.getASTNode().jjtGetFirstToken().beginColumn;
     }
-    if (++steps > MAX_STEPS) {
-      throw new BadInput("the limit is " + MAX_STEPS + " values and operations");
-    }
+    spend(1);
     return switch (node) {
       case Column column when column.toString().equals(column.getColumnName()) -> field(column);
       case LongValue _ -> new Literal(new BigDecimal(node.toString()), true);

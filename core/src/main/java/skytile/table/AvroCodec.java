@@ -2,9 +2,10 @@ package skytile.table;
 
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Locale;
@@ -32,7 +33,8 @@ enum AvroCodec {
   private static final int XZ_MEMORY_KIB = 70 << 10;
 
   /** A block of a few bytes can ask for all of that memory, so few are unpacked at once. */
-  private static final Semaphore XZ_DECODERS = new Semaphore(3);
+  private static final Semaphore XZ_DECODERS =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / (512 << 20), 1, 3));
 
   /** What a block is charged for starting the decoder, so that a flood of tiny ones is bounded. */
   private final int startBytes;
@@ -53,29 +55,29 @@ enum AvroCodec {
                         + " is not one of null, deflate, snappy, zstandard, bzip2, xz"));
   }
 
-  byte[] unpack(byte[] block, ReadBudget budget) throws IOException {
+  MemorySegment unpack(MemorySegment block, ReadBudget budget) throws IOException {
     budget.spend(startBytes);
-    InputStream packed = new ByteArrayInputStream(block);
+    InputStream packed = new SegmentStream(block);
     return switch (this) {
       case NULL -> block;
       case SNAPPY -> unpackSnappy(block, budget);
       case DEFLATE -> {
         try (Inflater raw = new Inflater(true)) {
-          yield drain(new InflaterInputStream(packed, raw, 8192), block.length, budget);
+          yield drain(new InflaterInputStream(packed, raw, 8192), (int) block.byteSize(), budget);
         }
       }
       case ZSTANDARD ->
           drain(
               new ZstdInputStreamNoFinalizer(packed, RecyclingBufferPool.INSTANCE),
-              block.length,
+              (int) block.byteSize(),
               budget);
-      case BZIP2 -> drain(new BZip2CompressorInputStream(packed), block.length, budget);
+      case BZIP2 -> drain(new BZip2CompressorInputStream(packed), (int) block.byteSize(), budget);
       case XZ -> {
         XZ_DECODERS.acquireUninterruptibly();
         try {
           yield drain(
               new XZInputStream(packed, XZ_MEMORY_KIB, BasicArrayCache.getInstance()),
-              block.length,
+              (int) block.byteSize(),
               budget);
         } finally {
           XZ_DECODERS.release();
@@ -92,7 +94,7 @@ enum AvroCodec {
     return (int) bytes;
   }
 
-  private static byte[] drain(InputStream in, int packedBytes, ReadBudget budget)
+  private static MemorySegment drain(InputStream in, int packedBytes, ReadBudget budget)
       throws IOException {
     try (in) {
       byte[] out = new byte[Math.min(STEP_BYTES, 2 * packedBytes) + 64];
@@ -105,17 +107,22 @@ enum AvroCodec {
           out = Arrays.copyOf(out, Math.min(2 * size, MAX_BLOCK_BYTES + 1));
         }
       }
-      return Arrays.copyOf(out, size);
+      return MemorySegment.ofArray(out).asSlice(0, size);
     }
   }
 
-  private static byte[] unpackSnappy(byte[] block, ReadBudget budget) throws IOException {
+  private static MemorySegment unpackSnappy(MemorySegment packed, ReadBudget budget)
+      throws IOException {
+    // The library needs a copy, which is paid for first, as part of what the block unpacks to.
+    long paid = packed.byteSize() / 2;
+    budget.spend(paid);
+    byte[] block = packed.toArray(ValueLayout.JAVA_BYTE);
     int length = block.length - Integer.BYTES;
     if (length < 1 || !Snappy.isValidCompressedBuffer(block, 0, length)) {
       throw new IOException("a Snappy block is not valid");
     }
     int size = checkBlockSize(Snappy.uncompressedLength(block, 0, length));
-    budget.spend(size);
+    budget.spend(Math.max(0, size - paid));
     byte[] out = new byte[size];
     Snappy.uncompress(block, 0, length, out, 0);
     CRC32 checksum = new CRC32();
@@ -123,6 +130,6 @@ enum AvroCodec {
     if ((int) checksum.getValue() != ByteBuffer.wrap(block).getInt(length)) {
       throw new IOException("a Snappy block fails its checksum");
     }
-    return out;
+    return MemorySegment.ofArray(out);
   }
 }

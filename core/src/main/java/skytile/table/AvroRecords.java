@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.avro.Schema;
@@ -18,14 +20,20 @@ final class AvroRecords {
   /** Nulls and empty records take no bytes, so a few bytes can declare any number of them. */
   private static final int MAX_VALUES_PER_BYTE = 8;
 
+  /** A larger block is read where it lies, which may be a file of more than the heap's size. */
+  private static final int MAX_COPIED_BYTES = 256 << 10;
+
   private final AvroLayout.Part[] fields;
   private final BinaryDecoder in;
   private long valuesLeft;
 
-  AvroRecords(AvroLayout layout, byte[] block) {
+  AvroRecords(AvroLayout layout, MemorySegment block) {
     fields = layout.fields();
-    in = DecoderFactory.get().binaryDecoder(block, null);
-    valuesLeft = (long) MAX_VALUES_PER_BYTE * block.length;
+    in =
+        block.byteSize() <= MAX_COPIED_BYTES
+            ? DecoderFactory.get().binaryDecoder(block.toArray(ValueLayout.JAVA_BYTE), null)
+            : DecoderFactory.get().binaryDecoder(new SegmentStream(block), null);
+    valuesLeft = MAX_VALUES_PER_BYTE * block.byteSize();
   }
 
   void scan(long records, Row row, Consumer<Row> visitor) throws IOException {
@@ -44,9 +52,10 @@ final class AvroRecords {
   private void readFields(AvroLayout.Part[] parts, Row row) throws IOException {
     spend(parts.length + 1);
     for (AvroLayout.Part part : parts) {
-      Schema schema = part.schema();
+      AvroSchema schema = part.schema();
       if (part.fields().length > 0) {
-        if (schema.isUnion() && choose(schema.getTypes()).getType() == Schema.Type.NULL) {
+        if (schema.type() == Schema.Type.UNION
+            && choose(schema.branches()).type() == Schema.Type.NULL) {
           row.setEmpty(part.first(), part.end());
         } else {
           readFields(part.fields(), row);
@@ -59,19 +68,19 @@ final class AvroRecords {
     }
   }
 
-  private void read(Schema schema, Row row, int slot) throws IOException {
-    switch (schema.getType()) {
+  private void read(AvroSchema schema, Row row, int slot) throws IOException {
+    switch (schema.type()) {
       case DOUBLE -> row.setReal(slot, in.readDouble());
       case FLOAT -> row.setReal(slot, in.readFloat());
       case INT -> row.setInteger(slot, in.readInt());
       case LONG -> row.setInteger(slot, in.readLong());
       case NULL -> row.setEmpty(slot);
-      case UNION -> read(choose(schema.getTypes()), row, slot);
-      case ENUM -> row.parse(slot, choose(schema.getEnumSymbols()));
+      case UNION -> read(choose(schema.branches()), row, slot);
+      case ENUM -> row.parse(slot, choose(schema.symbols()));
       case STRING -> readText(row, slot);
       default -> {
         skip(schema, 0);
-        row.parse(slot, "a value of type " + schema.getType().getName());
+        row.parse(slot, "a value of type " + schema.type().getName());
       }
     }
   }
@@ -88,31 +97,31 @@ final class AvroRecords {
     row.parse(slot, new String(text, UTF_8));
   }
 
-  private void skip(Schema schema, int depth) throws IOException {
+  private void skip(AvroSchema schema, int depth) throws IOException {
     if (depth > MAX_DEPTH) {
       throw new BadInput("an Avro value is nested deeper than the limit of " + MAX_DEPTH);
     }
-    switch (schema.getType()) {
+    switch (schema.type()) {
       case NULL -> {}
       case BOOLEAN -> in.skipFixed(1);
       case INT, LONG, ENUM -> in.readLong();
       case FLOAT -> in.skipFixed(Float.BYTES);
       case DOUBLE -> in.skipFixed(Double.BYTES);
-      case FIXED -> skipBytes(schema.getFixedSize());
+      case FIXED -> skipBytes(schema.fixedBytes());
       case STRING, BYTES -> skipBytes(in.readLong());
-      case UNION -> skip(choose(schema.getTypes()), depth + 1);
-      case ARRAY -> skipItems(schema.getElementType(), false, depth + 1);
-      case MAP -> skipItems(schema.getValueType(), true, depth + 1);
+      case UNION -> skip(choose(schema.branches()), depth + 1);
+      case ARRAY -> skipItems(schema.item(), false, depth + 1);
+      case MAP -> skipItems(schema.item(), true, depth + 1);
       case RECORD -> {
-        spend(schema.getFields().size());
-        for (Schema.Field field : schema.getFields()) {
+        spend(schema.members().size());
+        for (AvroSchema.Member field : schema.members()) {
           skip(field.schema(), depth + 1);
         }
       }
     }
   }
 
-  private void skipItems(Schema item, boolean keyed, int depth) throws IOException {
+  private void skipItems(AvroSchema item, boolean keyed, int depth) throws IOException {
     for (long count = in.readLong(); count != 0; count = in.readLong()) {
       if (count < 0) {
         skipBytes(in.readLong());

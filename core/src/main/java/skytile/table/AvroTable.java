@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.file.DataFileConstants;
 import skytile.avro.AvroFraming;
 import skytile.world.BadInput;
 
@@ -14,6 +15,9 @@ import skytile.world.BadInput;
 final class AvroTable implements Table {
   private static final long MIN_PIECE_BYTES = 64 << 10;
   private static final int MAX_PIECES = 60;
+
+  /** What an entry of the header takes, beside its text. */
+  private static final int ENTRY_BYTES = 256;
 
   private final MemorySegment blocks;
   private final ReadBudget budget;
@@ -31,7 +35,8 @@ final class AvroTable implements Table {
     } catch (IOException e) {
       throw FormatErrors.of("Avro", e);
     }
-    layout = AvroLayout.of(framing.schema());
+    budget.spend((long) ENTRY_BYTES * framing.metadata().size());
+    layout = budget.layoutOf(framing.schema());
     codec = AvroCodec.named(framing.codec());
     blocks = bytes.asSlice(in.position());
   }
@@ -72,8 +77,9 @@ final class AvroTable implements Table {
   private void scan(MemorySegment piece, Row row, Consumer<Row> visitor) {
     try {
       for (SegmentStream in = new SegmentStream(piece); in.available() > 0; ) {
-        AvroFraming.Block block = framing.readBlock(in);
-        new AvroRecords(layout, codec.unpack(block.bytes(), budget))
+        AvroFraming.Extent block = framing.skipBlock(in);
+        long start = in.position() - DataFileConstants.SYNC_SIZE - block.bytes();
+        new AvroRecords(layout, codec.unpack(piece.asSlice(start, block.bytes()), budget))
             .scan(block.records(), row, visitor);
       }
     } catch (IOException | AvroRuntimeException e) {

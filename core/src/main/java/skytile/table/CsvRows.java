@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the CSV parser's fields straight into a {@link Row}, passing over lines with no data. */
@@ -18,6 +19,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private static final Pattern NUMBER = Pattern.compile("\"?[-+\u2212]?\\.?[0-9]");
 
   private final char separator;
+  private final Pattern cell;
   private final int width;
   private final long linesToSkip;
   private final long linesBefore;
@@ -30,6 +32,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   CsvRows(CsvHeader header, long linesToSkip, Row row) {
     separator = header.separator();
+    cell = Pattern.compile("((?:\"[^\"]*+\")*+[^%1$c]*+)[%1$c]".formatted(separator));
     width = header.columns().size();
     this.linesToSkip = linesToSkip;
     linesBefore = row.line();
@@ -75,7 +78,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   @Override
   protected void setComment(char[] chars, int offset, int length) {
     // No row may vanish because it starts with a #.
-    if (skipping) {
+    if (skipping || length == 0) {
       return;
     }
     String text = new String(chars, offset, length);
@@ -87,7 +90,9 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   }
 
   private boolean mayBeARow(String line) {
-    Pattern cell = Pattern.compile("((?:\"[^\"]*+\")*+[^%1$c]*+)[%1$c]".formatted(separator));
+    if (StringUtils.countMatches(line, separator) < width - 1) {
+      return false;
+    }
     List<String> cells = new ArrayList<>();
     for (Matcher each = cell.matcher(line + separator); each.find(); ) {
       if (separator != ' ' || !each.group(1).isEmpty()) {

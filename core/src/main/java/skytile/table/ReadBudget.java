@@ -2,6 +2,8 @@ package skytile.table;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import skytile.world.BadInput;
 
@@ -23,6 +25,7 @@ final class ReadBudget {
 
   private final long maxBytes;
   private final AtomicLong spentBytes = new AtomicLong();
+  private final Map<String, AvroLayout> layouts = new ConcurrentHashMap<>();
 
   ReadBudget(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -41,6 +44,11 @@ final class ReadBudget {
 
   boolean isLimited() {
     return maxBytes != Long.MAX_VALUE;
+  }
+
+  /** A telescope sends the same schema with every chip, and it is parsed and paid for once. */
+  AvroLayout layoutOf(String schema) {
+    return layouts.computeIfAbsent(schema, _ -> AvroLayout.of(schema, this));
   }
 
   /** Reads the stream to its end, and pays for it. */

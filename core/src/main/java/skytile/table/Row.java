@@ -137,6 +137,11 @@ public final class Row {
     return text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
   }
 
+  /** Whether the cell holds a number with a point or an exponent, or of a floating type. */
+  boolean isReal(int slot) {
+    return kinds[slot] == Kind.REAL;
+  }
+
   /** Makes this slot take text as it is written, so that a name such as 007 or NA stays one. */
   void keepAsText(int slot) {
     textSlot = slot;

@@ -5,8 +5,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.SequenceInputStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.stream.XMLInputFactory;
@@ -24,6 +29,9 @@ final class XmlCursor extends StreamReaderDelegate {
   private static final int MAX_DEPTH = 100;
   private static final int HEAD_BYTES = 4096;
   private static final Pattern DOCTYPE = Pattern.compile("<!DOCTYPE[^>\\[]*+>");
+  private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
+  private static final Pattern ENCODING =
+      Pattern.compile("<\\?xml\\s[^>]*?encoding\\s*+=\\s*+[\"']([^\"']*+)");
 
   private final SegmentStream bytes;
   private long eventStart;
@@ -44,9 +52,11 @@ final class XmlCursor extends StreamReaderDelegate {
     factory.setProperty("jdk.xml.cdataChunkSize", 8192);
     factory.setProperty("jdk.xml.maxElementDepth", MAX_DEPTH);
     try {
+      int mark = head.startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length() : 0;
+      InputStream start = new ByteArrayInputStream(plainHead, mark, plainHead.length);
       setParent(
           factory.createXMLStreamReader(
-              new SequenceInputStream(new ByteArrayInputStream(plainHead), new Fenced())));
+              new Decoded(new SequenceInputStream(start, new Fenced()), head)));
     } catch (XMLStreamException | RuntimeException e) {
       throw FormatErrors.of("VOTable", e);
     }
@@ -88,6 +98,41 @@ final class XmlCursor extends StreamReaderDelegate {
 
   boolean isText() {
     return isCharacters() || getEventType() == XMLStreamConstants.CDATA;
+  }
+
+  /** Given bytes, the parser would print each fault of their encoding to standard error. */
+  private static final class Decoded extends InputStreamReader {
+    private final Charset charset;
+
+    Decoded(InputStream in, String head) {
+      this(in, declared(head));
+    }
+
+    private Decoded(InputStream in, Charset charset) {
+      super(in, charset.newDecoder());
+      this.charset = charset;
+    }
+
+    private static Charset declared(String head) {
+      Matcher declaration = ENCODING.matcher(head.replace(BYTE_ORDER_MARK, ""));
+      String name = declaration.lookingAt() ? declaration.group(1) : "UTF-8";
+      try {
+        return Charset.forName(name);
+      } catch (IllegalArgumentException unknown) {
+        throw new BadInput("the VOTable's encoding " + Row.quote(name) + " is not known");
+      }
+    }
+
+    @Override
+    public int read(char[] into, int offset, int length) throws IOException {
+      try {
+        return super.read(into, offset, length);
+      } catch (CharacterCodingException e) {
+        throw new BadInput(
+            "the VOTable is not valid %s; save it in that encoding, or declare its own"
+                .formatted(charset));
+      }
+    }
   }
 
   private final class Fenced extends FilterInputStream {

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.sky.Position;
+import skytile.world.Allocation;
 import skytile.world.BadInput;
 
 class WhereTest {
@@ -28,6 +29,18 @@ class WhereTest {
     assertThat(usual.isCostly()).isFalse();
     assertThat(Where.parse("flux+".repeat(100) + "1 > 0").isCostly()).isTrue();
     assertThat(usual.and(Where.parse("flux * 1e300 % 1e-300 > 0")).isCostly()).isTrue();
+  }
+
+  @Test
+  void aListIsHeldOnceHoweverOftenItIsCompared() {
+    String list =
+        IntStream.range(1, 3000)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(",", "(objectId IN (", "))"));
+    long once = Allocation.of(() -> Where.parse(list));
+    String often = list + " IN (TRUE" + ",1".repeat(200) + ")";
+    assertThat(Allocation.of(() -> Where.parse(often))).isLessThan(2 * once);
+    assertThat(Where.parse(often).passing(ALERTS)).isEqualTo(Where.parse(list).passing(ALERTS));
   }
 
   @Test

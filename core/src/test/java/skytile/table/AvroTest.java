@@ -155,7 +155,7 @@ class AvroTest {
   }
 
   /** A file of one block, whose rows have the four columns and one more of the given type. */
-  private static byte[] container(String type, String codec, long records, byte[] block)
+  static byte[] container(String type, String codec, long records, byte[] block)
       throws IOException {
     String schema =
         """

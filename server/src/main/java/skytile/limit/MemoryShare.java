@@ -26,6 +26,7 @@ public enum MemoryShare {
   FILTER_BODIES(64),
   LIGHT_CURVE_TABLES(192),
   UNSENT_ANSWERS(128),
+  REQUESTS(128),
   FEED_WINDOW(32),
 
   // Caches on the heap.

@@ -102,12 +102,20 @@ public final class MirrorServer {
         options.address(),
         options.https().map(only -> _ -> only),
         tokens,
-        routes,
+        routes.stream().map(route -> guarded(route, options)).toList(),
         HttpLimits.DEFAULT);
     LOG.info(LISTENS + " {}:{}", options.address().getHostString(), options.address().getPort());
     if (!options.address().getAddress().isLoopbackAddress()) {
       KernelSettings.warnIfMissing();
     }
+  }
+
+  private static Route guarded(Route route, Options options) {
+    boolean isInTheClear =
+        options.https().isEmpty() && !options.address().getAddress().isLoopbackAddress();
+    return isInTheClear && route.access() == Route.Access.ADMIN
+        ? route.needing(Route.Access.LOCAL_ADMIN)
+        : route;
   }
 
   private static Mirror.Storage storage(DataFolder folder) {

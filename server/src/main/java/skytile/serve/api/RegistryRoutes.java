@@ -1,5 +1,6 @@
 package skytile.serve.api;
 
+import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,11 @@ public final class RegistryRoutes {
   private static final int INVALID_SCHEMA = 42201;
   private static final int MAX_BODY_BYTES = 128 << 10;
   private static final int BUDGET_BYTES = 4 << 20;
+
+  // Several times what an alert's schema has.
+  private static final int MAX_TOKENS = 4000;
+  private static final int MAX_NAME_CHARS = 256;
+  private static final int MAX_DEPTH = 40;
 
   record Version(String subject, int version, int id, String schema) {}
 
@@ -75,16 +81,36 @@ public final class RegistryRoutes {
     try (BodyReader.Body body = bodies.open(call, 0)) {
       json = body.bytes();
     }
-    Schema asked;
+    Optional<Schema> asked;
     try {
-      asked = new Schema.Parser().parse(Json.MAPPER.readTree(json).path("schema").asText());
+      asked = ifPlausible(Json.MAPPER.readTree(json).path("schema").asText());
     } catch (IOException | RuntimeException _) { // Avro's parser throws many kinds
       return error(422, INVALID_SCHEMA, "the body must be JSON whose 'schema' is an Avro schema");
     }
     return answer(
         call,
-        each -> Recipe.of(each).schema().equals(asked),
+        each -> asked.filter(Recipe.of(each).schema()::equals).isPresent(),
         error(404, NO_SUCH_SCHEMA, "no alert has that schema"));
+  }
+
+  /**
+   * Parses a schema, unless it is far too large to be ours. Avro's parser takes memory for each
+   * name times its namespace, and exponential time to check defaults, which are only compared here.
+   */
+  private static Optional<Schema> ifPlausible(String schema) throws IOException {
+    try (JsonParser tokens = Json.MAPPER.createParser(schema)) {
+      tokens.enable(JsonParser.Feature.ALLOW_COMMENTS);
+      for (int count = 0; tokens.nextToken() != null; count++) {
+        boolean isLongName =
+            !"doc".equals(tokens.currentName()) && tokens.getTextLength() > MAX_NAME_CHARS;
+        if (count == MAX_TOKENS
+            || isLongName
+            || tokens.getParsingContext().getNestingDepth() > MAX_DEPTH) {
+          return Optional.empty();
+        }
+      }
+    }
+    return Optional.of(new Schema.Parser().setValidateDefaults(false).parse(schema));
   }
 
   private Response answer(Call call, IntPredicate wanted, Response.Whole ifNone) {

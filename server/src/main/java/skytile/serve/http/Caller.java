@@ -119,6 +119,11 @@ public final class Caller implements Holder {
     return sentBytes.get();
   }
 
+  boolean isOnLoopback() {
+    return connection().remoteAddress() instanceof InetSocketAddress remote
+        && remote.getAddress().isLoopbackAddress();
+  }
+
   Duration stall() {
     return stall;
   }

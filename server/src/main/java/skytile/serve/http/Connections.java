@@ -21,6 +21,7 @@ final class Connections {
   private final HttpLimits limits;
   private final Limiter open;
   private final Limiter publicRequests;
+  private final Limiter input = new Limiter("bytes of requests", HttpLimits.INPUT_BYTES);
   private volatile long maxOpen;
 
   Connections(HttpLimits limits) {
@@ -35,6 +36,10 @@ final class Connections {
 
   Limiter publicRequests() {
     return publicRequests;
+  }
+
+  Limiter input() {
+    return input;
   }
 
   long maxSockets() {

@@ -13,8 +13,9 @@ import skytile.world.Niceness;
 import skytile.world.Unavailable;
 
 /**
- * Runs handlers, a bounded number at once. Requests with a token have their own limit and their own
- * platform threads, so that public ones, on virtual threads, can take neither from them.
+ * Runs handlers, a bounded number at once. Requests with a token, and those for health and status,
+ * have their own limits and their own platform threads. Other public ones run on virtual threads,
+ * which are never preempted, and can take neither from them.
  */
 final class Dispatcher implements AutoCloseable {
   /** Where a request's outcome goes. Any thread may call it. */
@@ -53,13 +54,17 @@ final class Dispatcher implements AutoCloseable {
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("http-public").factory()));
     vital =
         new Pool(
-            new Limiter("status requests in progress", limits.reservedRequests()), open.threads());
+            new Limiter("status requests in progress", limits.reservedRequests()),
+            platformThreads("http-vital-"));
     guarded =
         new Pool(
             new Limiter("token-bearing requests in progress", limits.reservedRequests()),
-            Executors.newCachedThreadPool(
-                Thread.ofPlatform().daemon().name("http-token-", 0).factory()));
+            platformThreads("http-token-"));
     unsentBytes = new Limiter("bytes of large answers that wait to be read", limits.unsentBytes());
+  }
+
+  private static ExecutorService platformThreads(String name) {
+    return Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name, 0).factory());
   }
 
   void start(Call call, Client client) {
@@ -74,6 +79,12 @@ final class Dispatcher implements AutoCloseable {
     Tokens.Role role =
         call.route().access() == Access.INGEST ? Tokens.Role.INGEST : Tokens.Role.ADMIN;
     try {
+      if (call.route().access() == Access.LOCAL_ADMIN && !call.caller().isOnLoopback()) {
+        throw new HttpError(
+            403,
+            "this server has no certificate, so it takes a token only over loopback; ask 127.0.0.1"
+                + " on its machine, or start it with --certificate and --key");
+      }
       if (!tokens.allows(role, call.header("Authorization").orElse(null))) {
         throw new HttpError(
             401,
@@ -137,6 +148,7 @@ final class Dispatcher implements AutoCloseable {
   public void close() {
     tokenChecks.shutdownNow();
     open.threads().shutdownNow();
+    vital.threads().shutdownNow();
     guarded.threads().shutdownNow();
   }
 }

@@ -48,6 +48,7 @@ final class Exchange implements Dispatcher.Client {
   private boolean keepsAlive;
   private boolean malformed;
   private boolean bodyEnded;
+  private boolean answered;
   private boolean sent;
   private long droppedBytes;
 
@@ -105,6 +106,10 @@ final class Exchange implements Dispatcher.Client {
 
   boolean hasRoom() {
     return bodyEnded || !body.isFull();
+  }
+
+  boolean holdsBody() {
+    return !answered;
   }
 
   boolean isOver() {
@@ -167,8 +172,14 @@ final class Exchange implements Dispatcher.Client {
     }
   }
 
-  private void dropBody() {
+  private void discardBody() {
     body.discard("the request has been answered");
+    answered = true;
+    connection.charge(context);
+  }
+
+  private void dropBody() {
+    discardBody();
     // A client that got no 100 Continue may or may not send its body, so close the connection.
     keepsAlive &= !malformed && (bodyEnded || !owesContinue);
     owesContinue = false;
@@ -238,7 +249,7 @@ final class Exchange implements Dispatcher.Client {
 
   private void sendHead(Response.Streamed streamed, Runnable done) {
     context.channel().closeFuture().addListener(_ -> done.run());
-    body.discard("the request has been answered");
+    discardBody();
     keepsAlive = false;
     if (!request.protocolVersion().equals(HTTP_1_1)) {
       String why = "a stream needs HTTP/1.1, whose chunks tell a cut from an end";

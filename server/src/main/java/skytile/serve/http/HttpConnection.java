@@ -35,6 +35,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       HttpLimits limits) {}
 
   private final Server server;
+  private final HeldInput input;
   private final ArrayDeque<Object> unread = new ArrayDeque<>();
   private @Nullable Exchange current;
   private @Nullable Future<?> deadline;
@@ -44,16 +45,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private volatile long idleSinceNanos = System.nanoTime();
 
-  HttpConnection(Server server) {
+  HttpConnection(Server server, HeldInput input) {
     this.server = server;
+    this.input = input;
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     try {
-      Origin origin = new Origin(Caller.addressOf(context.channel()), "");
-      Limiter.Permit permit = server.connections().open().take(new Socket(origin, context), 1);
-      context.channel().closeFuture().addListener(_ -> permit.close());
+      Limiter.Permit permit = server.connections().open().take(new Socket(context), 1);
+      context
+          .channel()
+          .closeFuture()
+          .addListener(
+              _ -> {
+                permit.close();
+                input.release();
+              });
       closeAfter(context, server.limits().idle());
     } catch (Unavailable full) {
       Caller.cut(context);
@@ -72,10 +80,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     unread.add(message);
+    input.queued(message);
     if (unread.size() > HttpLimits.MAX_PIPELINED) {
       var _ = context.close();
     }
     advance(context);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    charge(context);
+    context.fireChannelReadComplete();
+  }
+
+  /** A request with a token is charged nothing, and so is never refused for others' input. */
+  void charge(ChannelHandlerContext context) {
+    Socket socket = new Socket(context);
+    try {
+      if (socket.state() == Holder.State.PINNED || !context.channel().isActive()) {
+        input.release();
+      } else {
+        input.charge(socket, atWork.isPresent() && current != null && current.holdsBody());
+      }
+    } catch (Unavailable full) {
+      Caller.cut(context);
+    }
   }
 
   @Override
@@ -105,12 +134,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         current = null;
         closeAfter(context, server.limits().idle());
       } else if (current == null && unread.peek() instanceof HttpRequest request) {
-        unread.remove();
+        input.taken(unread.remove());
         keepOpen();
         current = new Exchange(server, this, context, request);
         current.start();
       } else if (current != null && unread.peek() instanceof HttpContent content) {
-        unread.remove();
+        input.taken(unread.remove());
         current.receive(content);
       } else {
         boolean hasRoom = unread.isEmpty() && (current == null || current.hasRoom());
@@ -150,13 +179,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** The connection, as the bound on connections sees it. */
+  /** The connection, as the bounds on connections and their input see it. */
   private final class Socket implements Holder {
     private final Origin origin;
     private final ChannelHandlerContext context;
 
-    Socket(Origin origin, ChannelHandlerContext context) {
-      this.origin = origin;
+    Socket(ChannelHandlerContext context) {
+      origin = new Origin(Caller.addressOf(context.channel()), "");
       this.context = context;
     }
 

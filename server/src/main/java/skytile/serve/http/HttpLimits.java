@@ -38,6 +38,9 @@ public record HttpLimits(
   static final int MAX_HEADER_BYTES = 16 << 10;
   static final int MAX_HEADERS = 100;
 
+  /** For all connections' input. The smallest node has room for some hundred large requests. */
+  static final int INPUT_BYTES = Math.max(32 << 20, MemoryShare.REQUESTS.statedBytes());
+
   /** Heads and pieces of bodies that may wait behind the request in progress. */
   static final int MAX_PIPELINED = 128;
 }

@@ -73,9 +73,13 @@ public final class HttpServer implements AutoCloseable {
                             channel
                                 .pipeline()
                                 .addLast(new SniHandler(byName, MAX_READ_BYTES, HANDSHAKE_MILLIS)));
+                    HeldInput input = new HeldInput(connections.input());
                     channel
                         .pipeline()
-                        .addLast(new HttpServerCodec(decoding), new HttpConnection(shared));
+                        .addLast(
+                            input,
+                            new HttpServerCodec(decoding),
+                            new HttpConnection(shared, input));
                   }
                 })
             .bind(address)

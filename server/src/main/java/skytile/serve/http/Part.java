@@ -22,8 +22,17 @@ import skytile.world.BadInput;
  * @param mediaType in lower case and without parameters; "" if the part declares none
  */
 public record Part(String name, String mediaType, ByteBuffer content) {
+
+  /** The limits on all parts together are lifted, since {@link #readAll} counts the parts. */
   private static final MimeConfig STRICT =
-      MimeConfig.custom().setStrictParsing(true).setMaxContentLen(-1).setMaxHeaderCount(16).build();
+      MimeConfig.custom()
+          .setStrictParsing(true)
+          .setMaxContentLen(-1)
+          .setMaxHeaderCount(16)
+          .setMaxPartCount(Integer.MAX_VALUE)
+          .setMaxTotalHeaderCount(Integer.MAX_VALUE)
+          .setMaxTotalHeaderLen(Long.MAX_VALUE)
+          .build();
 
   public Part(String name, String mediaType, byte[] bytes) {
     this(name, mediaType, ByteBuffer.wrap(bytes));

@@ -25,7 +25,9 @@ public record Route(
   public enum Access {
     PUBLIC,
     INGEST,
-    ADMIN
+    ADMIN,
+    /** The admin token, over loopback alone, since it would cross a network in the clear. */
+    LOCAL_ADMIN
   }
 
   /** Runs on a thread of its own, and may block. {@link HttpError#of} maps what it throws. */

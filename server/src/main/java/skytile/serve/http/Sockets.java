@@ -2,6 +2,7 @@ package skytile.serve.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -13,15 +14,18 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The server's sockets: Linux's own where there are, since Java's cannot choose congestion control.
  */
 public final class Sockets {
+  private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
 
-  /** Every Linux lets any user choose it, which is not so of cubic. */
+  /** By default Linux lets any user choose it, which is not so of cubic. */
   private static final byte[] UNPACED = "reno".getBytes(US_ASCII);
 
   static final RawUnixChannelOption CONGESTION_CONTROL =
@@ -44,7 +48,11 @@ public final class Sockets {
   public static void tune(SocketChannel socket) {
     InetAddress client = socket.remoteAddress().getAddress();
     if (client.isLoopbackAddress() || client.equals(socket.localAddress().getAddress())) {
-      socket.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(UNPACED));
+      try {
+        socket.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(UNPACED));
+      } catch (ChannelException refused) {
+        LOG.debug("the kernel keeps its own congestion control", refused);
+      }
     }
   }
 }

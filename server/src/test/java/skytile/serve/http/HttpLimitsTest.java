@@ -2,17 +2,26 @@ package skytile.serve.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.serve.http.RawClient.assertRefused;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.limit.Holder;
+import skytile.limit.Limiter;
+import skytile.world.BadInput;
 
 @Timeout(120)
 class HttpLimitsTest {
@@ -28,7 +37,9 @@ class HttpLimitsTest {
     for (RawClient client : clients) {
       client.close();
     }
-    server.close();
+    if (server != null) {
+      server.close();
+    }
   }
 
   @Test
@@ -127,6 +138,69 @@ class HttpLimitsTest {
     assertThat(connect().head("GET /large").in.read()).isEqualTo('H');
     Thread.sleep(SHORT.multipliedBy(2));
     assertThat(RawClient.get(server.port, "/large").status()).isEqualTo(200);
+  }
+
+  @Test
+  void requestsThatWaitBehindStreamsAreBoundedInAll() throws Exception {
+    server = new ProbeServer(folder, HttpLimits.DEFAULT);
+    String heavy = "GET /echo/1 HTTP/1.1\r\n" + "a:b\r\n".repeat(97) + "\r\n";
+    int flood = 2 * HttpLimits.INPUT_BYTES / (60 * 97 * 128);
+    List<ChunkedBody> streams = new ArrayList<>();
+    for (int stream = 0; stream < flood; stream++) {
+      // A long first head makes the node read all the rest at once.
+      connect()
+          .write("GET /stream HTTP/1.1\r\nA: " + "a".repeat(3000) + "\r\n\r\n" + heavy.repeat(60));
+      streams.add(server.streams.take());
+    }
+    CompletableFuture.anyOf(
+            streams.stream().map(ChunkedBody::closed).toArray(CompletableFuture[]::new))
+        .get(30, TimeUnit.SECONDS);
+    assertThat(
+            RawClient.send(server.port, "PUT /bytes", new byte[1 << 20], server.ingestHeader)
+                .status())
+        .isEqualTo(200);
+    assertThat(RawClient.get(server.port, "/vital").status()).isEqualTo(200);
+  }
+
+  @Test
+  void halfSentHeadsAreCharged() {
+    Limiter budget = new Limiter("bytes of test input", 1 << 20);
+    HeldInput input = new HeldInput(budget);
+    EmbeddedChannel channel = new EmbeddedChannel(input);
+    channel.writeInbound(Unpooled.wrappedBuffer(new byte[30_000]));
+    input.charge(Holder.NODE, false);
+    assertThat(budget.used()).isGreaterThan(60_000);
+    input.release();
+    assertThat(budget.used()).isZero();
+    channel.finishAndReleaseAll();
+  }
+
+  @Test
+  void statusDoesNotShareThePublicHandlersThreads() throws IOException {
+    Route thread =
+        Route.get("/thread", _ -> Response.json(200, Thread.currentThread().isVirtual()));
+    server = new ProbeServer(folder, HttpLimits.DEFAULT, thread.asVital());
+    assertThat(RawClient.get(server.port, "/thread").text()).isEqualTo("false");
+  }
+
+  @Test
+  void partsAreCountedByTheRouteAndNotByTheLibrary() throws Exception {
+    String part =
+        "--b\r\nContent-Disposition: form-data; name=a\r\n"
+            + ("X: " + "x".repeat(900) + "\r\n").repeat(14)
+            + "\r\n\r\n";
+    assertThat(parts(part.repeat(512))).hasSize(512);
+    assertThatThrownBy(() -> parts(part.repeat(513))).isInstanceOf(BadInput.TooLarge.class);
+  }
+
+  private static List<Part> parts(String body) throws Exception {
+    try (BodySpool spool = new BodySpool(1 << 20)) {
+      return Part.readAll(
+          new ByteArrayInputStream((body + "--b--\r\n").getBytes(US_ASCII)),
+          "multipart/form-data; boundary=b",
+          512,
+          spool);
+    }
   }
 
   private RawClient connect() throws IOException {
