@@ -59,8 +59,13 @@ public final class Limiter {
   public Limiter(String name, long capacity) {
     this.name = name;
     this.capacity = capacity;
-    refusals = counter("refused", "Requests that were refused because a limit was reached");
-    evictions = counter("evicted", "Clients that were cut to make room under a limit");
+    refusals = counter(name, "refused", "Requests that were refused because a limit was reached");
+    evictions = evictionsUnder(name);
+  }
+
+  /** The metric of the evictions under a limit. */
+  public static Counter evictionsUnder(String name) {
+    return counter(name, "evicted", "Clients that were cut to make room under a limit");
   }
 
   /** Some of the capacity, until it is closed. */
@@ -275,7 +280,7 @@ public final class Limiter {
         "this node is at its limit of %s %s; try another, or later".formatted(capacity, name));
   }
 
-  private Counter counter(String event, String description) {
+  private static Counter counter(String name, String event, String description) {
     return Counter.builder("skytile.limit." + event)
         .description(description)
         .tag("limit", name)

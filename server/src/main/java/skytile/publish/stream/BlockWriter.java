@@ -96,12 +96,11 @@ public final class BlockWriter implements Subscriber {
       StreamConnection connection) {
     subscription.setStripes(framing.stripes());
     BlockWriter writer = new BlockWriter(subscription, formats, framing, connection);
+    subscription.attach(connection);
     Futures.whenDone(
         connection.closed(),
-        () -> {
-          subscription.close();
-          writer.executor.execute(() -> writer.block.take().slices().forEach(ByteBuf::release));
-        });
+        () ->
+            writer.executor.execute(() -> writer.block.take().slices().forEach(ByteBuf::release)));
     writer.executor.execute(
         () -> {
           writer.sendProgress(false);
@@ -141,25 +140,34 @@ public final class BlockWriter implements Subscriber {
   /** Takes one part at a time, as the outbox has room. Nothing else is sent meanwhile. */
   private void sendParts(LongHistories.Parts parts) {
     Futures.listen(
-        outbox
-            .room()
-            .thenCompose(_ -> parts.next())
-            .thenAcceptAsync(
-                part -> {
-                  if (part.isEmpty()) {
-                    longAlertSent.complete(null);
-                  } else if (!subscription.isClosed()) {
-                    subscription.requireMemory(part.get().length);
-                    send(part.get());
-                    sendParts(parts);
-                  }
-                },
-                executor),
+        outbox.room().thenCompose(_ -> sendPart(parts)),
         _ -> {},
         why -> {
           LOG.info("a stream is cut inside a long alert: {}", why.getMessage());
           connection.abort();
         });
+  }
+
+  /**
+   * A part takes its turn before it is read, since any number of streams may be waiting for one.
+   */
+  private CompletableFuture<?> sendPart(LongHistories.Parts parts) {
+    QueueTurns.Turn turn = subscription.queueTurn();
+    CompletableFuture<?> sent =
+        turn.granted()
+            .thenComposeAsync(_ -> parts.next(), executor)
+            .thenAcceptAsync(
+                part -> {
+                  if (part.isEmpty()) {
+                    longAlertSent.complete(null);
+                  } else if (!subscription.isStopped()) {
+                    send(part.get());
+                    sendParts(parts);
+                  }
+                },
+                executor);
+    Futures.whenDone(sent, turn::release);
+    return sent;
   }
 
   private void beginAlert(int itsRecipe, long alertId) {
@@ -194,7 +202,6 @@ public final class BlockWriter implements Subscriber {
       added = alerts.length(from, end) + tagBytes * (end - from);
     } while (end < to && length + added < format.blockBytes());
     if (framing.carries(blocks)) {
-      subscription.requireMemory(added);
       block.add(alerts, from, end, tagBytes);
     }
     length += added;
@@ -206,7 +213,6 @@ public final class BlockWriter implements Subscriber {
     long counted = alerts.length(row, row + 1) + watchlist.memoryBytes() / MATCHES_DIVISOR;
     if (framing.carries(blocks)) {
       byte[] matched = MatchedAlert.encode(alerts.bytes(row), watchlist::matches);
-      subscription.requireMemory(matched.length);
       block.add(matched, tagBytes);
       counted = framing.stripes() == 1 ? matched.length : counted;
     }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.DecidedExposure;
 import skytile.save.access.LedgerClient;
 
@@ -34,6 +35,7 @@ final class Cursor {
 
   private long stepNanos;
   private long ticks;
+  private QueueTurns.@Nullable Turn queueTurn;
 
   // Of the span that is being sent: how many of its exposures are complete, and the alerts taken.
   private int completed;
@@ -59,6 +61,8 @@ final class Cursor {
     if (!subscriber.room().isDone()) {
       ahead.letGo();
     }
+    ahead.followLane();
+    stream.sweepQueues();
     if (++ticks % TICKS_A_HEARTBEAT == 0) {
       subscriber.heartbeat();
     }
@@ -85,6 +89,7 @@ final class Cursor {
       return false;
     }
     if (!subscriber.room().isDone()) {
+      releaseTurn();
       awaitRoom();
       return false;
     }
@@ -92,11 +97,16 @@ final class Cursor {
     ahead.advance(depth, this::hasTime);
     Pick pick = ahead.first().orElse(null);
     if (pick == null) {
+      releaseTurn();
       steps.await(noting(ahead.awaited()), _ -> step());
       return false;
     }
     if (pick.isEnd()) {
+      if (taken > 0 && !mayQueue()) {
+        return false;
+      }
       finish(pick.span());
+      releaseTurn();
       return true;
     }
     var lease = stream.lane().alerts(stream, pick);
@@ -105,7 +115,11 @@ final class Cursor {
       return false;
     }
     try {
+      if (!mayQueue()) {
+        return false;
+      }
       offer(pick, lease.value().resultNow());
+      releaseTurn();
       if (pick.rows().wanted.isEmpty()) {
         ahead.removeFirst();
         // Nobody else is likely to want a filter's own alerts.
@@ -117,6 +131,25 @@ final class Cursor {
       lease.release();
     }
     return true;
+  }
+
+  /** Whether the node has memory for a block. If not, the next step comes once it has. */
+  private boolean mayQueue() {
+    if (queueTurn == null && !stream.mayQueue()) {
+      queueTurn = stream.queueTurn();
+    }
+    if (queueTurn == null || queueTurn.granted().isDone()) {
+      return true;
+    }
+    steps.await(queueTurn.granted(), _ -> step());
+    return false;
+  }
+
+  private void releaseTurn() {
+    if (queueTurn != null) {
+      queueTurn.release();
+      queueTurn = null;
+    }
   }
 
   private <T> CompletableFuture<T> noting(CompletableFuture<T> awaited) {
@@ -182,7 +215,7 @@ final class Cursor {
   private void findSpans() {
     stream.advanceTo(spans.nextId(), 0);
     if (spans.isClosed()) {
-      stream.close();
+      stream.stop();
       subscriber.ended();
     } else if (spans.isAtEndTime()) {
       steps.await(

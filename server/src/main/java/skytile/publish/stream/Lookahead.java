@@ -3,9 +3,11 @@ package skytile.publish.stream;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.exposure.Ids;
@@ -14,12 +16,16 @@ import skytile.filter.Filter;
 /**
  * The chunks just ahead of one {@link Cursor}. It asks for each one's columns, runs the filter on
  * them, and asks for the alerts that pass. All of those stay in the lane's caches, and are made
- * again if they have gone from there, so a stalled subscriber holds little more than some ids.
+ * again if they have gone from there. It holds a span's plan only during a {@link PlanTurns turn},
+ * so a stalled or waiting subscriber holds some ids at most.
  */
 final class Lookahead {
   private static final CompletableFuture<?> NOTHING = CompletableFuture.completedFuture(null);
 
+  private record Restart(long objectId, long alertId) {}
+
   private final OpenStream stream;
+  private final HeldTurns turns;
   private final SpanPlanner spans;
   private final Optional<Filter> filter;
 
@@ -29,12 +35,17 @@ final class Lookahead {
   // The span whose chunks come next.
   private @Nullable Span span;
   private ListScope scope = ListScope.ALL;
-  private @Nullable CompletableFuture<SpanPlan> plan;
+
+  /** Whether this turn at that span has given a chunk, as each must before it ends. */
+  private boolean hasUsedTurn;
+
+  /** The pick that the next span starts again from, after picks had to be dropped. */
+  private @Nullable Restart restart;
 
   /** The number in that span of the next alert; below 0 until its plan has come. */
   private int position;
 
-  /** Those of the first unfiltered chunk. */
+  /** Those of the first unfiltered chunk, while the cursor waits for them. */
   private @Nullable CompletableFuture<AlertColumns> columns;
 
   /** Whether the filter has run on that chunk, which is a pile-up that moves on in pieces. */
@@ -43,6 +54,7 @@ final class Lookahead {
   Lookahead(OpenStream stream, SpanPlanner spans) {
     this.stream = stream;
     this.spans = spans;
+    turns = new HeldTurns(stream);
     filter = stream.selection().filter();
   }
 
@@ -52,7 +64,13 @@ final class Lookahead {
   }
 
   void removeFirst() {
-    filtered.remove();
+    Pick sent = filtered.remove();
+    if (sent.isEnd()) {
+      turns.release(sent.span());
+    }
+    if (filtered.isEmpty() && unfiltered.isEmpty()) {
+      turns.keepNothing();
+    }
   }
 
   /** Whether all the spans that are known have been sent. */
@@ -62,14 +80,52 @@ final class Lookahead {
 
   /** What there is to wait for, while there is no first pick. */
   CompletableFuture<?> awaited() {
-    CompletableFuture<?> awaited = unfiltered.isEmpty() ? plan : columns;
-    return awaited == null ? NOTHING : awaited;
+    if (!unfiltered.isEmpty()) {
+      return columns == null ? NOTHING : columns;
+    }
+    PlanTurns.Turn turn = span == null ? null : turns.at(span);
+    return turn == null ? NOTHING : turn.ready();
   }
 
-  /** Leaves the plan and the columns to the caches, for a subscriber that may not read on soon. */
+  /** Leaves the plans and the columns to the caches, for a subscriber that may not read on soon. */
   void letGo() {
-    plan = null;
     columns = null;
+    if (turns.releaseAll() && !turns.keep(picks().mapToLong(Pick::keyBytes).sum())) {
+      dropPicks();
+    }
+  }
+
+  /** A stream that has fallen behind while it waited goes on waiting among those that are. */
+  void followLane() {
+    PlanTurns.Turn turn = span == null ? null : turns.at(span);
+    if (span != null && turn != null && turn.isWaitingOutside(stream.lane().planTurns())) {
+      turns.release(span);
+    }
+  }
+
+  private Stream<Pick> picks() {
+    return Stream.concat(filtered.stream(), unfiltered.stream());
+  }
+
+  /** Goes back to the first alert that has been picked and not sent. */
+  private void dropPicks() {
+    List<Pick> all = picks().filter(it -> it.isEnd() || !it.rows().wanted.isEmpty()).toList();
+    filtered.clear();
+    unfiltered.clear();
+    isSplitting = false;
+    all.stream().takeWhile(Pick::isEnd).forEach(filtered::add);
+    List<Pick> dropped = all.subList(filtered.size(), all.size());
+    if (!dropped.isEmpty()) {
+      Rows rows = dropped.getFirst().rows();
+      int row = rows.wanted.nextSetBit(0);
+      restart = new Restart(rows.chunk.keys().objectIds()[row], rows.chunk.keys().alertIds()[row]);
+      Stream.concat(dropped.stream().map(Pick::span), Stream.ofNullable(span))
+          .distinct()
+          .toList()
+          .reversed()
+          .forEach(spans::putBack);
+      span = null;
+    }
   }
 
   /** Goes as far as it can without waiting, up to so many chunks ahead. */
@@ -89,13 +145,9 @@ final class Lookahead {
         return false;
       }
       scope = stream.lane().scope(stream, span);
-      plan = null;
       position = -1;
     }
-    if (isMissing(plan)) {
-      plan = stream.lane().plan(stream, span, scope);
-    }
-    SpanPlan known = valueOf(plan);
+    SpanPlan known = planOf(span).orElse(null);
     if (known == null) {
       return false;
     }
@@ -103,16 +155,41 @@ final class Lookahead {
     if (position == known.size()) {
       unfiltered.add(pick(span, 0, AlertKeys.NONE, new BitSet()));
       span = null;
-      plan = null;
     } else {
       addChunk(span, known, known.indexOf(position));
     }
     return true;
   }
 
+  /** A turn that is over gives no more chunks, and is given back once those it gave have gone. */
+  private Optional<SpanPlan> planOf(Span of) {
+    PlanTurns.Turn turn = turns.at(of);
+    if (turn != null && hasUsedTurn && turn.isOver()) {
+      if (picks().anyMatch(pick -> pick.span().equals(of))) {
+        return Optional.empty();
+      }
+      turn = null;
+    }
+    if (turn == null || turn.hasFailed()) {
+      turn = turns.take(of, scope);
+      hasUsedTurn = false;
+    }
+    Optional<SpanPlan> plan = turn.plan();
+    if (plan.isPresent() && !hasUsedTurn) {
+      hasUsedTurn = true;
+      turns.keepNothing();
+    }
+    return plan;
+  }
+
   /** Asks for the following span's plan, and gives the position to start at. */
   private int begin(Span begun, SpanPlan itsPlan) {
     spans.peek().ifPresent(next -> stream.lane().askForPlan(stream, next));
+    if (restart != null) {
+      int from = itsPlan.positionFrom(restart.objectId(), restart.alertId());
+      restart = null;
+      return from;
+    }
     return stream
         .start()
         .after()
@@ -148,6 +225,7 @@ final class Lookahead {
       }
       AlertColumns known = valueOf(columns);
       if (known == null) {
+        columns = filtered.isEmpty() ? columns : null;
         return false;
       }
       columns = null;

@@ -29,7 +29,9 @@ public final class OpenStream {
   private final List<Long> patch;
   private final StreamRange start;
   private final StreamSlots.Slot slot;
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private volatile boolean hasConnection;
   private final SubscriberLag lag;
   private final long openedNanos;
   private volatile long completeThrough;
@@ -59,6 +61,7 @@ public final class OpenStream {
     lag = new SubscriberLag(ahead, start.lastPublished(), recent, openedNanos);
     slot = streams.slots().enter(selection, isLive(), lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
+    whenStopped(() -> streams.queues().leave(slot));
   }
 
   public Selection selection() {
@@ -117,7 +120,28 @@ public final class OpenStream {
 
   /** Stops the stream. Any thread may call it, and more than once. */
   public void close() {
+    stopped.complete(null);
     closed.complete(null);
+  }
+
+  /** From now on it keeps its slot until the connection closes, which may be long after its end. */
+  void attach(StreamConnection connection) {
+    hasConnection = true;
+    Futures.whenDone(connection.closed(), this::close);
+  }
+
+  /** Takes no more steps. What its connection has queued stays, and can be evicted. */
+  void stop() {
+    slot.isFinished = true;
+    stopped.complete(null);
+    if (!hasConnection) {
+      close();
+    }
+  }
+
+  /** Runs the task on whichever thread stops or closes it. */
+  void whenStopped(Runnable task) {
+    Futures.whenDone(stopped, task);
   }
 
   public CompletableFuture<?> closed() {
@@ -146,26 +170,40 @@ public final class OpenStream {
 
   /** Notes a change in what its connection has queued. */
   void queue(long bytes) {
-    slot.queue(bytes);
-    memory().queue(bytes);
+    streams.queues().queue(slot, bytes);
   }
 
-  /** Lets its connection queue more, if need be at the cost of another's, or throws. */
-  void requireMemory(int bytes) {
-    if (memory().isExhausted() && !slot.displaceQueued(bytes)) {
-      throw new Unavailable("readers of very large alerts fill this node's memory");
+  /** Whether its connection may queue a block without a turn. */
+  boolean mayQueue() {
+    return isOwn() || streams.queues().isFree();
+  }
+
+  QueueTurns.Turn queueTurn() {
+    QueueTurns.Turn turn = streams.queues().take(slot);
+    if (isStopped()) {
+      turn.release();
     }
+    return turn;
   }
 
-  boolean isClosed() {
-    return closed.isDone();
+  void sweepQueues() {
+    streams.queues().sweep();
   }
 
-  /** Runs the task on the control thread this often, until the stream is closed. */
+  /** The node's own streams are few, and wait for no turn: their steps may be held up for long. */
+  boolean isOwn() {
+    return origin().equals(Holder.NODE.origin());
+  }
+
+  boolean isStopped() {
+    return stopped.isDone();
+  }
+
+  /** Runs the task on the control thread this often, until the stream stops. */
   void every(Duration period, Runnable task) {
     // The timer lets go of a closed stream at once, and so of its watchlist.
     AtomicReference<Runnable> held = new AtomicReference<>(task);
-    Futures.whenDone(closed, () -> held.set(null));
+    whenStopped(() -> held.set(null));
     beat(streams.loop(), period, held);
   }
 

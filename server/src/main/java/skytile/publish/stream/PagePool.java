@@ -74,9 +74,14 @@ final class PagePool {
     return queuedBytes.get() > budgetBytes / 4;
   }
 
-  /** Whether they have queued all of the budget, which takes stalled readers of large alerts. */
+  /** Whether they have queued all of the budget, so that each further block needs a turn. */
   boolean isExhausted() {
     return queuedBytes.get() > budgetBytes;
+  }
+
+  /** What they must free to be well within the budget again. */
+  long excessBytes() {
+    return queuedBytes.get() - budgetBytes / 2;
   }
 
   /** Gives the spare pages back to the system, and keeps no more. */

@@ -9,4 +9,10 @@ record Pick(Span span, int index, Rows rows) {
   boolean isEnd() {
     return rows.chunk.keys().size() == 0;
   }
+
+  /** The heap that its keys take. */
+  long keyBytes() {
+    int narrowedFrom = rows.origin == null ? 0 : rows.origin.chunk.keys().size();
+    return (long) SpanPlan.ROW_BYTES * (rows.chunk.keys().size() + narrowedFrom);
+  }
 }

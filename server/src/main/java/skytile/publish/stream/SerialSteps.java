@@ -10,8 +10,8 @@ import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /**
- * Runs one subscription's steps on its executor. None runs after it is closed, and any failure
- * closes it and reaches the subscriber, so a stream never just falls silent.
+ * Runs one subscription's steps on its executor. None runs after it has stopped, and any failure
+ * stops it and reaches the subscriber, so a stream never just falls silent.
  */
 final class SerialSteps {
   private static final Logger LOG = LoggerFactory.getLogger(SerialSteps.class);
@@ -53,7 +53,7 @@ final class SerialSteps {
 
   private void guarded(Runnable step, Runnable atLast) {
     try {
-      if (!stream.isClosed()) {
+      if (!stream.isStopped()) {
         step.run();
       }
     } catch (RuntimeException | OutOfMemoryError failure) {
@@ -69,7 +69,7 @@ final class SerialSteps {
     } else {
       LOG.error("a stream failed", why);
     }
-    stream.close();
+    stream.stop();
     subscriber.failed(why);
   }
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntPredicate;
 import skytile.filter.Filter;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
@@ -14,7 +15,7 @@ import skytile.sky.Vector;
  * replicas that answered, but an alert's <em>position</em>, its number in the span, does not.
  */
 final class SpanPlan {
-  private static final int ROW_BYTES = 20;
+  static final int ROW_BYTES = 20;
 
   /** Anchors are taken by their cells of this order, which reach under an arcminute. */
   private static final int CELL_ORDER = 12;
@@ -96,10 +97,19 @@ final class SpanPlan {
 
   /** The position of the first alert that comes after this one. */
   int positionAfter(long objectId, long alertId) {
+    return firstWhere(objectId, alertId, order -> order > 0);
+  }
+
+  /** The position of this alert, or of the next if it is not listed. */
+  int positionFrom(long objectId, long alertId) {
+    return firstWhere(objectId, alertId, order -> order >= 0);
+  }
+
+  private int firstWhere(long objectId, long alertId, IntPredicate order) {
     for (int index = 0; index < chunks.size(); index++) {
       AlertKeys rows = chunks.get(index);
       for (int row = 0; row < rows.size(); row++) {
-        if (rows.compare(row, objectId, alertId) > 0) {
+        if (order.test(rows.compare(row, objectId, alertId))) {
           return starts[index] + row;
         }
       }

@@ -74,6 +74,11 @@ final class SpanPlanner {
     return Optional.ofNullable(spans.poll());
   }
 
+  /** Undoes the last {@link #take} that has not been undone. */
+  void putBack(Span span) {
+    spans.addFirst(span);
+  }
+
   /** Whether no span will be added. */
   boolean isClosed() {
     return closed;

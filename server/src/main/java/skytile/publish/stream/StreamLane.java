@@ -49,6 +49,9 @@ final class StreamLane {
   /** Priority orders only the work that came within one such period, so that nobody starves. */
   private static final long AGEING_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** A field has at least so many patches. */
+  private static final int PATCHES = 64;
+
   private static final int EXPOSURE_BITS = 21;
   private static final int INDEX_BITS = 15;
 
@@ -72,6 +75,7 @@ final class StreamLane {
   private final SharedCache<AlertKeys, AlertColumns> columns;
   private final SharedCache<Product, ChunkBytes> alerts;
   private final SharedCache<BlockKey, byte[]> blocks;
+  private final PlanTurns planTurns;
   private final LongHistories longHistories;
   private final Limiter listings;
   private final Limiter fetches;
@@ -109,6 +113,7 @@ final class StreamLane {
     finisher = senders.shareOf(this);
     alertCacheBytes = isLive ? pool::cacheBytes : budget::alertCacheBytes;
     plans = new SharedCache<>(budget::planCacheBytes, SpanPlan::heapBytes);
+    planTurns = new PlanTurns(budget.planCacheBytes(), finisher, world.loop()::nanoTime);
     columns = new SharedCache<>(budget::columnCacheBytes, StreamLane::weightOf);
     alerts = new SharedCache<>(alertCacheBytes, ChunkBytes::weight, ChunkBytes::free);
     blocks = new SharedCache<>(budget::blockCacheBytes, block -> 256L + block.length);
@@ -195,7 +200,23 @@ final class StreamLane {
     }
   }
 
-  CompletableFuture<SpanPlan> plan(OpenStream stream, Span span, ListScope scope) {
+  /** Of live streams those at the newest exposure go first, and of others the lightest client's. */
+  PlanTurns.Turn turnAt(OpenStream stream, Span span, ListScope scope) {
+    long rows = span.detections() / scope.part().count() / (scope.patch().isEmpty() ? 1 : PATCHES);
+    return planTurns.take(
+        new PlanKey(span.first(), span.last(), scope),
+        stream.isOwn() || span.isBlank() ? 0 : (rows + 1) * SpanPlan.ROW_BYTES,
+        isLive ? Holder.NODE : Holder.pinned(stream.origin()),
+        isLive ? -span.last() : 0,
+        who -> plan(stream, span, scope, who));
+  }
+
+  PlanTurns planTurns() {
+    return planTurns;
+  }
+
+  private CompletableFuture<SpanPlan> plan(
+      OpenStream stream, Span span, ListScope scope, Requester who) {
     Supplier<CompletableFuture<SpanPlan>> list =
         () ->
             owners
@@ -203,12 +224,15 @@ final class StreamLane {
                 .thenApplyAsync(lists -> SpanPlan.merge(lists, chunkBytes), finisher);
     return plans.get(
         new PlanKey(span.first(), span.last(), scope),
-        stream::isClosed,
+        who,
         all -> inTurn(listings, rank(stream, span.first(), 0), all, list));
   }
 
+  /** In a crowd the plan would leave the cache before its turn came. */
   void askForPlan(OpenStream stream, Span span) {
-    var _ = plan(stream, span, scope(stream, span));
+    if (!planTurns.hasWaiters()) {
+      var _ = plan(stream, span, scope(stream, span), stream::isStopped);
+    }
   }
 
   /**
@@ -219,7 +243,7 @@ final class StreamLane {
     Chunk whole = new Chunk(pick.rows().chunk.keys(), pick.span().recipe(), true);
     return columns.get(
         whole.keys(),
-        stream::isClosed,
+        stream::isStopped,
         all -> {
           boolean history =
               alerts.has(new Product(whole, false)) || (fits(whole) && wantsWhole(stream, scope));
@@ -246,7 +270,7 @@ final class StreamLane {
    */
   SharedCache<?, ChunkBytes>.Lease alerts(OpenStream stream, Pick pick) {
     return alerts(
-        pick.rows(), isJson(stream), stream.stripes(), rank(stream, pick), stream::isClosed);
+        pick.rows(), isJson(stream), stream.stripes(), rank(stream, pick), stream::isStopped);
   }
 
   private SharedCache<?, ChunkBytes>.Lease alerts(

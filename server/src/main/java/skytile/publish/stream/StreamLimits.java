@@ -43,7 +43,7 @@ public record StreamLimits(
    *
    * @param alertCacheBytes outside the heap; the live lane's also covers what connections queue
    * @param columnCacheBytes on the heap, for the fields that filters run on
-   * @param planCacheBytes on the heap
+   * @param planCacheBytes on the heap; plans that are in use may take as much again
    * @param fetches chunks on their way at once
    * @param renders blocks being compressed, or chunks turned into JSON, at once
    */

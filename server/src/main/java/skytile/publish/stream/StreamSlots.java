@@ -1,8 +1,11 @@
 package skytile.publish.stream;
 
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +26,7 @@ final class StreamSlots {
   private final Limiter streams;
   private final Limiter replays;
   private final Limiter filterBytes;
+  private final Counter evictions = Limiter.evictionsUnder("bytes queued for streams");
   private final Set<Slot> open = new LinkedHashSet<>();
 
   StreamSlots(StreamLimits limits) {
@@ -56,7 +60,36 @@ final class StreamSlots {
 
   private Stream<Slot> reading(boolean isLive) {
     return open.stream()
-        .filter(slot -> slot.isLive == isLive && slot.state() != Holder.State.STALLED);
+        .filter(
+            slot ->
+                slot.isLive == isLive && !slot.isFinished && slot.state() != Holder.State.STALLED);
+  }
+
+  /** What connections have queued, by address and by origin. */
+  synchronized Map<Object, Long> queuedByClient() {
+    Map<Object, Long> queued = new HashMap<>();
+    for (Slot slot : open) {
+      queued.merge(slot.origin().address(), slot.queuedBytes.get(), Long::sum);
+      queued.merge(slot.origin(), slot.queuedBytes.get(), Long::sum);
+    }
+    return queued;
+  }
+
+  /** Evicts stalled streams that have queued this much together, or else all that have any. */
+  void evictStalled(long bytes) {
+    List<Claim<Slot>> stalled;
+    synchronized (this) {
+      stalled =
+          open.stream()
+              .map(slot -> Claim.of(slot, slot, slot.queuedBytes.get()))
+              .filter(claim -> claim.state() == Holder.State.STALLED)
+              .toList();
+    }
+    long all = stalled.stream().mapToLong(Claim::amount).sum();
+    List<Slot> victims =
+        new FairShare(Holder.NODE.origin(), 0, all).victims(stalled, Math.min(all, bytes));
+    evictions.increment(victims.size());
+    victims.forEach(Slot::evict);
   }
 
   /** Gives a slot, for which others may be evicted, or throws {@link Unavailable}. */
@@ -86,6 +119,9 @@ final class StreamSlots {
     private volatile Optional<Limiter.Permit> replay = Optional.empty();
     volatile boolean isLive;
     volatile boolean isTagged;
+
+    /** It takes no more alerts, though its connection may still hold some. */
+    volatile boolean isFinished;
 
     /** The share of all alerts that it has lately taken. It only guides what is built. */
     volatile double taken;
@@ -125,23 +161,6 @@ final class StreamSlots {
 
     void queue(long bytes) {
       queuedBytes.addAndGet(bytes);
-    }
-
-    /** Evicts others whose connections have queued this much, and says whether any had to go. */
-    boolean displaceQueued(long bytes) {
-      synchronized (StreamSlots.this) {
-        List<Claim<Slot>> claims =
-            open.stream()
-                .map(
-                    s ->
-                        Claim.of(
-                            s, s.equals(this) ? Holder.pinned(origin()) : s, s.queuedBytes.get()))
-                .toList();
-        long all = claims.stream().mapToLong(Claim::amount).sum();
-        List<Slot> victims = new FairShare(origin(), bytes, all).victims(claims, bytes);
-        victims.forEach(Slot::evict);
-        return !victims.isEmpty();
-      }
     }
 
     void caughtUp() {

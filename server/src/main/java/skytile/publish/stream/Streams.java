@@ -31,6 +31,7 @@ public final class Streams implements AutoCloseable {
   private final StreamLane live;
   private final StreamLane replay;
   private final PagePool pool;
+  private final QueueTurns queues;
   private final SharedPool someSenders;
 
   public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
@@ -40,6 +41,7 @@ public final class Streams implements AutoCloseable {
     owners = new TileOwners(replicas, ledger::map, waits);
     slots = new StreamSlots(limits);
     pool = new PagePool(limits.chunkBytes() / PAGES_A_CHUNK, limits.live().alertCacheBytes());
+    queues = new QueueTurns(pool, slots, limits.chunkBytes() / 2, world.loop()::nanoTime);
     Limiter turns = new Limiter("steps of slow streams", limits.live().renders());
     someSenders =
         new FairPool(
@@ -142,6 +144,10 @@ public final class Streams implements AutoCloseable {
 
   PagePool memory() {
     return pool;
+  }
+
+  QueueTurns queues() {
+    return queues;
   }
 
   StreamSlots slots() {

@@ -1,0 +1,246 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.cluster.Peers;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.filter.Where;
+import skytile.limit.Holder;
+import skytile.limit.Origin;
+import skytile.publish.stream.AlertSource;
+import skytile.publish.stream.AlertSource.BuildAlerts;
+import skytile.publish.stream.AlertSource.ListAlerts;
+import skytile.publish.stream.AvroContainer;
+import skytile.publish.stream.BlockWriter;
+import skytile.publish.stream.Framing;
+import skytile.publish.stream.Selection;
+import skytile.publish.stream.StreamConnection;
+import skytile.publish.stream.StreamPart;
+
+/** Many readers on a node whose budgets hold one listing, and less than one full block. */
+class CrowdedStreamsTest {
+  private static final long STALL_NANOS = 3 * Timeline.SECOND;
+  private static final long NEVER = -1;
+
+  private final Site site =
+      Site.where(each -> each.machines.size() == 1 && each.streams.chunkBytes() == 32_768);
+  private final Site.Machine machine = site.machines.getFirst();
+  private long last;
+
+  /** A client and its connection, which takes each write after a pause. */
+  private final class Reader implements StreamConnection, Holder {
+    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    final CompletableFuture<Void> closed = new CompletableFuture<>();
+    final List<CompletableFuture<?>> unsent = new ArrayList<>();
+    final LongSupplier pauseNanos;
+    long sinceNanos;
+    boolean isEnding;
+    boolean wasCut;
+
+    Reader(LongSupplier pauseNanos) {
+      this.pauseNanos = pauseNanos;
+    }
+
+    @Override
+    public CompletableFuture<?> write(List<ByteBuf> buffers) {
+      buffers.forEach(buffer -> bytes.writeBytes(ByteBufUtil.getBytes(buffer)));
+      buffers.forEach(ByteBuf::release);
+      CompletableFuture<?> sent = new CompletableFuture<>();
+      unsent.add(sent);
+      if (wasCut) {
+        evict();
+      } else if (unsent.size() == 1) {
+        pause();
+      }
+      return sent;
+    }
+
+    private void pause() {
+      sinceNanos = machine.life.nanoTime();
+      long pause = pauseNanos.getAsLong();
+      if (pause != NEVER) {
+        site.timeline.after(pause, this::take);
+      }
+    }
+
+    private void take() {
+      if (!unsent.isEmpty()) {
+        unsent.removeFirst().complete(null);
+      }
+      if (!unsent.isEmpty()) {
+        pause();
+      } else if (isEnding) {
+        closed.complete(null);
+      }
+    }
+
+    @Override
+    public void end() {
+      isEnding = true;
+      if (unsent.isEmpty()) {
+        closed.complete(null);
+      }
+    }
+
+    @Override
+    public void abort() {
+      evict();
+    }
+
+    @Override
+    public CompletableFuture<Void> closed() {
+      return closed;
+    }
+
+    @Override
+    public Origin origin() {
+      return new Origin("one address", "");
+    }
+
+    @Override
+    public State state() {
+      return waitedNanos() >= STALL_NANOS ? State.STALLED : State.ACTIVE;
+    }
+
+    @Override
+    public long waitedNanos() {
+      return unsent.isEmpty() ? 0 : machine.life.nanoTime() - sinceNanos;
+    }
+
+    @Override
+    public void evict() {
+      wasCut = true;
+      while (!unsent.isEmpty()) {
+        unsent.removeFirst().complete(null);
+      }
+      closed.complete(null);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 1500})
+  void aReaderIsNeverCutForThoseThatDoNotReadWhetherOrNotTheirStreamsAreOver(int rows) {
+    expose(rows);
+    byte[] alone = finish(open(1, "", () -> 0));
+    List<Reader> stalled = IntStream.range(0, 10).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
+    assertThat(finish(open(1, "", () -> 0))).isEqualTo(alone);
+    assertThat(stalled).anyMatch(reader -> reader.wasCut);
+  }
+
+  @Test
+  void readersAtDifferentExposuresWaitForTheirListings() {
+    IntStream.range(0, 8).forEach(_ -> expose(1100));
+    Peers peers = machine.services.peers();
+    Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
+    new AlertSource(machine.life.world(), owner, machine.services.shards());
+    Set<Long> listed = new HashSet<>();
+    CompletableFuture<?> gate = new CompletableFuture<>();
+    peers.handle(
+        ListAlerts.class,
+        request -> {
+          listed.add(request.first());
+          return owner.call(owner.self(), request);
+        });
+    peers.handle(
+        BuildAlerts.class, request -> gate.thenCompose(_ -> owner.call(owner.self(), request)));
+
+    List<Reader> readers = new ArrayList<>();
+    for (long id = 1; id <= last; id++) {
+      readers.add(open(id, id, "", () -> 0));
+    }
+    site.timeline.rest(Duration.ofSeconds(2));
+    assertThat(listed).as("one in each lane").hasSizeBetween(1, 2);
+    gate.complete(null);
+    readers.forEach(reader -> assertThat(finish(reader).length).isGreaterThan(1100 * 50));
+  }
+
+  /** Pauses of over a second make streams give their turns back, and drop what they had picked. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void everyReaderOfACrowdGetsTheBytesThatItWouldGetAlone(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    IntStream.range(0, 7)
+        .forEach(_ -> expose(random.nextInt(3) == 0 ? 40 : random.nextInt(1001, 3000)));
+    Map<Reader, byte[]> expected = new HashMap<>();
+    List<Reader> crowd = new ArrayList<>();
+    List<Runnable> starts = new ArrayList<>();
+    for (int reader = 0; reader < 12; reader++) {
+      long from = random.nextLong(1, last);
+      String where = List.of("", "alertId % 3 > 0", "alertId % 97 = 0").get(reader % 3);
+      byte[] alone = finish(open(from, where, () -> 0));
+      long longest = random.nextBoolean() ? Timeline.MILLI : STALL_NANOS - Timeline.MILLI;
+      starts.add(
+          () -> {
+            crowd.add(open(from, where, () -> random.nextLong(longest)));
+            expected.put(crowd.getLast(), alone);
+          });
+    }
+    starts.forEach(Runnable::run);
+    crowd.forEach(reader -> assertThat(finish(reader)).isEqualTo(expected.get(reader)));
+    assertThat(machine.services.streams().openStreams()).isZero();
+  }
+
+  private void expose(int rows) {
+    Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, rows);
+    for (int row = 0; row < rows; row++) {
+      exposure.keys()[row] = row;
+      exposure.ra()[row] = 10 + row * 0.02;
+    }
+    site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
+    site.timeline.rest(Duration.ofSeconds(30));
+  }
+
+  private Reader open(long from, String where, LongSupplier pauseNanos) {
+    return open(from, last, where, pauseNanos);
+  }
+
+  private Reader open(long from, long until, String where, LongSupplier pauseNanos) {
+    Selection selection =
+        new Selection(
+            Selection.Bounds.between(from, until),
+            StreamPart.WHOLE,
+            Optional.of(where).filter(text -> !text.isEmpty()).map(Where::parse),
+            true);
+    Reader reader = new Reader(pauseNanos);
+    var format = new AvroContainer("null", false, false);
+    site.insist(
+        node -> node.streams().open(selection, reader),
+        stream -> BlockWriter.connect(stream, _ -> format, new Framing(false, 0, 1), reader));
+    site.timeline.rest(Duration.ofMillis(20));
+    return reader;
+  }
+
+  private byte[] finish(Reader reader) {
+    for (int second = 0; second < 1000 && !reader.closed.isDone(); second++) {
+      site.timeline.rest(Duration.ofSeconds(1));
+    }
+    assertThat(reader.closed).isCompleted();
+    assertThat(reader.wasCut).isFalse();
+    return reader.bytes.toByteArray();
+  }
+}
