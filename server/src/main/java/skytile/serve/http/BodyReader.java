@@ -2,6 +2,7 @@ package skytile.serve.http;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -117,6 +118,8 @@ public final class BodyReader {
       try (InputStream in = content()) {
         List<Part> parts =
             Part.readAll(in, call.header("Content-Type").orElse(""), maxParts, spool);
+        // Gzip's checksum comes after the last boundary, and is checked only when it is read.
+        in.transferTo(OutputStream.nullOutputStream());
         hold(
             Math.min(
                 heapBytes, parts.stream().mapToLong(part -> part.content().remaining()).sum()));

@@ -7,6 +7,7 @@ import static skytile.serve.http.RawClient.assertRefused;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -153,6 +154,26 @@ class HttpServerTest {
     assertRefused(put(bomb, server.ingestHeader, gzip), 413, "limit");
     assertRefused(put(Arrays.copyOf(bomb, 100), server.ingestHeader, gzip), 400, "gzip");
     assertRefused(put(bomb, server.ingestHeader, "Content-Encoding: br"), 415, "'br'");
+  }
+
+  @Test
+  void noFlippedBitOfAGzippedMultipartBodyGetsThrough() throws IOException {
+    byte[] plain =
+        Bodies.multipart(
+            List.of(new Part("a", "", "ra,dec\n1.25,3.5\n".getBytes(StandardCharsets.UTF_8))));
+    byte[] packed = Bodies.gzip(plain);
+    for (int at = 0; at < packed.length; at++) {
+      byte[] damaged = packed.clone();
+      damaged[at] ^= 4;
+      RawClient.Answer answer =
+          RawClient.send(
+              server.port, "POST /parts", damaged, Bodies.MULTIPART, "Content-Encoding: gzip");
+      if (answer.status() == 200 && at < packed.length - 8) {
+        assertThat(answer.body()).isEqualTo(plain);
+      } else {
+        assertThat(answer.status()).isIn(400, 415);
+      }
+    }
   }
 
   @Test
