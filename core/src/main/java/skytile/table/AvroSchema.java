@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.avro.Schema.Type;
+import org.apache.avro.Schema;
 
 /**
  * What reading a file takes of its Avro schema, found in time and memory that follow the schema's
@@ -27,20 +27,20 @@ final class AvroSchema {
           .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .build();
 
-  private static final Map<String, Type> PRIMITIVES =
+  private static final Map<String, Schema.Type> PRIMITIVES =
       Map.of(
-          "null", Type.NULL,
-          "boolean", Type.BOOLEAN,
-          "int", Type.INT,
-          "long", Type.LONG,
-          "float", Type.FLOAT,
-          "double", Type.DOUBLE,
-          "bytes", Type.BYTES,
-          "string", Type.STRING);
+          "null", Schema.Type.NULL,
+          "boolean", Schema.Type.BOOLEAN,
+          "int", Schema.Type.INT,
+          "long", Schema.Type.LONG,
+          "float", Schema.Type.FLOAT,
+          "double", Schema.Type.DOUBLE,
+          "bytes", Schema.Type.BYTES,
+          "string", Schema.Type.STRING);
 
   record Member(String name, AvroSchema schema, JsonNode properties) {}
 
-  private Type type = Type.NULL;
+  private Schema.Type type = Schema.Type.NULL;
   private JsonNode properties = JSON.missingNode();
   private List<AvroSchema> inner = List.of();
   private List<Member> members = List.of();
@@ -61,7 +61,7 @@ final class AvroSchema {
     }
   }
 
-  Type type() {
+  Schema.Type type() {
     return type;
   }
 
@@ -119,7 +119,7 @@ final class AvroSchema {
     private AvroSchema read(JsonNode json, Map<String, AvroSchema> space) throws IOException {
       AvroSchema schema = new AvroSchema();
       if (json.isArray()) {
-        schema.type = Type.UNION;
+        schema.type = Schema.Type.UNION;
         schema.inner = new ArrayList<>();
         for (JsonNode branch : json) {
           require(!branch.isArray(), "a union holds a union");
@@ -130,22 +130,22 @@ final class AvroSchema {
       schema.properties = json;
       String kind = json.isTextual() ? json.asText() : text(json, "type");
       switch (json.isTextual() ? "" : kind) {
-        case "record", "error" -> readMembers(schema, define(schema, Type.RECORD, space));
+        case "record", "error" -> readMembers(schema, define(schema, Schema.Type.RECORD, space));
         case "enum" -> {
-          define(schema, Type.ENUM, space);
+          define(schema, Schema.Type.ENUM, space);
           schema.symbols = list(json, "symbols").valueStream().map(JsonNode::asText).toList();
         }
         case "fixed" -> {
-          define(schema, Type.FIXED, space);
+          define(schema, Schema.Type.FIXED, space);
           require(json.path("size").isInt(), "a fixed type has no size");
           schema.fixedBytes = json.path("size").intValue();
         }
         case "array", "map" -> {
-          schema.type = kind.equals("map") ? Type.MAP : Type.ARRAY;
+          schema.type = kind.equals("map") ? Schema.Type.MAP : Schema.Type.ARRAY;
           schema.inner = List.of(read(json.path(kind.equals("map") ? "values" : "items"), space));
         }
         default -> {
-          schema.type = PRIMITIVES.getOrDefault(kind, Type.NULL);
+          schema.type = PRIMITIVES.getOrDefault(kind, Schema.Type.NULL);
           if (!PRIMITIVES.containsKey(kind)) {
             mentions.add(new Mention(schema, kind, space));
           }
@@ -168,7 +168,7 @@ final class AvroSchema {
 
     /** Returns the namespace that the type lies in. */
     private Map<String, AvroSchema> define(
-        AvroSchema schema, Type type, Map<String, AvroSchema> outer) throws IOException {
+        AvroSchema schema, Schema.Type type, Map<String, AvroSchema> outer) throws IOException {
       schema.type = type;
       String name = text(schema.properties, "name");
       String stated = schema.properties.path("namespace").textValue();

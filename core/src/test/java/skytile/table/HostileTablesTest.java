@@ -38,12 +38,17 @@ class HostileTablesTest {
         "{\"type\":\"record\",\"name\":\"R\",\"namespace\":\"%s\",\"aliases\":[%s],\"fields\":[%s]}";
     String space = "n".repeat(100_000);
     String field = "{\"name\":\"f%s\",\"type\":%s}";
-    String fixed = "{\"type\":\"fixed\",\"name\":\"t%s\",\"size\":0}";
     String link = "{\"type\":\"record\",\"name\":\"t%s\",\"fields\":[" + field + "]}";
     for (String type :
         List.of(
             record.formatted(space, many(i -> "\"a" + i + "\""), ""),
-            record.formatted(space, "", many(i -> field.formatted(i, fixed.formatted(i)))),
+            record.formatted(
+                space,
+                "",
+                many(
+                    i ->
+                        field.formatted(
+                            i, "{\"type\":\"fixed\",\"name\":\"t" + i + "\",\"size\":0}"))),
             record.formatted(space, "", many(i -> field.formatted(i, "[\"null\",\"R\"]"))),
             "[" + many(i -> link.formatted(i, i, "\"t" + Math.max(0, i - 1) + "\"")) + "]")) {
       byte[] file = AvroTest.container(type, "null", 0, new byte[0]);

@@ -52,14 +52,15 @@ class RegistryRoutesTest {
 
   @Test
   void defaultsThatDoubleAtEachLevelAreNotChecked() throws IOException {
-    String level =
-        """
-        {"type":"record","name":"L%1$s","fields":[{"name":"a","type":"L%2$s","default":{}},
-          {"name":"b","type":"L%2$s","default":{}}]}\
-        """;
     String schema =
         IntStream.range(1, 50)
-            .mapToObj(at -> level.formatted(at, at - 1))
+            .mapToObj(
+                at ->
+                    """
+                    {"type":"record","name":"L%1$s","fields":[{"name":"a","type":"L%2$s","default":{}},
+                      {"name":"b","type":"L%2$s","default":{}}]}\
+                    """
+                        .formatted(at, at - 1))
             .collect(
                 Collectors.joining(
                     ",", "[{\"type\":\"record\",\"name\":\"L0\",\"fields\":[]},", "]"));
