@@ -35,11 +35,20 @@ public record EmbeddedKafka(String host, int port) {
         .toList();
   }
 
-  /** Serves from this folder until the process is stopped. */
-  public void run(Path folder, UUID cluster) throws IOException {
+  /**
+   * Serves from this folder until the process is stopped.
+   *
+   * @param beforeStop runs while the brokers still serve, which a hook of its own would not
+   */
+  public void run(Path folder, UUID cluster, Runnable beforeStop) throws IOException {
     Broker controller = Broker.start(folder, cluster, properties(0));
     List<Broker> others = new CopyOnWriteArrayList<>();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(others, controller), "kafka-stop"));
+    Runnable stop =
+        () -> {
+          beforeStop.run();
+          stop(others, controller);
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "kafka-stop"));
     for (int id = 1; id < PORTS_BELOW.size(); id++) {
       others.add(Broker.start(folder.resolve("broker-" + id), cluster, properties(id)));
     }

@@ -20,7 +20,7 @@ public final class BrokerMain {
     Address address = settings.brokerAddress();
     try (var _ = LockedFile.holdPid(LocalBroker.pidFile(folder), "the broker is already running")) {
       new EmbeddedKafka(address.host(), address.port())
-          .run(folder, settings.get(Setting.CLUSTER_ID));
+          .run(folder, settings.get(Setting.CLUSTER_ID), () -> {});
     } catch (Exception failure) {
       NodeMain.halt(failure); // the broker's threads would keep the process alive
     }

@@ -65,8 +65,12 @@ public final class MirrorServer {
 
   private MirrorServer() {}
 
-  /** Returns once it listens. It then runs until the process ends. */
-  public static void start(DataFolder folder, Options options) throws IOException {
+  /**
+   * Returns once it listens. It then runs until the process ends.
+   *
+   * @return what it does as the process ends, which another thread may run too, to wait for it
+   */
+  public static Runnable start(DataFolder folder, Options options) throws IOException {
     Ports.requireFree("the mirror", options.address());
     Tokens tokens = tokens(folder.root().resolve("secrets"));
     ProcessMetrics metrics = new ProcessMetrics(folder.root().toFile());
@@ -108,6 +112,7 @@ public final class MirrorServer {
     if (!options.address().getAddress().isLoopbackAddress()) {
       KernelSettings.warnIfMissing();
     }
+    return frontend::standDown;
   }
 
   private static Route guarded(Route route, Options options) {

@@ -162,10 +162,10 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
     NodeMain.obeyLifetime();
     NodeMain.requireZstandard();
     try (DataFolder folder = DataFolder.ofMirror(dir)) {
-      MirrorServer.start(folder, options(folder, trust));
+      Runnable standDown = MirrorServer.start(folder, options(folder, trust));
       if (EMBEDDED.equals(kafka)) {
         new EmbeddedKafka(Address.LOOPBACK, port + KAFKA_PORT_ABOVE)
-            .run(dir.resolve("kafka"), folder.owner());
+            .run(dir.resolve("kafka"), folder.owner(), standDown);
       }
       new CountDownLatch(1).await();
     }

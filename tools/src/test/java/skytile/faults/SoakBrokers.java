@@ -13,7 +13,7 @@ public final class SoakBrokers {
   public static void main(String[] arguments) {
     try {
       new EmbeddedKafka(arguments[1], Integer.parseInt(arguments[2]))
-          .run(Path.of(arguments[0]), UUID.nameUUIDFromBytes(new byte[0]));
+          .run(Path.of(arguments[0]), UUID.nameUUIDFromBytes(new byte[0]), () -> {});
     } catch (IOException | RuntimeException e) {
       NodeMain.halt(e); // the brokers' threads would keep the process alive
     }

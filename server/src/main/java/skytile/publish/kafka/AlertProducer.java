@@ -7,8 +7,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.utils.Utils;
+import skytile.world.Unavailable;
 
 /**
  * Sends alerts outside any transaction, and leaves no hole in a partition.
@@ -37,10 +39,11 @@ final class AlertProducer implements AutoCloseable {
   }
 
   private final Producer<byte[], byte[]> producer;
+  private final KnownEnds ends;
   private final Runnable requireLead;
   private final Consumer<String> onAcknowledged;
   private final Semaphore room = new Semaphore(MAX_UNACKNOWLEDGED_BYTES);
-  private final AtomicReference<SendFailed> failure = new AtomicReference<>();
+  private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
 
   /**
    * Takes over the producer, and closes it.
@@ -49,8 +52,12 @@ final class AlertProducer implements AutoCloseable {
    * @param onAcknowledged is given each record's topic, on the producer's thread
    */
   AlertProducer(
-      Producer<byte[], byte[]> producer, Runnable requireLead, Consumer<String> onAcknowledged) {
+      Producer<byte[], byte[]> producer,
+      KnownEnds ends,
+      Runnable requireLead,
+      Consumer<String> onAcknowledged) {
     this.producer = producer;
+    this.ends = ends;
     this.requireLead = requireLead;
     this.onAcknowledged = onAcknowledged;
   }
@@ -66,11 +73,11 @@ final class AlertProducer implements AutoCloseable {
       var _ =
           producer.send(
               new ProducerRecord<>(topic, partition, millis, alert.key(), alert.value()),
-              (_, why) -> {
+              (written, why) -> {
                 if (why == null) {
-                  onAcknowledged.accept(topic);
-                } else if (failure.compareAndSet(null, new SendFailed(topic, alertId, why))) {
-                  close();
+                  acknowledge(written);
+                } else {
+                  fail(new SendFailed(topic, alertId, why));
                 }
                 room.release(bytes);
               });
@@ -86,10 +93,26 @@ final class AlertProducer implements AutoCloseable {
     room.release(MAX_UNACKNOWLEDGED_BYTES);
   }
 
+  /** Sends nothing more, and ends every call with the first such reason. Any thread may call. */
+  void fail(RuntimeException why) {
+    if (failure.compareAndSet(null, why)) {
+      close();
+    }
+  }
+
   /** Drops what has not left yet. */
   @Override
   public void close() {
     producer.close(Duration.ZERO);
+  }
+
+  private void acknowledge(RecordMetadata written) {
+    String topic = written.topic();
+    if (!written.hasOffset() || ends.acknowledge(topic, written.partition(), written.offset())) {
+      onAcknowledged.accept(topic);
+    } else {
+      fail(new Unavailable("topic '" + topic + "' has lost alerts while others were being sent"));
+    }
   }
 
   private void takeRoom(int bytes) throws InterruptedException {
@@ -101,7 +124,7 @@ final class AlertProducer implements AutoCloseable {
   }
 
   private void requireNoFailure() {
-    SendFailed first = failure.get();
+    RuntimeException first = failure.get();
     if (first != null) {
       throw first;
     }

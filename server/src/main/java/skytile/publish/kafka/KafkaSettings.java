@@ -40,6 +40,14 @@ public record KafkaSettings(
 
   static final int TRANSACTION_MILLIS = 120_000;
 
+  /**
+   * A broker that has lost its partitions without knowing it holds each request to its limit, and
+   * names no new leader. A client learns of one only when its metadata has aged.
+   */
+  private static final int REQUEST_MILLIS = 15_000;
+
+  private static final int METADATA_AGE_MILLIS = 5000;
+
   /** Under the mebibyte that a topic takes by default. */
   private static final int MAX_BATCH_BYTES = 1_000_000;
 
@@ -128,6 +136,8 @@ public record KafkaSettings(
     all.put(CommonClientConfigs.CLIENT_ID_CONFIG, "skytile");
     all.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
     all.put(CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG, 20);
+    all.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, REQUEST_MILLIS);
+    all.put(CommonClientConfigs.METADATA_MAX_AGE_CONFIG, METADATA_AGE_MILLIS);
     all.putAll(clientProperties);
     all.putAll(fixed);
     all.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers);

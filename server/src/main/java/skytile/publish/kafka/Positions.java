@@ -6,11 +6,16 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
@@ -29,7 +34,8 @@ import skytile.world.Unavailable;
  * offsets would not do: brokers forget them after an idle week.
  *
  * <p>It alone is written in transactions, under one transactional id for the whole cluster. So once
- * {@link #fence} returns, no earlier publisher can store a position.
+ * {@link #fence} returns, no earlier publisher can store a position. Other clusters have other ids,
+ * so between them the topic's order decides: see {@link #claim}.
  */
 final class Positions implements AutoCloseable {
   static final String TOPIC = "skytile-positions";
@@ -42,6 +48,27 @@ final class Positions implements AutoCloseable {
   private static final Duration STALL = Duration.ofSeconds(15);
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  /** Of each topic, for going back after a loss. Compaction may leave fewer. */
+  private static final int POSITIONS_KEPT = 1024;
+
+  /** The positions of the topics that are published to, as committed before an offset. */
+  record Reading(long end, Map<String, Deque<byte[]>> byTopic) {
+    Optional<TopicPosition> last(String topic) throws IOException {
+      Deque<byte[]> all = byTopic.get(topic);
+      return all == null
+          ? Optional.empty()
+          : Optional.of(JSON.readValue(all.getLast(), TopicPosition.class));
+    }
+
+    List<TopicPosition> newestFirst(String topic) throws IOException {
+      List<TopicPosition> positions = new ArrayList<>();
+      for (byte[] json : byTopic.getOrDefault(topic, new ArrayDeque<>())) {
+        positions.add(JSON.readValue(json, TopicPosition.class));
+      }
+      return positions.reversed();
+    }
+  }
 
   private final KafkaSettings settings;
   private final BrokerTime time;
@@ -74,31 +101,46 @@ final class Positions implements AutoCloseable {
     }
   }
 
-  /** The stored positions of the topics that are published to. */
-  Map<String, TopicPosition> read(Topics topics)
-      throws ExecutionException, InterruptedException, IOException {
-    Map<String, byte[]> stored = readUpTo(end(topics));
-    Map<String, TopicPosition> positions = new HashMap<>();
-    for (Topic topic : settings.topics()) {
-      byte[] json = stored.get(topic.name());
-      if (json != null) {
-        positions.put(topic.name(), JSON.readValue(json, TopicPosition.class));
-      }
-    }
-    return positions;
+  Reading read(Topics topics) throws ExecutionException, InterruptedException {
+    return read(0, end(topics));
   }
 
   /** Returns once they are committed. */
   void write(Map<String, TopicPosition> positions) throws ExecutionException, InterruptedException {
-    producer.beginTransaction();
-    for (var entry : positions.entrySet()) {
-      Future<RecordMetadata> sent =
-          send(entry.getKey(), JSON.valueToTree(entry.getValue()).toString());
-      if (sent.isDone()) {
-        sent.get(); // or each of the rest would wait its own time for absent brokers
-      }
+    var _ = begin(positions);
+    awaitCommit();
+  }
+
+  /**
+   * The same, unless another cluster has stored a position since that reading. Of two that claim at
+   * once, the later in the topic waits for the outcome of the earlier, and so sees it.
+   */
+  void claim(Map<String, TopicPosition> positions, Reading basis)
+      throws ExecutionException, InterruptedException {
+    Future<RecordMetadata> first = begin(positions).getFirst();
+    awaitAnswer(first);
+    if (!read(basis.end(), first.get().offset()).byTopic().isEmpty()) {
+      producer.abortTransaction();
+      throw new Unavailable("another cluster is writing to the same topics");
     }
     awaitCommit();
+  }
+
+  /** In the settings' order, so that a claim begins with the topic that all clusters have. */
+  private List<Future<RecordMetadata>> begin(Map<String, TopicPosition> positions)
+      throws ExecutionException, InterruptedException {
+    producer.beginTransaction();
+    List<Future<RecordMetadata>> sent = new ArrayList<>();
+    for (Topic topic : settings.topics()) {
+      TopicPosition position = positions.get(topic.name());
+      if (position != null) {
+        sent.add(send(topic.name(), JSON.valueToTree(position).toString()));
+        if (sent.getLast().isDone()) {
+          sent.getLast().get(); // or each of the rest would wait its own time for absent brokers
+        }
+      }
+    }
+    return sent;
   }
 
   /** Leaves an open transaction for the next publisher's fencing to abort. */
@@ -127,7 +169,7 @@ final class Positions implements AutoCloseable {
   private long commitMark(Topics topics) throws ExecutionException, InterruptedException {
     producer.beginTransaction();
     Future<RecordMetadata> written = send(MARK, "{}");
-    producer.flush();
+    awaitAnswer(written);
     topics.transactionStartMillis().ifPresent(time::set);
     long offset = written.get().offset();
     awaitCommit();
@@ -142,6 +184,14 @@ final class Positions implements AutoCloseable {
             time.millis(),
             key.getBytes(UTF_8),
             json.getBytes(UTF_8)));
+  }
+
+  /** Returns once the record is written or refused, which the producer's own limit ensures. */
+  private void awaitAnswer(Future<RecordMetadata> sent) throws InterruptedException {
+    while (!sent.isDone()) {
+      requireLead.run();
+      TimeUnit.MILLISECONDS.sleep(1);
+    }
   }
 
   /** A commit that timed out is still under way, and may be waited for again. */
@@ -160,26 +210,35 @@ final class Positions implements AutoCloseable {
   }
 
   /**
-   * Reads all before this offset. The log's stable end could lie before our last commit, behind an
+   * Reads all between two offsets. The log's stable end could lie before our last commit, behind an
    * open transaction of someone else's.
    */
-  private Map<String, byte[]> readUpTo(long end) {
-    Map<String, byte[]> stored = new HashMap<>();
+  private Reading read(long from, long end) {
+    Map<String, Deque<byte[]>> stored = new HashMap<>();
+    List<String> names = settings.topics().stream().map(Topic::name).toList();
     Duration call = Duration.ofMillis(KafkaSettings.CALL_MILLIS);
     try (Consumer<byte[], byte[]> consumer = settings.consumer()) {
       consumer.assign(List.of(PARTITION));
-      consumer.seekToBeginning(List.of(PARTITION));
+      consumer.seek(PARTITION, from);
       long heardNanos = System.nanoTime();
       while (consumer.position(PARTITION, call) < end) {
         for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
-          stored.put(new String(record.key(), UTF_8), record.value());
+          String name = new String(record.key(), UTF_8);
+          if (record.offset() < end && names.contains(name)) {
+            Deque<byte[]> ofTopic = stored.computeIfAbsent(name, _ -> new ArrayDeque<>());
+            ofTopic.addLast(record.value());
+            if (ofTopic.size() > POSITIONS_KEPT) {
+              ofTopic.removeFirst();
+            }
+          }
           heardNanos = System.nanoTime();
         }
+        requireLead.run();
         if (System.nanoTime() - heardNanos > STALL.toNanos()) {
           throw new Unavailable("topic '" + TOPIC + "' cannot be read to its end");
         }
       }
     }
-    return stored;
+    return new Reading(end, stored);
   }
 }

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import skytile.cluster.Peers;
+import skytile.cluster.Timeouts;
 import skytile.exposure.HistoryDigest;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Selection;
@@ -36,6 +37,9 @@ public final class Publisher {
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(3);
 
+  /** How long a leader that has been relieved may wait for the brokers in its last checkpoint. */
+  private static final Duration LAST_CHECKPOINT_LIMIT = Duration.ofSeconds(2);
+
   private final KafkaSettings settings;
   private final Peers peers;
   private final LedgerClient ledger;
@@ -47,6 +51,12 @@ public final class Publisher {
 
   /** The ids of the topics that this leader has published to, by name, until it is refused. */
   private Map<String, String> topicIds = Map.of();
+
+  /** Where this leader's last writer left the topics. */
+  private Map<String, TopicPosition> remembered = Map.of();
+
+  /** The node that was last heard to lead, until this one has relieved it. */
+  private int predecessor = -1;
 
   /** Each subscription queues one step at a time, a check every second, and its heartbeats. */
   private final BlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
@@ -68,9 +78,7 @@ public final class Publisher {
   /** Waits briefly for a last checkpoint, so that a planned stop repeats no alert. */
   public void stop() {
     isStopping = true;
-    if (leads()) {
-      stopped.completeOnTimeout(null, STOP_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join();
-    }
+    stopped.completeOnTimeout(null, STOP_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 
   /** Asks the node that publishes. It does not fail. */
@@ -79,8 +87,12 @@ public final class Publisher {
     if (leader < 0) {
       return CompletableFuture.completedFuture(KafkaStatus.waiting("no node leads"));
     }
+    return statusOf(leader);
+  }
+
+  private CompletableFuture<KafkaStatus> statusOf(int node) {
     return peers
-        .call(leader, new KafkaStatus.GetKafkaStatus(), STATUS_LIMIT)
+        .call(node, new KafkaStatus.GetKafkaStatus(), STATUS_LIMIT)
         .exceptionally(why -> KafkaStatus.waiting(String.valueOf(Futures.cause(why).getMessage())));
   }
 
@@ -91,19 +103,43 @@ public final class Publisher {
 
   private void run() {
     while (!isStopping) {
+      Duration pause = TICK;
       if (leads()) {
-        attempt();
-      } else {
-        health.offDuty();
-        topicIds = Map.of();
+        awaitPredecessor();
+        pause = attempt();
       }
-      long end = System.nanoTime() + (isHalted() ? RETRY_WHEN_HALTED : TICK).toNanos();
+      int leader = ledger.lastStatus().leader();
+      if (leader != peers.self()) {
+        health.offDuty();
+      }
+      if (leader != peers.self() && leader >= 0) {
+        predecessor = leader;
+        topicIds = Map.of();
+        remembered = Map.of();
+      }
+      long end = System.nanoTime() + pause.toNanos();
       // The last steps of a closed subscription give back the chunks that it held.
       while (!isStopping && System.nanoTime() - end < 0) {
         runStep();
       }
     }
+    health.offDuty();
     stopped.complete(null);
+  }
+
+  /**
+   * Lets the last leader make its last checkpoint before it is fenced, so that no hand-over repeats
+   * alerts. It names no topics once it is off duty, or if it does not answer.
+   */
+  private void awaitPredecessor() {
+    long end = System.nanoTime() + STOP_LIMIT.toNanos();
+    while (predecessor >= 0
+        && peers.health().heardWithin(predecessor, Timeouts.LATE)
+        && !statusOf(predecessor).join().topics().isEmpty()
+        && System.nanoTime() - end < 0) {
+      runStep();
+    }
+    predecessor = -1;
   }
 
   private boolean isHalted() {
@@ -114,55 +150,89 @@ public final class Publisher {
     return ledger.lastStatus().leader() == peers.self();
   }
 
-  /** Whatever goes wrong here, a bug included, touches Kafka alone and must not stop the node. */
-  private void attempt() {
-    List<OpenStream> open = new ArrayList<>();
+  /** A leader that is cut off answers its own heartbeats for many seconds. */
+  private boolean leadsMajority() {
+    return leads() && !ledger.isCutOff();
+  }
+
+  /**
+   * Whatever goes wrong here, a bug included, touches Kafka alone and must not stop the node.
+   *
+   * @return the pause before the next attempt
+   */
+  private Duration attempt() {
+    Map<String, OpenStream> open = new HashMap<>();
     try (TopicWriter writer = new TopicWriter(settings, view, health, InstantSource.system())) {
-      topicIds = writer.begin(topicIds);
-      Queue<TopicSubscriber.Event> events = new ArrayDeque<>();
-      for (Topic topic : settings.topics()) {
-        Selection.Bounds rest = writer.position(topic.name()).rest();
-        open.add(streams.open(new Selection(rest, StreamPart.WHOLE, topic.filter(), true)).get());
-        open.getLast()
-            .deliverTo(new TopicSubscriber(topic.name(), open.getLast(), events), steps::add);
+      topicIds = writer.begin(topicIds, remembered);
+      try {
+        publish(writer, open);
+      } finally {
+        remembered = writer.positions();
       }
-      while (!isStopping) {
-        health.setAwaitsAlerts(true);
-        runStep();
-        view.requireLead();
-        health.setAwaitsAlerts(false);
-        publish(events, writer);
-        health.idle(ledger.lastWatermarks().lastPublished());
-      }
-      writer.checkpoint();
+      return TICK;
     } catch (ExecutionException | InterruptedException | IOException | RuntimeException failure) {
       health.failed(failure);
       // The remedy for other refusals may be to delete the topic, which then begins again.
       if (isHalted() && ExceptionUtils.indexOfType(failure, TopicWatch.Replaced.class) < 0) {
         topicIds = Map.of();
       }
+      return isHalted() ? RETRY_WHEN_HALTED : TICK;
     } finally {
-      open.forEach(OpenStream::close);
+      open.values().forEach(OpenStream::close);
     }
   }
 
-  private void publish(Queue<TopicSubscriber.Event> events, TopicWriter writer)
+  /** Ends with a checkpoint: at a stop, with the lead, or so that a held topic is tried again. */
+  private void publish(TopicWriter writer, Map<String, OpenStream> open)
       throws ExecutionException, InterruptedException {
-    while (!events.isEmpty()) {
-      switch (events.remove()) {
-        case TopicSubscriber.Alert alert -> writer.add(alert);
-        case TopicSubscriber.Unread unread -> {
-          writer.checkpoint();
-          writer.add(unread.read(settings.maxRecordBytes()));
-        }
-        case TopicSubscriber.Completed completed -> writer.add(completed);
-        case TopicSubscriber.Cut(Throwable why) -> {
-          writer.checkpoint();
-          throw new ExecutionException(why);
-        }
+    Queue<TopicSubscriber.Event> events = new ArrayDeque<>();
+    for (Topic topic : settings.topics()) {
+      Selection.Bounds rest = writer.position(topic.name()).rest();
+      OpenStream stream =
+          streams.open(new Selection(rest, StreamPart.WHOLE, topic.filter(), true)).get();
+      open.put(topic.name(), stream);
+      stream.deliverTo(new TopicSubscriber(topic.name(), stream, events), steps::add);
+    }
+    long retryNanos = System.nanoTime() + RETRY_WHEN_HALTED.toNanos();
+    while (!isStopping) {
+      health.setAwaitsAlerts(true);
+      runStep();
+      health.setAwaitsAlerts(false);
+      if (!leadsMajority()) {
+        break;
+      }
+      view.requireLead();
+      while (!events.isEmpty()) {
+        write(events.remove(), writer, open);
+      }
+      writer.checkpointIfDue(!steps.isEmpty());
+      long lastPublished = ledger.lastWatermarks().lastPublished();
+      health.idle(lastPublished);
+      if (writer.owesOnlyHeldTopics(lastPublished) && System.nanoTime() - retryNanos > 0) {
+        break;
       }
     }
-    writer.checkpointIfDue(!steps.isEmpty());
+    writer.checkpoint();
+  }
+
+  private static void write(
+      TopicSubscriber.Event event, TopicWriter writer, Map<String, OpenStream> open)
+      throws ExecutionException, InterruptedException {
+    if (writer.isHeld(event.topic())) {
+      return;
+    }
+    switch (event) {
+      case TopicSubscriber.Alert alert -> writer.add(alert);
+      case TopicSubscriber.Unread unread -> writer.add(unread);
+      case TopicSubscriber.Completed completed -> writer.add(completed);
+      case TopicSubscriber.Cut(String _, Throwable why) -> {
+        writer.checkpoint();
+        throw new ExecutionException(why);
+      }
+    }
+    if (writer.isHeld(event.topic())) {
+      Objects.requireNonNull(open.remove(event.topic())).close();
+    }
   }
 
   /** Runs the streams' next step, if one comes within a tick. */
@@ -176,9 +246,21 @@ public final class Publisher {
   }
 
   private final class View implements SurveyView {
+    private long ledNanos;
+
+    @Override
+    public void confirmLead() throws ExecutionException, InterruptedException {
+      if (ledger.status().get().leader() != peers.self()) {
+        throw new Unavailable("another node leads");
+      }
+      ledNanos = System.nanoTime();
+    }
+
     @Override
     public void requireLead() {
-      if (!leads()) {
+      if (leadsMajority()) {
+        ledNanos = System.nanoTime();
+      } else if (System.nanoTime() - ledNanos > LAST_CHECKPOINT_LIMIT.toNanos()) {
         throw new Unavailable("this node no longer knows that it leads");
       }
       var _ = health.status(); // logs a stall even when nobody asks

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -52,7 +53,7 @@ final class PublisherHealth {
 
   private record Condition(State state, String problem) {}
 
-  private record FailedAlert(String topic, String topicId, long alertId) {
+  private record FailedAlert(String topicId, long alertId) {
     boolean isBehind(TopicPosition now) {
       return !now.topicId().equals(topicId)
           || now.lastAlert() == alertId
@@ -75,7 +76,7 @@ final class PublisherHealth {
 
   private Condition setback = STARTING;
   private Condition logged = STARTING;
-  private volatile @Nullable FailedAlert failedAlert;
+  private final Map<String, FailedAlert> failedAlerts = new ConcurrentHashMap<>();
   private volatile boolean awaitsAlerts;
 
   PublisherHealth(List<Topic> topics, BooleanSupplier leads, LongSupplier nanoTime) {
@@ -120,7 +121,7 @@ final class PublisherHealth {
     unrecovered.addAll(topics);
     setback = STARTING;
     logged = STARTING;
-    failedAlert = null;
+    failedAlerts.clear();
   }
 
   /** Says whether the publisher now waits for its streams, or for the brokers. */
@@ -154,8 +155,8 @@ final class PublisherHealth {
   }
 
   boolean hasFailed(TopicSubscriber.Alert alert) {
-    FailedAlert last = failedAlert;
-    return last != null && last.alertId() == alert.alertId() && last.topic().equals(alert.topic());
+    FailedAlert last = failedAlerts.get(alert.topic());
+    return last != null && last.alertId() == alert.alertId();
   }
 
   synchronized void failed(Throwable failure) {
@@ -164,10 +165,13 @@ final class PublisherHealth {
     String problem = describe(refusal.orElse(causes.getLast()));
     if (failure instanceof AlertProducer.SendFailed send) {
       String topicId = Objects.requireNonNull(positions.get(send.topic)).topicId();
-      failedAlert = new FailedAlert(send.topic, topicId, send.alertId);
+      failedAlerts.put(send.topic, new FailedAlert(topicId, send.alertId));
       if (refusal.isPresent()) {
         problem = "topic '%s' refuses alert %s: %s".formatted(send.topic, send.alertId, problem);
       }
+    }
+    if (refusal.filter(BadInput.class::isInstance).isPresent()) {
+      positions.clear(); // a topic that is refused may no longer hold what its position says
     }
     setback = new Condition(refusal.isPresent() ? State.HALTED : State.WAITING, problem);
     unrecovered.addAll(topics);
@@ -176,12 +180,12 @@ final class PublisherHealth {
 
   private void progressed(String topic, TopicPosition position) {
     advanced(topic);
-    FailedAlert last = failedAlert;
-    if (last != null && last.topic().equals(topic)) {
+    FailedAlert last = failedAlerts.get(topic);
+    if (last != null) {
       if (!last.isBehind(position)) {
         return;
       }
-      failedAlert = null;
+      failedAlerts.remove(topic);
     }
     unrecovered.remove(topic);
   }

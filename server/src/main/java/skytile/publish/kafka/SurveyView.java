@@ -9,6 +9,9 @@ interface SurveyView {
   /** Throws {@code Unavailable} unless this node has lately heard that it leads. */
   void requireLead();
 
+  /** The same, but by a quorum read. Blocks. */
+  void confirmLead() throws ExecutionException, InterruptedException;
+
   /** As last heard, so it may be behind. */
   long lastDecided();
 

@@ -5,26 +5,45 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skytile.exposure.HistoryDigest;
 import skytile.world.BadInput;
 
 /**
  * Finds where a new publisher goes on. It fences the earlier ones before it trusts a position, and
- * accepts a topic only if this survey's history is the one that the topic's alerts came from.
+ * accepts a topic only if this survey's history is the one that the topic's alerts came from, and
+ * only as far as the brokers still hold them.
+ *
+ * @param remembered what this leader last knew, which outlives the loss of the stored positions
  */
-record TakeOver(KafkaSettings settings, SurveyView survey, Positions stored, Topics topics) {
+record TakeOver(
+    KafkaSettings settings,
+    SurveyView survey,
+    Positions stored,
+    Topics topics,
+    Map<String, TopicPosition> remembered) {
+  private static final Logger LOG = LoggerFactory.getLogger(TakeOver.class);
   private static final String BEGIN_AGAIN = "delete the topic to begin it again";
 
-  /** Each topic's position, as this cluster will store it. Throws {@link BadInput} to refuse. */
-  Map<String, TopicPosition> positions()
+  /** Stores each topic's position as this cluster's. Throws {@link BadInput} to refuse. */
+  Map<String, TopicPosition> claim(Collection<TopicDescription> described)
       throws ExecutionException, InterruptedException, IOException {
-    Collection<TopicDescription> described = topics.provide();
-    Map<String, TopicPosition> positions = check(described);
+    Positions.Reading reading = stored.read(topics);
+    Map<String, List<PartitionEnd>> ends = topics.ends(described);
+    Map<String, TopicPosition> positions = new HashMap<>();
+    for (TopicDescription topic : described) {
+      String name = topic.name();
+      List<PartitionEnd> told = Objects.requireNonNull(ends.get(name));
+      TopicPosition position = ofThisHistory(topic, last(name, reading), told);
+      positions.put(name, asHeld(name, position, told.subList(0, position.partitions()), reading));
+    }
     List<UUID> predecessors =
         positions.values().stream()
             .map(TopicPosition::cluster)
@@ -32,40 +51,84 @@ record TakeOver(KafkaSettings settings, SurveyView survey, Positions stored, Top
             .distinct()
             .toList();
     if (!predecessors.isEmpty()) {
-      // The cluster that this one was restored from may still run, and may just have moved on.
+      // The cluster that this one was restored from may still run. If it moves on, the claim fails.
       topics.fence(predecessors);
-      positions = check(described);
     }
     positions.replaceAll((_, position) -> position.writtenBy(settings.cluster()));
+    stored.claim(positions, reading);
     return positions;
   }
 
-  private Map<String, TopicPosition> check(Collection<TopicDescription> described)
+  /** Also stores a gap that the last writer saw, and could not store itself. */
+  private @Nullable TopicPosition last(String name, Positions.Reading reading)
       throws ExecutionException, InterruptedException, IOException {
-    Map<String, TopicPosition> last = stored.read(topics);
-    Map<String, TopicPosition> positions = new HashMap<>();
-    for (TopicDescription topic : described) {
-      positions.put(topic.name(), check(topic, last.get(topic.name())));
+    TopicPosition known = remembered.get(name);
+    TopicPosition last = reading.last(name).orElse(known);
+    if (known != null
+        && last != null
+        && known.hasGap()
+        && !last.hasGap()
+        && known.topicId().equals(last.topicId())) {
+      last = last.withGap();
+      stored.write(Map.of(name, last));
     }
-    return positions;
+    return last;
   }
 
-  private TopicPosition check(TopicDescription topic, @Nullable TopicPosition last)
+  /** Goes back if partitions have become shorter. Each is still a prefix, so order is kept. */
+  private static TopicPosition asHeld(
+      String name, TopicPosition last, List<PartitionEnd> told, Positions.Reading reading)
+      throws IOException {
+    BadInput.require(
+        !last.hasGap(),
+        "the brokers lost alerts of topic '%s', and later ones lie after the gap. Warn its consumers, and %s"
+            .formatted(name, BEGIN_AGAIN));
+    if (last.ends() == null) {
+      return last.withEnds(told);
+    }
+    if (!PartitionEnd.showLoss(last.ends(), told)) {
+      return last.withEnds(PartitionEnd.updated(last.ends(), told));
+    }
+    TopicPosition least = last;
+    for (TopicPosition earlier : reading.newestFirst(name)) {
+      // One that is past a later one was given up, and its offsets have been used again.
+      if (earlier.topicId().equals(last.topicId()) && !earlier.isPast(least)) {
+        least = earlier;
+        if (earlier.ends() != null && !PartitionEnd.showLoss(earlier.ends(), told)) {
+          LOG.warn(
+              "topic '{}' has lost alerts, and is filled again after exposure {}",
+              name,
+              earlier.completeThrough());
+          return last.backTo(earlier).withEnds(PartitionEnd.updated(earlier.ends(), told));
+        }
+      }
+    }
+    throw new BadInput(
+        "the brokers lost alerts of topic '%s', from before its oldest stored position. Warn its consumers, and %s"
+            .formatted(name, BEGIN_AGAIN));
+  }
+
+  private TopicPosition ofThisHistory(
+      TopicDescription topic, @Nullable TopicPosition last, List<PartitionEnd> told)
       throws ExecutionException, InterruptedException {
     String name = topic.name();
     String topicId = topic.topicId().toString();
+    boolean isEmpty = told.stream().allMatch(end -> end.offset() == 0);
     if (last == null || !last.topicId().equals(topicId)) {
       BadInput.require(
-          topics.isEmpty(topic),
+          isEmpty,
           "topic '%s' has records but no position in '%s', so alerts could repeat there: %s"
               .formatted(name, Positions.TOPIC, BEGIN_AGAIN));
-      int partitions = topic.partitions().size();
-      long before = settings.fromExposure() - 1;
-      return stamp(new TopicPosition(settings.cluster(), topicId, partitions, before, 0, 0, null));
+      BadInput.require(
+          last == null || !topics.isBare(topic),
+          "topic '%s' was deleted, and is back with one replica and no settings, as brokers make it by themselves: %s"
+              .formatted(name, BEGIN_AGAIN));
+      return stamp(
+          TopicPosition.first(settings.cluster(), topicId, told.size(), settings.fromExposure()));
     }
     if (last.digest() == null) {
       BadInput.require(
-          last.cluster().equals(settings.cluster()),
+          isEmpty || last.cluster().equals(settings.cluster()),
           "topic '%s' is another cluster's, and its position has no digest to compare: %s"
               .formatted(name, BEGIN_AGAIN));
       return stamp(last);

@@ -1,5 +1,6 @@
 package skytile.publish.kafka;
 
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.HistoryDigest;
@@ -17,6 +18,8 @@ import skytile.publish.stream.Selection;
  * @param digestAsOf no alert of a later exposure has been sent to the topic
  * @param digest of the survey's history up to that exposure. It is null in an older release's
  *     position, and in a new topic's while the survey has yet to reach its start
+ * @param ends of the partitions, before which those alerts lie; or null in an older release's
+ * @param hasGap alerts were written after earlier ones of their partition had been lost
  */
 record TopicPosition(
     UUID cluster,
@@ -25,25 +28,58 @@ record TopicPosition(
     long completeThrough,
     long lastAlert,
     long digestAsOf,
-    @Nullable String digest) {
+    @Nullable String digest,
+    @Nullable List<PartitionEnd> ends,
+    boolean hasGap) {
+
+  /** Of a topic that has no alerts yet. */
+  static TopicPosition first(UUID cluster, String topicId, int partitions, long fromExposure) {
+    return new TopicPosition(
+        cluster, topicId, partitions, fromExposure - 1, 0, 0, null, null, false);
+  }
 
   TopicPosition completed(long exposureId) {
-    return new TopicPosition(cluster, topicId, partitions, exposureId, 0, digestAsOf, digest);
+    return at(exposureId, 0);
   }
 
   TopicPosition after(long alertId) {
-    long before = Ids.exposureOf(alertId) - 1;
-    return new TopicPosition(cluster, topicId, partitions, before, alertId, digestAsOf, digest);
+    return at(Ids.exposureOf(alertId) - 1, alertId);
+  }
+
+  /** It keeps its digest, since consumers may have read what lay between. */
+  TopicPosition backTo(TopicPosition earlier) {
+    return at(earlier.completeThrough, earlier.lastAlert).withEnds(earlier.ends);
+  }
+
+  boolean isPast(TopicPosition other) {
+    return completeThrough > other.completeThrough
+        || (completeThrough == other.completeThrough && lastAlert > other.lastAlert);
+  }
+
+  private TopicPosition at(long through, long alertId) {
+    return new TopicPosition(
+        cluster, topicId, partitions, through, alertId, digestAsOf, digest, ends, hasGap);
   }
 
   TopicPosition withDigest(long asOf, HistoryDigest history) {
+    String text = history.toString();
     return new TopicPosition(
-        cluster, topicId, partitions, completeThrough, lastAlert, asOf, history.toString());
+        cluster, topicId, partitions, completeThrough, lastAlert, asOf, text, ends, hasGap);
   }
 
   TopicPosition writtenBy(UUID writer) {
     return new TopicPosition(
-        writer, topicId, partitions, completeThrough, lastAlert, digestAsOf, digest);
+        writer, topicId, partitions, completeThrough, lastAlert, digestAsOf, digest, ends, hasGap);
+  }
+
+  TopicPosition withEnds(@Nullable List<PartitionEnd> now) {
+    return new TopicPosition(
+        cluster, topicId, partitions, completeThrough, lastAlert, digestAsOf, digest, now, hasGap);
+  }
+
+  TopicPosition withGap() {
+    return new TopicPosition(
+        cluster, topicId, partitions, completeThrough, lastAlert, digestAsOf, digest, ends, true);
   }
 
   /** The last exposure that it has reached, in whole or in part. */

@@ -19,24 +19,26 @@ record TopicSubscriber(String topic, OpenStream stream, Queue<Event> events) imp
   /** A zero byte and the schema's id, as Confluent's serializers write. */
   private static final int FRAME_BYTES = 5;
 
+  /** An alert is on the heap twice while it is sent, outside every budget. */
+  private static final long MAX_HELD_BYTES =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 8, KafkaSettings.MAX_RECORD_BYTES, Integer.MAX_VALUE);
+
   private static final CompletableFuture<?> ALWAYS = CompletableFuture.completedFuture(null);
 
-  sealed interface Event {}
+  sealed interface Event {
+    String topic();
+  }
 
   record Alert(String topic, long alertId, byte[] key, byte[] value) implements Event {}
 
   /** An alert that is still to be read. */
   record Unread(String topic, LongAlert alert, LongHistories histories) implements Event {
-    /** Blocks. One that no record can hold is refused as the producer would, and is not read. */
+    /** Blocks. One that no record, or this process, can hold is refused, and is not read. */
     Alert read(long maxBytes) throws ExecutionException, InterruptedException {
       long bytes = FRAME_BYTES + alert.length();
-      if (bytes > maxBytes) {
-        String why =
-            "The message is %s bytes, which is larger than %s, the value of max.request.size"
-                .formatted(bytes, maxBytes);
-        throw new AlertProducer.SendFailed(
-            topic, alert.alertId(), new RecordTooLargeException(why));
-      }
+      requireAtMost(bytes, maxBytes, "the value of max.request.size");
+      requireAtMost(bytes, MAX_HELD_BYTES, "the most that the leader's memory-mib allows");
       ByteBuffer value = ByteBuffer.allocate((int) bytes);
       frame(alert.recipe(), value);
       LongHistories.Parts parts = histories.parts(alert);
@@ -45,11 +47,20 @@ record TopicSubscriber(String topic, OpenStream stream, Queue<Event> events) imp
       }
       return new Alert(topic, alert.alertId(), key(alert.objectId()), value.array());
     }
+
+    private void requireAtMost(long bytes, long most, String limit) {
+      if (bytes > most) {
+        String why =
+            "The message is %s bytes, which is larger than %s, %s".formatted(bytes, most, limit);
+        throw new AlertProducer.SendFailed(
+            topic, alert.alertId(), new RecordTooLargeException(why));
+      }
+    }
   }
 
   record Completed(String topic, long exposureId) implements Event {}
 
-  record Cut(Throwable why) implements Event {}
+  record Cut(String topic, Throwable why) implements Event {}
 
   @Override
   public CompletableFuture<?> room() {
@@ -92,6 +103,6 @@ record TopicSubscriber(String topic, OpenStream stream, Queue<Event> events) imp
 
   @Override
   public void failed(Throwable why) {
-    events.add(new Cut(why));
+    events.add(new Cut(topic, why));
   }
 }

@@ -1,78 +1,161 @@
 package skytile.publish.kafka;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import skytile.world.BadInput;
-import skytile.world.Futures;
+import skytile.world.Unavailable;
 
 /**
- * Notices that a topic in use has been deleted or made anew. Kafka's producer goes by names, so it
- * would write on into the new topic, which lacks all earlier alerts. One thread uses this.
+ * Notices that a topic in use has been deleted, made anew, made unsafe or cut short. Kafka's
+ * producer would write on after any of these. It looks from threads of its own, since the
+ * publisher's may be stuck on the very topic.
  */
-final class TopicWatch {
+final class TopicWatch implements AutoCloseable {
   /** A topic is not the one that was being published to. */
   static final class Replaced extends BadInput {
     Replaced(String topic) {
       super(
           ("topic '%s' was deleted while it was being published to. Warn its consumers. To begin it"
-                  + " again, stop the nodes, delete it unless it is empty, and set kafka-from")
+                  + " again, stop the nodes, delete it if the brokers have made it anew, and set"
+                  + " kafka-from")
               .formatted(topic));
     }
   }
 
-  private static final Duration PERIOD = Duration.ofMillis(500);
-
-  private final Topics topics;
-  private Map<String, String> ids = Map.of();
-  private CompletableFuture<Void> asked = CompletableFuture.completedFuture(null);
-  private long askedNanos;
-
-  TopicWatch(Topics topics) {
-    this.topics = topics;
+  private interface Look {
+    void take() throws ExecutionException, InterruptedException;
   }
 
-  /** Begins to watch these topics, given each one's id by its name. */
+  private static final Duration PERIOD = Duration.ofMillis(500);
+
+  /** A client can be stuck for good on a connection that was taken and never answered. */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private final Topics topics;
+  private final KnownEnds ends;
+  private final CompletableFuture<RuntimeException> verdict = new CompletableFuture<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private Map<String, String> ids = Map.of();
+
+  TopicWatch(Topics topics, KnownEnds ends) {
+    this.topics = topics;
+    this.ends = ends;
+  }
+
+  /** Begins to watch these topics and that of the positions, given each one's id by its name. */
   void watch(Map<String, String> topicIds) {
-    ids = topicIds;
-    askedNanos = System.nanoTime();
+    ids = new HashMap<>(topicIds);
+    ids.put(Positions.TOPIC, topics.positionsId());
+    // The ends of a topic that has just gone are asked for in vain, for seconds.
+    for (Look look : List.<Look>of(() -> requireSame(ids), this::requireSound)) {
+      threads.add(Thread.ofVirtual().name("kafka-watch").start(() -> repeat(look)));
+    }
+  }
+
+  /** Completes with the first reason to stop writing. */
+  CompletableFuture<RuntimeException> verdict() {
+    return verdict;
+  }
+
+  /** Throws that reason, if there is one yet. It never waits for the brokers. */
+  void check() {
+    if (verdict.isDone()) {
+      throw verdict.join();
+    }
   }
 
   /**
-   * Never waits for the brokers: it throws {@link Replaced} on their last answer, and asks again.
+   * Looks now, and waits a while for the brokers to answer.
+   *
+   * @param meanwhile runs between tries, and ends the wait by throwing
    */
-  void check() {
-    if (asked.isCompletedExceptionally() && asked.exceptionNow() instanceof Replaced replaced) {
-      throw replaced;
-    }
-    if (asked.isDone() && System.nanoTime() - askedNanos > PERIOD.toNanos()) {
-      askedNanos = System.nanoTime();
-      asked = compare(ids);
+  void confirm(Runnable meanwhile) throws ExecutionException, InterruptedException {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      try {
+        requireSound();
+        return;
+      } catch (ExecutionException failure) {
+        if (!(failure.getCause() instanceof RetriableException) || System.nanoTime() - end > 0) {
+          throw failure;
+        }
+        meanwhile.run();
+        Thread.sleep(PERIOD.dividedBy(10));
+      }
     }
   }
 
-  /** Fails with {@link Replaced} if one of these topics is missing or has another id. */
-  CompletableFuture<Void> compare(Map<String, String> topicIds) {
-    return CompletableFuture.allOf(
-        topicIds.entrySet().stream()
-            .map(topic -> compare(topic.getKey(), topic.getValue()))
-            .toArray(CompletableFuture[]::new));
+  /** Describes those for alerts. Throws {@link Replaced} if one is gone or has another id. */
+  List<TopicDescription> requireSame(Map<String, String> topicIds)
+      throws ExecutionException, InterruptedException {
+    List<TopicDescription> described = new ArrayList<>();
+    for (var asked : topics.describe(topicIds.keySet()).entrySet()) {
+      String name = asked.getKey();
+      try {
+        TopicDescription topic = asked.getValue().get();
+        if (!Topics.idOf(topic).equals(topicIds.get(name))) {
+          throw deleted(name);
+        }
+        if (!name.equals(Positions.TOPIC)) {
+          described.add(topic);
+        }
+      } catch (ExecutionException failure) {
+        if (failure.getCause() instanceof UnknownTopicOrPartitionException && topics.isGone(name)) {
+          throw deleted(name);
+        }
+        throw failure;
+      }
+    }
+    return described;
   }
 
-  private CompletableFuture<Void> compare(String name, String expected) {
-    return topics
-        .idOf(name)
-        .exceptionallyCompose(
-            failure ->
-                Futures.cause(failure) instanceof UnknownTopicOrPartitionException
-                    ? CompletableFuture.completedFuture("")
-                    : CompletableFuture.failedFuture(failure))
-        .thenAccept(
-            id -> {
-              if (!id.equals(expected)) {
-                throw new Replaced(name);
-              }
-            });
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+
+  private static RuntimeException deleted(String name) {
+    return name.equals(Positions.TOPIC)
+        ? new Unavailable("topic '" + name + "' was deleted, and is being made again")
+        : new Replaced(name);
+  }
+
+  private void requireSound() throws ExecutionException, InterruptedException {
+    List<TopicDescription> described = requireSame(ids);
+    topics.requireLossless(described);
+    topics.requireLastingPositions();
+    Map<String, List<PartitionEnd>> before = new HashMap<>();
+    described.forEach(topic -> before.put(topic.name(), ends.of(topic.name())));
+    for (var told : topics.ends(described).entrySet()) {
+      String name = told.getKey();
+      if (PartitionEnd.showLoss(Objects.requireNonNull(before.get(name)), told.getValue())) {
+        throw new Unavailable("topic '" + name + "' has lost its last alerts");
+      }
+      ends.hear(name, told.getValue());
+    }
+  }
+
+  private void repeat(Look look) {
+    while (!verdict.isDone()) {
+      try {
+        Thread.sleep(PERIOD);
+        look.take();
+      } catch (ExecutionException _) {
+        // A question that fails says nothing of a topic.
+      } catch (InterruptedException _) {
+        return;
+      } catch (RuntimeException found) {
+        verdict.complete(found);
+      }
+    }
   }
 }

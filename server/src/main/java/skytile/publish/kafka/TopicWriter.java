@@ -4,10 +4,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.world.Unavailable;
@@ -23,8 +28,12 @@ import skytile.world.Unavailable;
  *
  * <p>Why a topic never mixes two histories: an exposure's digest is stored before any of its alerts
  * is sent. That write also stops a writer that has been fenced.
+ *
+ * <p>Why a loss on the brokers shows: a position holds its partitions' ends, which the watch and
+ * each take-over compare with the brokers', and each acknowledgment must lie past.
  */
 final class TopicWriter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicWriter.class);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
 
   /** In a backlog one stored digest covers this many ids, so that small exposures share a write. */
@@ -36,11 +45,15 @@ final class TopicWriter implements AutoCloseable {
   private final BrokerTime time;
   private final Positions stored;
   private final Topics topics;
+  private final KnownEnds ends = new KnownEnds();
   private final TopicWatch watch;
   private final Map<String, TopicPosition> positions = new HashMap<>();
 
   /** The topics that have moved since the last checkpoint, and where to. */
   private final Map<String, TopicPosition> pending = new HashMap<>();
+
+  /** The topics that stand before an alert that is too large. This writer adds no more to them. */
+  private final Set<String> held = new HashSet<>();
 
   /** Made once the topics' partitions are known, which size its batches. */
   private @Nullable AlertProducer producer;
@@ -55,34 +68,38 @@ final class TopicWriter implements AutoCloseable {
     this.survey = survey;
     this.health = health;
     time = new BrokerTime(ownClock);
-    stored = new Positions(settings, time, survey::requireLead);
+    stored = new Positions(settings, time, this::requireLeadAndTopics);
     try {
       topics = new Topics(settings);
     } catch (RuntimeException badProperty) {
       stored.close();
       throw badProperty;
     }
-    watch = new TopicWatch(topics);
+    watch = new TopicWatch(topics, ends);
   }
 
   /**
    * Takes over from whoever published before.
    *
    * @param inUse the ids of the topics that this process was just publishing to, by their names
+   * @param remembered the {@link #positions} of this leader's last writer
    * @return the ids of the topics now
    */
-  Map<String, String> begin(Map<String, String> inUse)
+  Map<String, String> begin(Map<String, String> inUse, Map<String, TopicPosition> remembered)
       throws ExecutionException, InterruptedException, IOException {
+    survey.confirmLead();
     stored.fence();
-    watch.compare(inUse).get();
-    store(new TakeOver(settings, survey, stored, topics).positions());
+    watch.requireSame(inUse);
+    positions.putAll(
+        new TakeOver(settings, survey, stored, topics, remembered).claim(topics.provide()));
     Map<String, String> ids = new HashMap<>();
-    positions.forEach((name, position) -> ids.put(name, position.topicId()));
+    positions.forEach(
+        (name, position) -> {
+          ids.put(name, position.topicId());
+          ends.begin(name, Objects.requireNonNull(position.ends()));
+        });
     watch.watch(ids);
-    int partitions = positions.values().stream().mapToInt(TopicPosition::partitions).sum();
-    producer =
-        new AlertProducer(
-            settings.alertProducer(partitions), this::requireLeadAndTopics, health::advanced);
+    openProducer();
     health.resumed(positions);
     return ids;
   }
@@ -92,23 +109,47 @@ final class TopicWriter implements AutoCloseable {
     return Objects.requireNonNull(positions.get(topic));
   }
 
+  /** As they are stored, and with any gap that has been seen since. None before it has begun. */
+  Map<String, TopicPosition> positions() {
+    Map<String, TopicPosition> known = new HashMap<>(positions);
+    known.replaceAll((name, position) -> ends.hasGap(name) ? position.withGap() : position);
+    return known;
+  }
+
+  boolean isHeld(String topic) {
+    return held.contains(topic);
+  }
+
+  /** Whether some topic is held, and all others have come this far. */
+  boolean owesOnlyHeldTopics(long lastPublished) {
+    return !held.isEmpty()
+        && positions.keySet().stream()
+            .allMatch(name -> isHeld(name) || position(name).completeThrough() >= lastPublished);
+  }
+
   /**
-   * An alert that failed before goes alone. Then all before it reach the consumers, and further
-   * attempts repeat none of them.
+   * An alert that failed before goes alone. Then all before it reach the consumers, further
+   * attempts repeat none of them, and if it is too large it holds only its own topic.
    */
   void add(TopicSubscriber.Alert alert) throws ExecutionException, InterruptedException {
-    boolean alone = health.hasFailed(alert);
-    if (alone) {
+    if (health.hasFailed(alert)) {
       checkpoint();
+      addAlone(alert);
+    } else {
+      send(alert);
     }
-    storeDigest(alert.topic(), Ids.exposureOf(alert.alertId()));
-    TopicPosition position = position(alert.topic());
-    producer().send(alert, position.partitions(), time.millis());
-    move(alert.topic(), position.after(alert.alertId()));
-    pendingAlerts++;
-    if (alone) {
-      checkpoint();
+  }
+
+  void add(TopicSubscriber.Unread unread) throws ExecutionException, InterruptedException {
+    checkpoint();
+    TopicSubscriber.Alert alert;
+    try {
+      alert = unread.read(settings.maxRecordBytes());
+    } catch (AlertProducer.SendFailed failure) {
+      hold(failure);
+      return;
     }
+    addAlone(alert);
   }
 
   void add(TopicSubscriber.Completed completed) throws ExecutionException, InterruptedException {
@@ -132,6 +173,7 @@ final class TopicWriter implements AutoCloseable {
       return;
     }
     producer().flush();
+    pending.replaceAll((name, position) -> position.withEnds(ends.of(name)));
     store(pending);
     health.checkpointed(pending, pendingAlerts);
     pending.clear();
@@ -141,11 +183,66 @@ final class TopicWriter implements AutoCloseable {
 
   @Override
   public void close() {
+    watch.close();
     if (producer != null) {
       producer.close();
     }
+    storeGaps();
     topics.close();
     stored.close();
+  }
+
+  /** Nothing else shows a gap once later alerts have used its offsets. */
+  private void storeGaps() {
+    Map<String, TopicPosition> withGaps = positions();
+    withGaps.values().removeIf(position -> !position.hasGap());
+    if (!withGaps.isEmpty()) {
+      try {
+        stored.write(withGaps);
+      } catch (ExecutionException | InterruptedException | RuntimeException failure) {
+        LOG.error(
+            "the brokers lost alerts of {}, which is not stored yet", withGaps.keySet(), failure);
+      }
+    }
+  }
+
+  private void addAlone(TopicSubscriber.Alert alert)
+      throws ExecutionException, InterruptedException {
+    try {
+      send(alert);
+      checkpoint();
+    } catch (AlertProducer.SendFailed failure) {
+      hold(failure);
+    }
+  }
+
+  /** Takes the failure of an alert that went alone, which no other topic has had a part in. */
+  private void hold(AlertProducer.SendFailed failure) {
+    if (!(failure.getCause() instanceof RecordTooLargeException)) {
+      throw failure;
+    }
+    held.add(failure.topic);
+    pending.clear();
+    pendingAlerts = 0;
+    health.failed(failure);
+    producer().close();
+    openProducer();
+  }
+
+  private void send(TopicSubscriber.Alert alert) throws ExecutionException, InterruptedException {
+    storeDigest(alert.topic(), Ids.exposureOf(alert.alertId()));
+    TopicPosition position = position(alert.topic());
+    producer().send(alert, position.partitions(), time.millis());
+    move(alert.topic(), position.after(alert.alertId()));
+    pendingAlerts++;
+  }
+
+  private void openProducer() {
+    int partitions = positions.values().stream().mapToInt(TopicPosition::partitions).sum();
+    producer =
+        new AlertProducer(
+            settings.alertProducer(partitions), ends, this::requireLeadAndTopics, health::advanced);
+    var _ = watch.verdict().thenAccept(producer::fail);
   }
 
   private AlertProducer producer() {
@@ -171,11 +268,19 @@ final class TopicWriter implements AutoCloseable {
       return;
     }
     long asOf = Math.clamp(survey.lastDecided(), exposureId, exposureId + DIGEST_SPAN - 1);
-    HistoryDigest digest =
-        survey
-            .digestAsOf(asOf)
-            .orElseThrow(() -> new Unavailable("exposure " + asOf + " is no longer decided"));
+    HistoryDigest digest;
+    try {
+      digest =
+          survey
+              .digestAsOf(asOf)
+              .orElseThrow(() -> new Unavailable("exposure " + asOf + " is no longer decided"));
+      watch.confirm(this::requireLeadAndTopics);
+    } catch (ExecutionException unanswered) {
+      checkpoint(); // a read fails at a mere change of leader, which must repeat nothing
+      throw unanswered;
+    }
     Map<String, TopicPosition> extended = new HashMap<>(positions);
+    extended.keySet().removeAll(held);
     extended.values().removeIf(position -> position.digestAsOf() >= asOf);
     extended.replaceAll((_, position) -> position.withDigest(asOf, digest));
     store(extended);

@@ -1,6 +1,7 @@
 package skytile.publish.kafka;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -9,24 +10,31 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.Strings;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -46,6 +54,7 @@ final class Topics implements AutoCloseable {
 
   private final KafkaSettings settings;
   private final Admin admin;
+  private String positionsId = "";
 
   Topics(KafkaSettings settings) {
     this.settings = settings;
@@ -77,9 +86,7 @@ final class Topics implements AutoCloseable {
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     Set<String> existing = admin.listTopics().names().get();
     Collection<Node> brokers = brokers();
-    boolean isEmbedded =
-        brokers.stream().map(Node::rack).anyMatch(KafkaSettings.EMBEDDED_RACK::equals);
-    int replicas = isEmbedded ? 1 : Math.min(REPLICAS, brokers.size());
+    int replicas = isEmbedded(brokers) ? 1 : Math.min(REPLICAS, brokers.size());
     List<NewTopic> missing =
         Stream.concat(names.stream(), Stream.of(Positions.TOPIC))
             .filter(name -> !existing.contains(name))
@@ -87,20 +94,85 @@ final class Topics implements AutoCloseable {
             .toList();
     admin.createTopics(missing).all().get();
     missing.forEach(made -> LOG.info("made Kafka topic {}, replicas: {}", made.name(), replicas));
-    Collection<TopicDescription> described =
-        admin.describeTopics(names).allTopicNames().get().values();
+    Collection<TopicDescription> described = new ArrayList<>();
+    for (KafkaFuture<TopicDescription> topic : describe(names).values()) {
+      described.add(topic.get());
+    }
     requireLossless(described);
+    positionsId =
+        idOf(Objects.requireNonNull(describe(List.of(Positions.TOPIC)).get(Positions.TOPIC)).get());
+    requireLastingPositions();
     return described;
   }
 
+  static String idOf(TopicDescription topic) {
+    return topic.topicId().toString();
+  }
+
+  /** Kafka's id of the positions' topic, as it was last provided. */
+  String positionsId() {
+    return positionsId;
+  }
+
+  /** As any one broker knows them. */
+  Map<String, KafkaFuture<TopicDescription>> describe(Collection<String> names) {
+    return admin
+        .describeTopics(names, new DescribeTopicsOptions().timeoutMs(KafkaSettings.CALL_MILLIS))
+        .topicNameValues();
+  }
+
+  /**
+   * Asks the controller about a topic that a broker does not know, by a trial of making it. Where
+   * the publisher may not make topics, that broker's word has to do.
+   */
+  boolean isGone(String name) throws ExecutionException, InterruptedException {
+    CreateTopicsOptions trial =
+        new CreateTopicsOptions().validateOnly(true).timeoutMs(KafkaSettings.CALL_MILLIS);
+    try {
+      admin.createTopics(List.of(draft(name, 1)), trial).all().get();
+      return true;
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof RetriableException) {
+        throw failure;
+      }
+      return !(failure.getCause() instanceof TopicExistsException);
+    }
+  }
+
+  /** Whether it looks as brokers make a topic that a producer asks for, which none can forbid. */
+  boolean isBare(TopicDescription topic) throws ExecutionException, InterruptedException {
+    return isUnreplicated(topic)
+        && !isEmbedded(brokers())
+        && config(topic.name()).entries().stream()
+            .noneMatch(each -> each.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG);
+  }
+
+  /** Earlier releases did not ask for the permission to see this, so it is not required. */
+  void requireLastingPositions() throws ExecutionException, InterruptedException {
+    try {
+      BadInput.require(
+          !says(
+              config(Positions.TOPIC),
+              TopicConfig.CLEANUP_POLICY_CONFIG,
+              TopicConfig.CLEANUP_POLICY_DELETE),
+          ("topic '%s' forgets old positions, as it does if brokers make it by themselves. Set its"
+                  + " %s=compact, and check that it has as many replicas as the other topics")
+              .formatted(Positions.TOPIC, TopicConfig.CLEANUP_POLICY_CONFIG));
+    } catch (ExecutionException failure) {
+      if (!(failure.getCause() instanceof TopicAuthorizationException)) {
+        throw failure;
+      }
+    }
+  }
+
   /** Refuses a topic whose settings let the brokers drop alerts that they have acknowledged. */
-  private void requireLossless(Collection<TopicDescription> topics)
+  void requireLossless(Collection<TopicDescription> topics)
       throws ExecutionException, InterruptedException {
-    var configs = admin.describeConfigs(topics.stream().map(Topics::resource).toList()).values();
+    var configs = configs(topics.stream().map(TopicDescription::name).toList());
     for (TopicDescription topic : topics) {
       Config config;
       try {
-        config = Objects.requireNonNull(configs.get(resource(topic))).get();
+        config = Objects.requireNonNull(configs.get(resource(topic.name()))).get();
       } catch (ExecutionException failure) {
         BadInput.require(
             !(failure.getCause() instanceof TopicAuthorizationException),
@@ -114,14 +186,34 @@ final class Topics implements AutoCloseable {
               .formatted(topic.name(), TopicConfig.CLEANUP_POLICY_CONFIG));
       BadInput.require(
           !says(config, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "true")
-              || topic.partitions().stream().allMatch(each -> each.replicas().size() == 1),
+              || isUnreplicated(topic),
           "topic '%s' may elect an out-of-sync leader, which loses alerts. Set its %s=false"
               .formatted(topic.name(), TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG));
     }
   }
 
-  private static ConfigResource resource(TopicDescription topic) {
-    return new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+  private Config config(String name) throws ExecutionException, InterruptedException {
+    return Objects.requireNonNull(configs(List.of(name)).get(resource(name))).get();
+  }
+
+  private Map<ConfigResource, KafkaFuture<Config>> configs(List<String> names) {
+    return admin
+        .describeConfigs(
+            names.stream().map(Topics::resource).toList(),
+            new DescribeConfigsOptions().timeoutMs(KafkaSettings.CALL_MILLIS))
+        .values();
+  }
+
+  private static ConfigResource resource(String name) {
+    return new ConfigResource(ConfigResource.Type.TOPIC, name);
+  }
+
+  private static boolean isUnreplicated(TopicDescription topic) {
+    return topic.partitions().stream().allMatch(each -> each.replicas().size() == 1);
+  }
+
+  private static boolean isEmbedded(Collection<Node> brokers) {
+    return brokers.stream().map(Node::rack).anyMatch(KafkaSettings.EMBEDDED_RACK::equals);
   }
 
   private static boolean says(Config config, String key, String word) {
@@ -153,24 +245,27 @@ final class Topics implements AutoCloseable {
     }
   }
 
-  /** Kafka's id of the topic that now has this name. */
-  CompletableFuture<String> idOf(String name) {
-    return admin
-        .describeTopics(List.of(name))
-        .allTopicNames()
-        .toCompletionStage()
-        .toCompletableFuture()
-        .thenApply(found -> Objects.requireNonNull(found.get(name)).topicId().toString());
-  }
-
-  /** Whether nothing has ever been written to it. */
-  boolean isEmpty(TopicDescription topic) throws ExecutionException, InterruptedException {
-    Map<TopicPartition, OffsetSpec> asked =
-        topic.partitions().stream()
-            .map(each -> new TopicPartition(topic.name(), each.partition()))
-            .collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest()));
-    return admin.listOffsets(asked).all().get().values().stream()
-        .allMatch(end -> end.offset() == 0);
+  /** Each topic's, in the order of its partitions. */
+  Map<String, List<PartitionEnd>> ends(Collection<TopicDescription> topics)
+      throws ExecutionException, InterruptedException {
+    List<TopicPartition> all =
+        topics.stream()
+            .flatMap(
+                topic ->
+                    IntStream.range(0, topic.partitions().size())
+                        .mapToObj(partition -> new TopicPartition(topic.name(), partition)))
+            .toList();
+    ListOffsetsResult told =
+        admin.listOffsets(
+            all.stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())),
+            new ListOffsetsOptions().timeoutMs(KafkaSettings.CALL_MILLIS));
+    Map<String, List<PartitionEnd>> ends = new HashMap<>();
+    for (TopicPartition partition : all) {
+      var end = told.partitionResult(partition).get();
+      ends.computeIfAbsent(partition.topic(), _ -> new ArrayList<>())
+          .add(new PartitionEnd(end.offset(), end.leaderEpoch().orElse(-1)));
+    }
+    return ends;
   }
 
   @Override
@@ -195,6 +290,8 @@ final class Topics implements AutoCloseable {
     Map<String, String> configs = new HashMap<>();
     configs.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, String.valueOf(Math.min(2, replicas)));
     configs.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+    // Replicas may lose their power together, and a broker syncs nothing unless it is told to.
+    configs.put(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
     if (name.equals(Positions.TOPIC)) {
       configs.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
       configs.put(TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(POSITION_SEGMENT_BYTES));

@@ -8,10 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -51,16 +48,13 @@ class BrokerSettingsTest {
     KafkaSettings settings = settings("kept", Map.of("transaction.timeout.ms", MINUTE));
     try (TestWriter _ = new TestWriter(settings).begin();
         Admin admin = settings.admin()) {
-      assertThat(setting(admin, "kept", "cleanup.policy")).isEqualTo("delete");
+      assertThat(TopicConfigs.get(admin, "kept", "cleanup.policy")).isEqualTo("delete");
       for (String topic : List.of("kept", Positions.TOPIC)) {
-        assertThat(setting(admin, topic, "unclean.leader.election.enable")).isEqualTo("false");
+        assertThat(TopicConfigs.get(admin, topic, "unclean.leader.election.enable"))
+            .isEqualTo("false");
+        assertThat(TopicConfigs.get(admin, topic, "flush.messages")).isEqualTo("1");
       }
     }
-  }
-
-  private static String setting(Admin admin, String name, String key) throws Exception {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
-    return admin.describeConfigs(List.of(topic)).all().get().get(topic).get(key).value();
   }
 
   @Test
@@ -75,27 +69,16 @@ class BrokerSettingsTest {
     try (Admin admin = settings.admin()) {
       admin.createTopics(List.of(new NewTopic("theirs", 1, (short) 1))).all().get();
       for (String policy : List.of("compact", "delete,compact")) {
-        setPolicy(admin, policy);
+        TopicConfigs.setPolicy(admin, "theirs", policy);
         assertThat(TestWriter.refusal(new TestWriter(settings)))
             .contains("'theirs' is compacted", "cleanup.policy=delete");
       }
-      setPolicy(admin, "delete");
+      TopicConfigs.setPolicy(admin, "theirs", "delete");
     }
     try (TestWriter writer = new TestWriter(settings).begin()) {
       writer.publishNext();
     }
     assertThat(TopicReader.read(broker.access(), "theirs")).containsOnlyKeys(1L);
-  }
-
-  private static void setPolicy(Admin admin, String policy) throws Exception {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "theirs");
-    AlterConfigOp set =
-        new AlterConfigOp(new ConfigEntry("cleanup.policy", policy), AlterConfigOp.OpType.SET);
-    admin.incrementalAlterConfigs(Map.of(topic, List.of(set))).all().get();
-    while (!admin.listTopics().names().get().contains("theirs")
-        || !setting(admin, "theirs", "cleanup.policy").equals(policy)) {
-      Thread.sleep(10);
-    }
   }
 
   private static KafkaSettings settings(String topic, Map<String, String> client) {

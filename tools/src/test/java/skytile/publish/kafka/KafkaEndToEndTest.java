@@ -101,6 +101,8 @@ class KafkaEndToEndTest {
         .asString()
         .contains("alert " + large);
     kafka.awaitStatus(status -> status.get("lastPublished").asLong() == FIRST + 1);
+    awaitMetric("skytile_kafka_complete_through{topic=\"faint\"} " + (FIRST + 1) + ".0");
+    assertThat(kafka.awaitState("halted")).contains("alert " + large);
 
     admin.createPartitions(Map.of("alerts", NewPartitions.increaseTo(11))).all().get();
     limitMessages(KafkaSettings.MAX_RECORD_BYTES);

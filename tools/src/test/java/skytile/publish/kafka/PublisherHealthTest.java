@@ -16,8 +16,7 @@ import org.junit.jupiter.api.Test;
 import skytile.exposure.Ids;
 
 class PublisherHealthTest {
-  private static final TopicPosition AT_5 =
-      new TopicPosition(new UUID(0, 0), "id", 1, 5, 0, 0, null);
+  private static final TopicPosition AT_5 = TopicPosition.first(new UUID(0, 0), "id", 1, 6);
 
   private long nanos;
   private final PublisherHealth health =

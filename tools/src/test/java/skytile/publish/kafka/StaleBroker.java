@@ -3,10 +3,12 @@ package skytile.publish.kafka;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -40,19 +43,21 @@ final class StaleBroker implements AutoCloseable {
 
   private final ServerSocket relay = new ServerSocket(0, 0, HERE);
   private final int port;
-  private final Broker broker;
+  private final Path folder;
+  private final Properties properties = new Properties();
   private final AtomicInteger emptyListings = new AtomicInteger();
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private volatile boolean isStale;
+  private Broker broker;
 
   StaleBroker(Path folder, Map<String, String> settings) throws IOException {
+    this.folder = folder;
     String controller;
     try (ServerSocket one = new ServerSocket(0, 0, HERE);
         ServerSocket other = new ServerSocket(0, 0, HERE)) {
       port = one.getLocalPort();
       controller = address(other.getLocalPort());
     }
-    Properties properties = new Properties();
     try (var usual = Broker.class.getResourceAsStream("broker.properties")) {
       properties.load(Objects.requireNonNull(usual));
     }
@@ -90,6 +95,31 @@ final class StaleBroker implements AutoCloseable {
     deniedDescriptions.set(times);
   }
 
+  /** The bytes of a topic's first partition. */
+  long size(String topic) throws IOException {
+    return Files.size(log(topic));
+  }
+
+  /** Restarts as after a power cut that has left only so many of those bytes. */
+  void restartWith(String topic, long size) throws IOException {
+    broker.stop();
+    broker.awaitStop();
+    Path log = log(topic);
+    try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw");
+        Stream<Path> others = Files.list(log.getParent())) {
+      file.setLength(size);
+      for (Path other : others.filter(it -> it.toString().matches(".*(index|snapshot)")).toList()) {
+        Files.delete(other);
+      }
+    }
+    Files.delete(folder.resolve("data/.kafka_cleanshutdown"));
+    broker = Broker.start(folder, UUID.randomUUID(), properties);
+  }
+
+  private Path log(String topic) {
+    return folder.resolve("data/" + topic + "-0/" + "0".repeat(20) + ".log");
+  }
+
   @Override
   public void close() throws IOException {
     broker.stop();
@@ -104,13 +134,22 @@ final class StaleBroker implements AutoCloseable {
     while (!relay.isClosed()) {
       try {
         Socket client = relay.accept();
-        Socket server = new Socket(HERE, port);
+        Socket server = connectFor(client);
         Map<Integer, RequestHeader> asked = new ConcurrentHashMap<>();
         Thread.startVirtualThread(() -> pass(client, server, request -> noted(request, asked)));
         Thread.startVirtualThread(() -> pass(server, client, answer -> aged(answer, asked)));
       } catch (IOException _) {
         // The relay is closed, or the broker is not up and its client will ask again.
       }
+    }
+  }
+
+  private Socket connectFor(Socket client) throws IOException {
+    try {
+      return new Socket(HERE, port);
+    } catch (IOException down) {
+      client.close();
+      throw down;
     }
   }
 
@@ -130,7 +169,9 @@ final class StaleBroker implements AutoCloseable {
     ApiMessage told = AbstractResponse.parseResponse(answer, question).data();
     switch (told) {
       case ListOffsetsResponseData ends when isStale ->
-          ends.topics().forEach(topic -> topic.partitions().forEach(each -> each.setOffset(0)));
+          ends.topics()
+              .forEach(
+                  topic -> topic.partitions().forEach(each -> each.setOffset(0).setLeaderEpoch(0)));
       case MetadataResponseData all when !all.topics().isEmpty() && takeOne(emptyListings) ->
           all.topics().clear();
       case DescribeTopicPartitionsResponseData some when takeOne(deniedDescriptions) ->

@@ -5,19 +5,26 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -37,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
+import skytile.world.Unavailable;
 
 /** One publisher after another, on a broker whose first topics take no time over an hour off. */
 class TakeOverTest {
@@ -54,8 +62,9 @@ class TakeOverTest {
             TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, HOUR);
     List<NewTopic> topics =
         Stream.of(Positions.TOPIC, "stale", "off2", "off-2")
-            .map(name -> new NewTopic(name, 1, (short) 1).configs(strict))
+            .map(name -> new NewTopic(name, 1, (short) 1).configs(new HashMap<>(strict)))
             .toList();
+    topics.getFirst().configs().put(TopicConfig.CLEANUP_POLICY_CONFIG, "compact");
     try (Admin admin = Admin.create(broker.access())) {
       admin.createTopics(topics).all().get();
       while (admin.listTopics().names().get().size() < topics.size()) {
@@ -117,6 +126,65 @@ class TakeOverTest {
       }
     }
     assertThat(TopicReader.read(broker.access(), "fenced")).containsOnlyKeys(1L);
+  }
+
+  @Test
+  void aDeposedLeaderDoesNotFenceItsSuccessor() throws Exception {
+    KafkaSettings settings = settings("deposed");
+    try (TestWriter successor = new TestWriter(settings).begin();
+        TestWriter old = new TestWriter(settings)) {
+      old.isDeposed = true;
+      assertThatThrownBy(old::begin).isInstanceOf(Unavailable.class);
+      successor.publishNext();
+      successor.publishNext();
+    }
+    assertHasTwoExposuresOnce("deposed");
+  }
+
+  /** Both have read the positions before either stores one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoClustersThatTakeOverAtOnceOnlyOneWrites(boolean areRestored) throws Exception {
+    String topic = "contended-" + areRestored;
+    try (Topics topics = new Topics(settings(topic))) {
+      topics.provide();
+    }
+    if (areRestored) {
+      new TestWriter(settings(topic)).begin().close();
+    }
+    CountDownLatch haveRead = new CountDownLatch(2);
+    try (TestWriter one = new TestWriter(settings(topic));
+        TestWriter other = new TestWriter(settings(topic));
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      List<Callable<TestWriter>> starts = new ArrayList<>();
+      for (TestWriter writer : List.of(one, other)) {
+        writer.history =
+            id -> {
+              haveRead.countDown();
+              assertThatCode(haveRead::await).doesNotThrowAnyException();
+              return Optional.of(new HistoryDigest(0, id));
+            };
+        starts.add(writer::begin);
+      }
+      List<Future<TestWriter>> begun = threads.invokeAll(starts);
+      assertThat(begun)
+          .map(Future::state)
+          .containsExactlyInAnyOrder(Future.State.SUCCESS, Future.State.FAILED);
+      TestWriter winner = begun.getFirst().state() == Future.State.SUCCESS ? one : other;
+      winner.publishNext();
+      winner.publishNext();
+    }
+    assertHasTwoExposuresOnce(topic);
+  }
+
+  @Test
+  void aRestoredClusterTakesATopicThatHadNotBegun() throws Exception {
+    try (TestWriter ancestor = new TestWriter(settings("unbegun"))) {
+      ancestor.history = _ -> Optional.empty();
+      assertThat(ancestor.begin().position().digest()).isNull();
+    }
+    publishNext(settings("unbegun"), InstantSource.system());
+    assertThat(TopicReader.read(broker.access(), "unbegun")).containsOnlyKeys(1L);
   }
 
   @Test

@@ -13,13 +13,17 @@ import java.util.function.LongFunction;
 import skytile.alert.Recipe;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
+import skytile.world.Unavailable;
 
-/** A real {@link TopicWriter} of one topic, for a made-up survey whose node always leads. */
+/** A real {@link TopicWriter} of one topic, for a made-up survey whose node thinks it leads. */
 final class TestWriter implements SurveyView, AutoCloseable {
   static final int SMALL = 13;
 
   final PublisherHealth health;
   LongFunction<Optional<HistoryDigest>> history = id -> Optional.of(new HistoryDigest(0, id));
+
+  /** Only a quorum read shows it. */
+  boolean isDeposed;
 
   private final String topic;
   private final TopicWriter writer;
@@ -60,8 +64,25 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   TestWriter begin() throws Exception {
-    writer.begin(Map.of());
+    writer.begin(Map.of(), Map.of());
     return this;
+  }
+
+  /** As the next attempt of the same leader. */
+  TestWriter beginAfter(TestWriter last) throws Exception {
+    writer.begin(Map.of(topic, last.position().topicId()), last.writer.positions());
+    return this;
+  }
+
+  /** What stops it while it has nothing to send. */
+  Throwable awaitFailure() throws InterruptedException {
+    while (true) {
+      Throwable failure = catchThrowable(() -> writer.checkpointIfDue(false));
+      if (failure != null) {
+        return failure;
+      }
+      Thread.sleep(20);
+    }
   }
 
   TopicPosition position() {
@@ -90,6 +111,13 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   @Override
   public void requireLead() {}
+
+  @Override
+  public void confirmLead() {
+    if (isDeposed) {
+      throw new Unavailable("no majority answers");
+    }
+  }
 
   @Override
   public long lastDecided() {

@@ -1,0 +1,148 @@
+package skytile.publish.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.exposure.Ids;
+import skytile.world.BadInput;
+import skytile.world.Unavailable;
+
+/** What befalls a topic under a running publisher, or between two. */
+@Timeout(120)
+class TopicWatchTest {
+  @TempDir private static Path dir;
+  private static StaleBroker broker;
+  private static Admin admin;
+
+  @BeforeAll
+  static void start() throws Exception {
+    broker = new StaleBroker(dir, Map.of());
+    admin = Admin.create(broker.access());
+  }
+
+  @AfterEach
+  void heal() {
+    broker.setStale(false);
+    broker.denyTopics(0);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    admin.close();
+    broker.close();
+  }
+
+  @Test
+  void aTopicThatLosesItsLastAlertsGetsNoLaterOneBeforeItIsFilledAgain() throws Exception {
+    KafkaSettings settings = settings("short");
+    try (TestWriter writer = new TestWriter(settings).begin()) {
+      writer.publishNext();
+      long synced = broker.size("short");
+      writer.publishNext();
+      writer.publishNext();
+      broker.restartWith("short", synced);
+      assertThatThrownBy(writer::publishNext).hasMessageContaining("has lost");
+    }
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      assertThat(next.position().completeThrough()).isEqualTo(1);
+      assertThat(next.position().digestAsOf()).isEqualTo(3);
+      next.publishNext();
+      next.publishNext();
+    }
+    assertThat(TopicReader.read(broker.access(), "short"))
+        .containsOnlyKeys(1L, 2L, 3L)
+        .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+  }
+
+  @Test
+  void anAlertThatLandsAfterAGapHaltsEveryLaterPublisher() throws Exception {
+    KafkaSettings settings = settings("gap");
+    try (TestWriter writer = new TestWriter(settings).begin()) {
+      writer.publishNext();
+      long synced = broker.size("gap");
+      writer.send(20, Ids.alertId(2, 0), TestWriter.SMALL);
+      writer.checkpoint();
+      broker.setStale(true); // so that the write comes before the watch has seen the loss
+      broker.restartWith("gap", synced);
+      writer.send(21, Ids.alertId(2, 1), TestWriter.SMALL);
+      assertThatThrownBy(writer::checkpoint).hasMessageContaining("has lost");
+    }
+    broker.setStale(false);
+    assertThat(TestWriter.refusal(new TestWriter(settings))).contains("'gap'", "after the gap");
+  }
+
+  @Test
+  void aTopicThatIsMadeCompactedStopsThePublisher() throws Exception {
+    try (TestWriter writer = new TestWriter(settings("changed")).begin()) {
+      writer.publishNext();
+      TopicConfigs.setPolicy(admin, "changed", "compact");
+      assertThat(writer.awaitFailure())
+          .isInstanceOf(BadInput.class)
+          .hasMessageContaining("is compacted");
+    }
+  }
+
+  @Test
+  void aBrokerThatDeniesATopicIsNotTakenForItsDeletion() throws Exception {
+    try (TestWriter writer = new TestWriter(settings("denied")).begin()) {
+      broker.denyTopics(8);
+      writer.publishNext();
+      writer.publishNext();
+    }
+    assertThat(TopicReader.read(broker.access(), "denied")).containsOnlyKeys(1L, 2L);
+  }
+
+  @Test
+  void aDeletionEndsASendAndATopicThatTheBrokersRemakeIsRefused() throws Exception {
+    KafkaSettings settings = settings("remade");
+    try (TestWriter writer = new TestWriter(settings).begin()) {
+      writer.send(0, Ids.alertId(1, 0), TestWriter.SMALL);
+      writer.checkpoint();
+      admin.deleteTopics(List.of("remade")).all().get();
+      assertThatThrownBy(
+              () -> {
+                for (int row = 1; ; row++) {
+                  writer.send(row, Ids.alertId(1, row), 100_000);
+                }
+              })
+          .isInstanceOf(TopicWatch.Replaced.class);
+    }
+    admin.createTopics(List.of(new NewTopic("remade", 1, (short) 1))).all().get();
+    assertThat(TestWriter.refusal(new TestWriter(settings)))
+        .contains("one replica and no settings");
+  }
+
+  @Test
+  void deletedPositionsAreStoredAgainButNotInATopicThatForgetsThem() throws Exception {
+    KafkaSettings settings = settings("orphan");
+    TestWriter first = new TestWriter(settings).begin();
+    try (first) {
+      first.publishNext();
+      admin.deleteTopics(List.of(Positions.TOPIC)).all().get();
+      assertThat(first.awaitFailure()).isInstanceOf(Unavailable.class);
+    }
+    try (TestWriter next = new TestWriter(settings).beginAfter(first)) {
+      next.publishNext();
+      TopicConfigs.setPolicy(admin, Positions.TOPIC, "delete");
+      assertThat(next.awaitFailure()).hasMessageContaining("cleanup.policy=compact");
+    } finally {
+      TopicConfigs.setPolicy(admin, Positions.TOPIC, "compact");
+    }
+    assertThat(TopicReader.read(broker.access(), "orphan")).containsOnlyKeys(1L, 2L);
+  }
+
+  private static KafkaSettings settings(String topic) {
+    return TestWriter.settings(broker.address(), topic, 1);
+  }
+}
