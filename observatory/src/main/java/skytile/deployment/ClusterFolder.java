@@ -60,11 +60,18 @@ public record ClusterFolder(Path dir) {
     values.put(Setting.FOUNDERS.key(), String.valueOf(nodes.size()));
     values.put(Setting.NODE_ID.key(), "0");
     // Written out, so that another version's defaults cannot change them.
-    Charter charter = new Settings(settingsFile(0), values).charter();
+    Settings first = new Settings(settingsFile(0), values);
+    Charter charter = first.charter();
     values.put(Setting.TILE_ORDER.key(), String.valueOf(charter.tileOrder()));
     values.put(Setting.MATCH_RADIUS_ARCSEC.key(), String.valueOf(charter.matchRadiusArcsec()));
     values.put(Setting.SHARDS.key(), String.valueOf(charter.shards()));
-    values.put(Setting.REPLICAS.key(), String.valueOf(charter.replicas()));
+    // A cluster that is too small for its replicas gets the rest as it grows.
+    if (charter.replicas() == first.replication().wanted()) {
+      values.put(Setting.REPLICAS.key(), String.valueOf(charter.replicas()));
+    }
+    if (first.replication().mayBeUnmeant()) {
+      values.put(Setting.REPLICAS_CHOSEN.key(), "true");
+    }
     return IntStream.range(0, nodes.size()).mapToObj(id -> forNode(id, values)).toList();
   }
 
@@ -174,6 +181,10 @@ public record ClusterFolder(Path dir) {
                   .formatted(fixed.key(), node.get(fixed), dir));
         }
       }
+      BadInput.require(
+          next.replication().wanted() >= node.replication().wanted(),
+          "replicas is %s in the cluster in %s, and can only be raised. A lower value needs a new folder."
+              .formatted(node.replication().wanted(), dir));
       if (!Setting.all().stream().allMatch(each -> next.find(each).equals(node.find(each)))) {
         changed.add(next);
       }

@@ -15,6 +15,7 @@ import skytile.world.BadInput;
  * @param voters the ids of the members that keep the log
  * @param replicas for each shard, the ids of the members that hold it, the preferred one first
  * @param featureLevel the {@link FeatureLevel} that every member has reached
+ * @param leastMemoryMib of the members that vote or hold tiles, as they last reported it; or 0
  */
 public record ClusterMap(
     long version,
@@ -22,7 +23,18 @@ public record ClusterMap(
     List<Member> members,
     List<Integer> voters,
     List<List<Integer>> replicas,
-    int featureLevel) {
+    int featureLevel,
+    int leastMemoryMib) {
+
+  public ClusterMap(
+      long version,
+      Charter charter,
+      List<Member> members,
+      List<Integer> voters,
+      List<List<Integer>> replicas,
+      int featureLevel) {
+    this(version, charter, members, voters, replicas, featureLevel, 0);
+  }
 
   public ClusterMap {
     if (featureLevel > FeatureLevel.OWN) {
@@ -34,17 +46,41 @@ public record ClusterMap(
 
   /** The next map, with these members. */
   public ClusterMap withMembers(List<Member> next) {
-    return new ClusterMap(version + 1, charter, next, voters, replicas, featureLevel);
+    return new ClusterMap(
+        version + 1, charter, next, voters, replicas, featureLevel, leastMemoryMib);
   }
 
   /** The next map, with these voters and replicas. */
   public ClusterMap withPlacement(List<Integer> nextVoters, List<List<Integer>> nextReplicas) {
-    return new ClusterMap(version + 1, charter, members, nextVoters, nextReplicas, featureLevel);
+    return new ClusterMap(
+        version + 1, charter, members, nextVoters, nextReplicas, featureLevel, leastMemoryMib);
   }
 
   /** The next map, at this level. */
   public ClusterMap withFeatureLevel(int next) {
-    return new ClusterMap(version + 1, charter, members, voters, replicas, next);
+    return new ClusterMap(version + 1, charter, members, voters, replicas, next, leastMemoryMib);
+  }
+
+  /** The next map, with this many copies of each shard in force. */
+  public ClusterMap withReplicaCount(int next) {
+    return new ClusterMap(
+        version + 1,
+        charter.withReplicas(next),
+        members,
+        voters,
+        replicas,
+        featureLevel,
+        leastMemoryMib);
+  }
+
+  /** The next map, with this least memory. */
+  public ClusterMap withLeastMemoryMib(int next) {
+    return new ClusterMap(version + 1, charter, members, voters, replicas, featureLevel, next);
+  }
+
+  /** How many members may hold shards and votes. */
+  public int holders() {
+    return (int) members.stream().filter(Member::holdsTiles).count();
   }
 
   public Optional<Member> member(int id) {

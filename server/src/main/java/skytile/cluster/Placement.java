@@ -10,13 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import skytile.limit.MemoryShare;
 
 /**
  * Where votes and shards should be, as a function of where they are: spread over zones, then evenly
  * over nodes, moving as little as that allows.
  *
- * <p>Every two voters share a shard. So if a majority of each shard's replicas is reachable, at
- * most one voter is not, and the log has its majority too.
+ * <p>Voters are <em>pinned</em> to the first shards, so that wherever most voters are away some
+ * shard lacks most of its replicas too. So if each shard has its majority, the log has its own.
+ * Zones come first: a pin never costs a shard a zone.
  */
 public final class Placement {
   private final List<Member> holders;
@@ -44,18 +48,31 @@ public final class Placement {
         members,
         voters,
         placement.replicas(charter, voters, nowhere),
-        FeatureLevel.OWN);
+        FeatureLevel.OWN,
+        MemoryShare.PROCESS_MIB);
   }
 
   /** Three voters, or five where there are five nodes, by id. */
   public List<Integer> voters(List<Integer> current) {
-    int wanted = holders.size() >= 5 ? 5 : Math.min(3, holders.size());
+    return voters(current, 0, _ -> true);
+  }
+
+  /**
+   * The same, but seven beside seven replicas, of which three may be away. They are spread over the
+   * zones. Within that the present ones stay, and of those the ones that are up.
+   */
+  public List<Integer> voters(List<Integer> current, int replicas, IntPredicate isUp) {
+    int wanted =
+        Math.min(replicas, holders.size()) >= 7
+            ? 7
+            : holders.size() >= 5 ? 5 : Math.min(3, holders.size());
     List<Integer> voters = new ArrayList<>();
     while (voters.size() < wanted) {
       outside(
               voters,
-              Comparator.<Integer, Boolean>comparing(node -> !current.contains(node))
-                  .thenComparingInt(node -> crowding(node, voters)))
+              Comparator.<Integer>comparingInt(node -> crowding(node, voters))
+                  .thenComparing(node -> !current.contains(node))
+                  .thenComparing(node -> !isUp.test(node)))
           .ifPresent(voters::add);
     }
     return voters.stream().sorted().toList();
@@ -65,11 +82,11 @@ public final class Placement {
   public List<List<Integer>> replicas(
       Charter charter, List<Integer> voters, List<List<Integer>> current) {
     int copies = Math.min(charter.replicas(), holders.size());
-    List<List<Integer>> pairs = copies < 2 ? List.of() : pairs(voters);
+    List<List<Integer>> pins = pins(voters, copies, charter.shards());
     List<List<Integer>> shards = new ArrayList<>();
     load.clear();
     for (int shard = 0; shard < charter.shards(); shard++) {
-      List<Integer> nodes = new ArrayList<>(shard < pairs.size() ? pairs.get(shard) : List.of());
+      List<Integer> nodes = new ArrayList<>(shard < pins.size() ? pins.get(shard) : List.of());
       for (int node : current.get(shard)) {
         if (nodes.size() < copies && byId.containsKey(node) && !nodes.contains(node)) {
           nodes.add(node);
@@ -88,18 +105,20 @@ public final class Placement {
     }
     // First move from overloaded nodes directly to underloaded ones, so that nothing moves twice.
     int share = copies * shards.size() / holders.size();
-    improve(shards, pairs.size(), (from, to) -> from > share && to < share);
-    improve(shards, pairs.size(), (from, to) -> from > to + 1);
+    improve(shards, pins, (from, to) -> from > share && to < share);
+    improve(shards, pins, (from, to) -> from > to + 1);
     return withPreferredFirst(shards);
   }
 
-  /** Rebalances until no move helps. The first shards keep the pairs of voters that share them. */
+  /** Rebalances until no move helps. The first shards keep the voters that are pinned to them. */
   private void improve(
-      List<List<Integer>> shards, int pairs, BiPredicate<Integer, Integer> uneven) {
+      List<List<Integer>> shards, List<List<Integer>> pins, BiPredicate<Integer, Integer> uneven) {
     for (boolean moved = true; moved; ) {
       moved = false;
       for (int shard = 0; shard < shards.size(); shard++) {
-        for (int slot = shard < pairs ? 2 : 0; slot < shards.get(shard).size(); slot++) {
+        for (int slot = shard < pins.size() ? pins.get(shard).size() : 0;
+            slot < shards.get(shard).size();
+            slot++) {
           moved |= move(shard, shards.get(shard), slot, uneven);
         }
       }
@@ -144,6 +163,48 @@ public final class Placement {
 
   private String zoneOf(int node) {
     return Optional.ofNullable(byId.get(node)).map(Member::zone).orElse("");
+  }
+
+  /**
+   * Of two to four replicas two are too many to lose, so any majority of the voters must have two
+   * that share a shard. That holds if all pairs do, or if the voters are dealt to two shards.
+   */
+  private List<List<Integer>> pins(List<Integer> voters, int copies, int shards) {
+    List<List<Integer>> pins;
+    if (copies >= 2 && copies < 5 && shards >= pairs(voters).size()) {
+      pins = pairs(voters);
+    } else if (copies == 1 && shards >= holders.size()) {
+      pins = List.of(); // every node gets a shard
+    } else {
+      pins = dealt(voters, Math.ceilDiv(voters.size(), copies));
+    }
+    long zones =
+        holders.stream().filter(member -> member.zone().isEmpty()).count()
+            + holders.stream().map(Member::zone).filter(zone -> !zone.isEmpty()).distinct().count();
+    return pins.stream().map(pin -> withinZones(pin, copies - zones)).toList();
+  }
+
+  /** The voters in so many groups, with those of one zone kept apart. */
+  private List<List<Integer>> dealt(List<Integer> voters, int groups) {
+    List<Integer> byZone = voters.stream().sorted(Comparator.comparing(this::zoneOf)).toList();
+    return IntStream.range(0, groups)
+        .mapToObj(
+            group ->
+                IntStream.iterate(group, at -> at < byZone.size(), at -> at + groups)
+                    .mapToObj(byZone::get)
+                    .toList())
+        .toList();
+  }
+
+  /** Leaves out the nodes that would repeat a zone more often than a shard must. */
+  private List<Integer> withinZones(List<Integer> pin, long repeats) {
+    List<Integer> kept = new ArrayList<>();
+    for (int node : pin) {
+      if (crowding(node, kept) == 0 || repeats-- > 0) {
+        kept.add(node);
+      }
+    }
+    return kept;
   }
 
   private static List<List<Integer>> pairs(List<Integer> voters) {

@@ -18,6 +18,7 @@ import skytile.cluster.ClusterClock;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Duty;
 import skytile.cluster.Peers;
+import skytile.cluster.Replication;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.exposure.ExposureRecord;
@@ -68,6 +69,7 @@ public final class Controller {
   private final Heartbeat heartbeat;
   private final HistoryCheck historyCheck;
   private final Supplier<Founding> founding;
+  private final Replication replication;
   private final Duration deadAfter;
   private final ClusterClock clock;
   private final PublishTimer timer;
@@ -92,6 +94,7 @@ public final class Controller {
       HistoryCheck historyCheck,
       LocalFiles files,
       Supplier<Founding> founding,
+      Replication replication,
       Duration deadAfter,
       long slackBytes) {
     this.peers = peers;
@@ -106,6 +109,7 @@ public final class Controller {
     this.heartbeat = heartbeat;
     this.historyCheck = historyCheck;
     this.founding = founding;
+    this.replication = replication;
     this.deadAfter = deadAfter;
     this.clock = clock;
     this.timer =
@@ -220,6 +224,7 @@ public final class Controller {
                   stateMachine,
                   log,
                   timer,
+                  replication,
                   deadAfter,
                   slackBytes));
     }

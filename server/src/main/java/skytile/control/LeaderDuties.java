@@ -15,6 +15,7 @@ import skytile.cluster.Duty;
 import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.Peers;
+import skytile.cluster.Replication;
 import skytile.cluster.Timeouts;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.NodeReport;
@@ -49,6 +50,7 @@ final class LeaderDuties {
   private final Peers peers;
   private final Duty staysInTouch;
   private final Succession succession;
+  private final Replication replication;
   private final long slackBytes;
   private final LostFiles lostFiles;
   private final long term;
@@ -74,8 +76,10 @@ final class LeaderDuties {
       LedgerStateMachine stateMachine,
       ReplicatedLog log,
       PublishTimer timer,
+      Replication replication,
       Duration deadAfter,
       long slackBytes) {
+    this.replication = replication;
     this.self = peers.self();
     this.peers = peers;
     this.staysInTouch = staysInTouch;
@@ -112,7 +116,7 @@ final class LeaderDuties {
   }
 
   int leastMemoryMib() {
-    return leastMemoryMib;
+    return leastMemoryMib > 0 ? leastMemoryMib : map().leastMemoryMib();
   }
 
   List<PeerHealth.Absence> absencesFor(int node) {
@@ -135,6 +139,7 @@ final class LeaderDuties {
 
   private ClusterStatus statusOf(List<Member> members, ClusterStatus.Tiles tiles) {
     Ledger ledger = stateMachine.ledger();
+    List<Integer> inLog = log.voters();
     double forAlerts = reports.alertWaitSeconds(members);
     return new ClusterStatus(
         ledger.watermarks(),
@@ -144,6 +149,14 @@ final class LeaderDuties {
                 it ->
                     reports.node(
                         map(), it, ledger.custody().deleteWatermark(), ledger.lastDecided()))
+            .map(
+                node ->
+                    node.voter() && !inLog.contains(node.member().id())
+                        ? node.waitingAlsoFor(
+                            "the log has yet to take it in as a voter; if that lasts, check that"
+                                + " the leader can call its port "
+                                + node.member().logPort())
+                        : node)
             .toList(),
         tiles,
         new ClusterStatus.Flow(
@@ -154,7 +167,17 @@ final class LeaderDuties {
             .findFirst()
             .map(failure -> "Node %s leads, and %s".formatted(self, failure.words()))
             .orElse(""),
-        List.of());
+        hazards(map()));
+  }
+
+  private List<String> hazards(ClusterMap map) {
+    int possible = Math.min(3, map.holders());
+    return replication.mayBeUnmeant() && map.charter().replicas() < possible
+        ? List.of(
+            ("The cluster has grown, and still has replicas=%s. Set replicas=%s on every node and"
+                 + " restart them in turn, or set replicas-chosen=true to keep it so.")
+                .formatted(map.charter().replicas(), possible))
+        : List.of();
   }
 
   Timeliness timeliness() {
@@ -233,14 +256,21 @@ final class LeaderDuties {
                     next, reports.receipts(map, ledger.custody().deleteWatermark()), 0, List.of()))
         .filter(ledger::allows)
         .map(Command.class::cast)
-        .or(() -> withRaisedFeatureLevel(map).map(Command.Remap::new));
+        .or(() -> asReported(map).map(Command.Remap::new));
   }
 
-  private Optional<ClusterMap> withRaisedFeatureLevel(ClusterMap map) {
-    int common = reports.commonFeatureLevel(map);
-    return common > map.featureLevel()
-        ? Optional.of(map.withFeatureLevel(common))
-        : Optional.empty();
+  /** The next map, if the members' releases or settings call for a change. */
+  private Optional<ClusterMap> asReported(ClusterMap map) {
+    int level = reports.commonFeatureLevel(map);
+    int replicas = Math.min(reports.commonReplicas(map), map.holders());
+    if (level > map.featureLevel()) {
+      return Optional.of(map.withFeatureLevel(level));
+    } else if (replicas > map.charter().replicas()) {
+      return Optional.of(map.withReplicaCount(replicas));
+    }
+    return leastMemoryMib == map.leastMemoryMib()
+        ? Optional.empty()
+        : Optional.of(map.withLeastMemoryMib(leastMemoryMib));
   }
 
   private void publish() {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
+import skytile.cluster.Replication;
 import skytile.save.access.LeaderRequests;
 import skytile.save.ledger.Command;
 import skytile.save.ledger.LedgerStateMachine;
@@ -19,10 +20,15 @@ import skytile.world.Unavailable;
 /** Adds, changes and drops members on the leader, as an operator asks. */
 public final class Membership {
   private final LedgerStateMachine stateMachine;
+  private final Replication replication;
   private final BooleanSupplier logHasTheMapsVoters;
 
   public Membership(
-      LedgerStateMachine stateMachine, Peers peers, BooleanSupplier logHasTheMapsVoters) {
+      LedgerStateMachine stateMachine,
+      Peers peers,
+      Replication replication,
+      BooleanSupplier logHasTheMapsVoters) {
+    this.replication = replication;
     this.logHasTheMapsVoters = logHasTheMapsVoters;
     this.stateMachine = stateMachine;
     peers.handleOnLoop(
@@ -48,10 +54,9 @@ public final class Membership {
    * Counts members and not their shards, since a node that has none yet may be the target of a
    * move.
    */
-  private static void requireEnoughHolders(ClusterMap map, List<Member> members) {
+  private void requireEnoughHolders(ClusterMap map, List<Member> members) {
     long holders = members.stream().filter(Member::holdsTiles).count();
-    if (holders < map.charter().replicas()
-        && holders < map.members().stream().filter(Member::holdsTiles).count()) {
+    if (holders < replication.fewestHolders(map.charter()) && holders < map.holders()) {
       throw new BadInput(
           "%s nodes cannot hold %s replicas of each tile; add a node first"
               .formatted(holders, map.charter().replicas()));

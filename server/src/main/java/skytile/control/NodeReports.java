@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -174,18 +175,34 @@ final class NodeReports {
 
   /** The lowest feature level among the members. One that has not just reported counts as 0. */
   int commonFeatureLevel(ClusterMap map) {
+    return leastOfAll(map, NodeReport::featureLevel);
+  }
+
+  /** The same for the replicas that their settings ask for. */
+  int commonReplicas(ClusterMap map) {
+    return leastOfAll(map, NodeReport::replicasWanted);
+  }
+
+  private int leastOfAll(ClusterMap map, ToIntFunction<NodeReport> value) {
     return map.members().stream()
-        .mapToInt(member -> fresh(member.id()).map(last -> last.report().featureLevel()).orElse(0))
+        .mapToInt(
+            member -> fresh(member.id()).map(last -> value.applyAsInt(last.report())).orElse(0))
         .min()
         .orElse(0);
   }
 
-  /** Among the nodes that vote or hold tiles, and have reported it; 0 if none has. */
+  /**
+   * Among the nodes that vote or hold tiles; 0 if that is not known. One that this leader has not
+   * heard may be the one that set the map's.
+   */
   int leastMemoryMib(ClusterMap map) {
     return map.members().stream()
         .filter(member -> member.holdsTiles() || map.voters().contains(member.id()))
-        .flatMap(member -> Stream.ofNullable(heard.get(member.id())))
-        .mapToInt(last -> last.report().memoryMib())
+        .mapToInt(
+            member ->
+                Optional.ofNullable(heard.get(member.id()))
+                    .map(last -> last.report().memoryMib())
+                    .orElse(map.leastMemoryMib()))
         .filter(mib -> mib > 0)
         .min()
         .orElse(0);

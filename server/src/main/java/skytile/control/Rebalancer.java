@@ -2,6 +2,7 @@ package skytile.control;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,12 +11,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
+import skytile.cluster.Timeouts;
 
 /**
  * Steps the map towards its {@link Placement}. A move adds the new replica in one step, and drops
@@ -24,6 +28,9 @@ import skytile.cluster.Placement;
  */
 final class Rebalancer {
   private record Plan(List<Integer> voters, List<List<Integer>> replicas) {}
+
+  /** What a plan is made for. */
+  private record Goal(List<Member> holders, List<Integer> voters, Charter charter) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
   private static final int MOVES_A_NODE = 4;
@@ -38,7 +45,7 @@ final class Rebalancer {
   /** The nodes that have been named in the log for it. */
   private final Set<Integer> lackingRoom = new HashSet<>();
 
-  private List<Member> planned = List.of();
+  private Optional<Goal> planned = Optional.empty();
   private CompletableFuture<Plan> plan = new CompletableFuture<>();
 
   Rebalancer(Executor background, NodeReports reports, Duration deadAfter) {
@@ -51,7 +58,7 @@ final class Rebalancer {
     return moving.values().stream().max(Long::compare).orElse(0L);
   }
 
-  /** The voters to change to, if they are others and are up. */
+  /** The voters to change to, if they are others, and the newcomers and most of all are up. */
   Optional<List<Integer>> nextVoters(ClusterMap map) {
     return planFor(map)
         .map(Plan::voters)
@@ -59,7 +66,8 @@ final class Rebalancer {
         .filter(
             voters ->
                 voters.stream()
-                    .allMatch(node -> map.voters().contains(node) || reports.isReady(node)));
+                    .allMatch(node -> map.voters().contains(node) || reports.isReady(node)))
+        .filter(voters -> 2 * voters.stream().filter(reports::isReady).count() > voters.size());
   }
 
   /** The next map, if there is a step to take with the replicas now. */
@@ -126,16 +134,19 @@ final class Rebalancer {
   /** Empty while it is being worked out, which takes seconds for a thousand nodes. */
   private Optional<Plan> planFor(ClusterMap map) {
     List<Member> holders = holders(map);
-    if (!planned.equals(holders)) {
-      planned = holders;
+    Placement placement = new Placement(holders);
+    List<Integer> voters =
+        placement.voters(
+            map.voters(),
+            map.charter().replicas(),
+            node -> !reports.silentFor(node, Timeouts.SILENT));
+    Optional<Goal> goal = Optional.of(new Goal(holders, voters, map.charter()));
+    if (!planned.equals(goal)) {
+      planned = goal;
       moving.clear();
       plan =
           CompletableFuture.supplyAsync(
-              () -> {
-                Placement placement = new Placement(holders);
-                List<Integer> voters = placement.voters(map.voters());
-                return new Plan(voters, placement.replicas(map.charter(), voters, map.replicas()));
-              },
+              () -> new Plan(voters, placement.replicas(map.charter(), voters, map.replicas())),
               background);
     }
     return plan.isDone() ? Optional.of(plan.join()) : Optional.empty();
@@ -147,13 +158,27 @@ final class Rebalancer {
    */
   private List<Member> holders(ClusterMap map) {
     List<Member> all = map.members().stream().filter(Member::holdsTiles).toList();
+    Duration patience =
+        isEmptyingNode(map) ? Collections.min(List.of(deadAfter, Timeouts.LASTING)) : deadAfter;
     List<Member> living =
         all.stream()
             .filter(
                 member ->
-                    !reports.silentFor(member.id(), deadAfter)
-                        && !reports.diskFailsFor(member.id(), deadAfter))
+                    !reports.silentFor(member.id(), patience)
+                        && !reports.diskFailsFor(member.id(), patience))
             .toList();
     return living.size() >= Math.max(map.charter().replicas(), 3) ? living : all;
+  }
+
+  /** An operator then waits for moves, which would in turn wait for any other node that is away. */
+  private static boolean isEmptyingNode(ClusterMap map) {
+    Set<Integer> others =
+        map.members().stream()
+            .filter(member -> !member.holdsTiles())
+            .map(Member::id)
+            .collect(Collectors.toSet());
+    return !others.isEmpty()
+        && Stream.concat(map.voters().stream(), map.replicas().stream().flatMap(List::stream))
+            .anyMatch(others::contains);
   }
 }

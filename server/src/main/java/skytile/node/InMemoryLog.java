@@ -59,6 +59,11 @@ final class InMemoryLog implements ReplicatedLog {
   }
 
   @Override
+  public List<Integer> voters() {
+    return List.of(0);
+  }
+
+  @Override
   public boolean wasLedWithin(Duration duration) {
     return true;
   }

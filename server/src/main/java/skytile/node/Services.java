@@ -9,6 +9,7 @@ import skytile.cluster.ClusterClock;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
+import skytile.cluster.Replication;
 import skytile.control.Controller;
 import skytile.control.Membership;
 import skytile.decide.FieldIndex;
@@ -62,6 +63,7 @@ public final class Services {
       int self,
       List<Member> seeds,
       Supplier<Controller.Founding> founding,
+      Replication replication,
       int maxBacklog,
       FileSettings files,
       Duration deadAfter,
@@ -95,7 +97,9 @@ public final class Services {
     ReplicatedLog log = logOf.apply(peers);
 
     ClusterClock clock = new ClusterClock(world.loop(), world.random().nextLong());
-    heartbeat = new Heartbeat(world.loop(), peers, log, clock, Version.NUMBER);
+    heartbeat =
+        new Heartbeat(
+            world.loop(), peers, log, clock, Version.NUMBER, config.replication().wanted());
     files = new LocalFiles(world, peers, exposures, config.files(), heartbeat::goOns);
     FileReads reads = new FileReads(world.loop(), peers, files, heartbeat::map);
     QuorumWrites writes = new QuorumWrites(world.loop(), peers);
@@ -162,9 +166,10 @@ public final class Services {
             historyCheck,
             files,
             config.founding(),
+            config.replication(),
             config.deadAfter(),
             config.files().slackBytes());
-    new Membership(stateMachine, peers, controller::logHasTheMapsVoters);
+    new Membership(stateMachine, peers, config.replication(), controller::logHasTheMapsVoters);
   }
 
   public void start() {

@@ -19,6 +19,7 @@ import skytile.cluster.Charter;
 import skytile.cluster.Member;
 import skytile.cluster.NoNetwork;
 import skytile.cluster.Placement;
+import skytile.cluster.Replication;
 import skytile.control.Controller;
 import skytile.exposure.Decision;
 import skytile.exposure.DecisionOffsets;
@@ -151,6 +152,7 @@ final class WarmUp {
         0,
         ALONE,
         () -> new Controller.Founding(Placement.found(new Charter(10, 2, 8, 1), ALONE)),
+        Replication.of(1),
         EXPOSURES,
         new FileSettings(
             FileSettings.USUAL_INLINE_BYTES, Long.MAX_VALUE, 0, 0), // no file is deleted

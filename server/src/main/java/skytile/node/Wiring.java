@@ -74,6 +74,7 @@ public final class Wiring {
                         new Controller.Founding(
                             new Command.Found(firstMap(settings), it.base()), it.register()))
                 .orElseGet(() -> new Controller.Founding(firstMap(settings))),
+        settings.replication(),
         settings.get(Setting.MAX_BACKLOG_EXPOSURES),
         new FileSettings(
             FileSettings.USUAL_INLINE_BYTES,

@@ -2,8 +2,10 @@ package skytile.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,12 +48,84 @@ class PlacementTest {
         map.replicas().stream()
             .map(nodes -> nodes.stream().map(node -> node % 3).distinct().count())
             .toList();
-    assertThat(zonesOfShards).allMatch(zones -> zones >= 2);
-    // The exceptions are the shards that two voters of one zone share.
-    assertThat(zonesOfShards).filteredOn(zones -> zones < 3).hasSize(2);
+    assertThat(zonesOfShards).containsOnly(3L);
     for (int zone : List.of(0, 1, 2)) {
       assertThat(map.voters()).filteredOn(node -> node % 3 != zone).hasSizeGreaterThanOrEqualTo(3);
     }
+  }
+
+  /** The map that a cluster settles on. */
+  private static ClusterMap settled(ClusterMap map, List<Member> members) {
+    Placement placement = new Placement(members);
+    List<Integer> voters = placement.voters(map.voters(), map.charter().replicas(), _ -> true);
+    return map.withMembers(members)
+        .withPlacement(voters, placement.replicas(map.charter(), voters, map.replicas()));
+  }
+
+  private static List<ClusterMap> smallClusters(int zones) {
+    List<ClusterMap> maps = new ArrayList<>();
+    for (int nodes = 1; nodes <= 9; nodes++) {
+      for (int replicas = 1; replicas <= Math.min(7, nodes); replicas++) {
+        for (int shards : List.of(1, 2, 3, 5, 9, 10, 20)) {
+          List<Member> members = members(nodes, zones);
+          maps.add(
+              settled(Placement.found(new Charter(10, 2, shards, replicas), members), members));
+        }
+      }
+    }
+    return maps;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5})
+  void everyShardIsInAsManyZonesAsItCanBe(int zones) {
+    for (ClusterMap map : smallClusters(zones)) {
+      for (List<Integer> nodes : map.replicas()) {
+        assertThat(nodes.stream().map(node -> node % zones).distinct())
+            .as("%s", map)
+            .hasSize(Math.min(zones, map.charter().replicas()));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 4})
+  void whileEveryShardHasItsMajoritySoHasTheLog(int zones) {
+    for (ClusterMap map : smallClusters(zones)) {
+      if (map.charter().shards() * map.charter().replicas() < map.voters().size()) {
+        continue; // some voter can have no replica at all
+      }
+      for (int up = 0; up < 1 << map.members().size(); up++) {
+        int mask = up;
+        Predicate<List<Integer>> hasMajority =
+            nodes ->
+                2 * nodes.stream().filter(node -> (mask >> node & 1) == 1).count() > nodes.size();
+        if (map.replicas().stream().allMatch(hasMajority)) {
+          assertThat(map.voters())
+              .as("nodes %s of %s", Integer.toBinaryString(up), map)
+              .matches(voters -> hasMajority.test(List.copyOf(voters)));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 9})
+  void aZoneThatReturnsGetsItsVotesAndReplicasBack(int nodes) {
+    List<Member> all = members(nodes, 3);
+    ClusterMap without =
+        settled(
+            Placement.found(CHARTER, all), all.stream().filter(it -> it.id() % 3 != 1).toList());
+
+    ClusterMap map = settled(without, all);
+
+    for (int zone : List.of(0, 1, 2)) {
+      assertThat(2 * map.voters().stream().filter(node -> node % 3 == zone).count())
+          .isLessThan(map.voters().size());
+      assertThat(map.replicas())
+          .allMatch(holders -> holders.stream().anyMatch(node -> node % 3 == zone));
+    }
+    assertThat(settled(map, all).voters()).isEqualTo(map.voters());
   }
 
   @Test

@@ -93,17 +93,45 @@ class NodeReportsTest {
                 IntStream.range(0, 3).mapToObj(id -> new Member(id, "", 0, "", true)).toList());
     nodeReports.add(
         new NodeReport(
-            0, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0, List.of(), true));
+            0, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0, List.of(), true, 3));
     nodeReports.add(
         new NodeReport(
-            1, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0, List.of(), true));
+            1, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0, List.of(), true, 3));
     assertThat(nodeReports.commonFeatureLevel(map)).isZero();
     nodeReports.add(
         new NodeReport(
-            2, 1, "", 0, NodeReport.Files.WELL, List.of(), 1, "2.0.0", 0, 0, List.of(), true));
+            2, 1, "", 0, NodeReport.Files.WELL, List.of(), 1, "2.0.0", 0, 0, List.of(), true, 3));
     assertThat(nodeReports.commonFeatureLevel(map)).isEqualTo(1);
     assertThatThrownBy(() -> map.withFeatureLevel(FeatureLevel.OWN + 1))
         .hasMessageContaining("Upgrade this node");
+  }
+
+  @Test
+  void aNewLeaderKeepsTheLeastMemoryUntilItHasHeardEveryNode() {
+    ClusterMap map =
+        map(3, 1)
+            .withMembers(
+                IntStream.range(0, 3).mapToObj(id -> new Member(id, "", 0, "", true)).toList())
+            .withLeastMemoryMib(512);
+    for (int node = 0; node < 3; node++) {
+      assertThat(nodeReports.leastMemoryMib(map)).isEqualTo(512);
+      nodeReports.add(
+          new NodeReport(
+              node,
+              1,
+              "",
+              0,
+              NodeReport.Files.WELL,
+              List.of(),
+              1,
+              "3.0.0",
+              4096,
+              0,
+              List.of(),
+              true,
+              3));
+    }
+    assertThat(nodeReports.leastMemoryMib(map)).isEqualTo(4096);
   }
 
   @Test
@@ -117,7 +145,7 @@ class NodeReportsTest {
               new NodeReport.Replica(1, 300, 0, false, 0));
       nodeReports.add(
           new NodeReport(
-              0, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "3.0.0", 0, 0, List.of(), true));
+              0, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "3.0.0", 0, 0, List.of(), true, 3));
 
       assertThat(nodeReports.node(map, member, 0, 400).waitingFor())
           .contains("2 of its shards", "exposure " + applied + " of 400");
@@ -169,7 +197,7 @@ class NodeReportsTest {
             .toList();
     nodeReports.add(
         new NodeReport(
-            node, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "2.0.0", 0, 0, List.of(), true));
+            node, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "2.0.0", 0, 0, List.of(), true, 3));
   }
 
   private ClusterMap map(int nodes, int shards) {

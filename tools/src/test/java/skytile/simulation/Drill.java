@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import skytile.cluster.ClusterMap;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
@@ -30,17 +31,21 @@ final class Drill implements AutoCloseable {
   }
 
   Drill(int founders, Predicate<Site> fits) {
+    this(founders, 0, fits);
+  }
+
+  Drill(int founders, int leastMachines, Predicate<Site> fits) {
     site =
-        Site.where(
-            it ->
-                it.first.members().size() == founders
-                    && it.maxBacklog > 10
-                    && it.files.inlineBytes() == 0
-                    && fits.test(it));
+        LongStream.iterate(1, seed -> seed + 1)
+            .mapToObj(seed -> new Site(new Timeline(seed), leastMachines))
+            .filter(it -> it.first.members().size() == founders && it.maxBacklog > 10)
+            .filter(it -> it.files.inlineBytes() == 0 && fits.test(it))
+            .findFirst()
+            .orElseThrow();
     rest(20);
     leader = site.machines.get(site.log.leader().orElseThrow());
     followers = site.machines.stream().limit(founders).filter(it -> !it.equals(leader)).toList();
-    client = followers.getFirst();
+    client = followers.isEmpty() ? leader : followers.getFirst();
   }
 
   static Exposure small(long id) {
@@ -81,6 +86,12 @@ final class Drill implements AutoCloseable {
     site.ask(client, request, outcome::add, outcome::add);
     site.timeline.runUntil(() -> !outcome.isEmpty(), Duration.ofSeconds(15));
     return outcome.getFirst();
+  }
+
+  void restart(Machine machine, Runnable whileDown) {
+    machine.life.kill();
+    whileDown.run();
+    site.start(machine);
   }
 
   void rest(int seconds) {

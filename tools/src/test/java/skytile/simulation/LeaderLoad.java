@@ -15,6 +15,7 @@ import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
+import skytile.cluster.Replication;
 import skytile.control.Controller;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
@@ -175,6 +176,7 @@ public final class LeaderLoad {
                 id,
                 first.members(),
                 () -> new Controller.Founding(first),
+                Replication.of(3),
                 120,
                 new FileSettings(FileSettings.USUAL_INLINE_BYTES, 0, 200, 1 << 20),
                 DEAD_AFTER,

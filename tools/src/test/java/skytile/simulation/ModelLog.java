@@ -350,6 +350,11 @@ final class ModelLog {
     }
 
     @Override
+    public List<Integer> voters() {
+      return voters;
+    }
+
+    @Override
     public boolean wasLedWithin(Duration duration) {
       return leader.filter(head -> inTouchWith(head).contains(this)).isPresent();
     }

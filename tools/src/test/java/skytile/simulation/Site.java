@@ -15,6 +15,7 @@ import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
+import skytile.cluster.Replication;
 import skytile.control.Controller;
 import skytile.exposure.RegisterRow;
 import skytile.node.Services;
@@ -71,14 +72,26 @@ final class Site {
   final StreamLimits streams;
   final TileSettings tiles;
   final int pageRows;
+
+  /** What the settings of a node ask for when it next starts. */
+  Replication replication;
+
   private final Function<Member, Services.Config> config;
 
   Site(Timeline timeline) {
+    this(timeline, 0);
+  }
+
+  /** With at least so many machines, founders or not. */
+  Site(Timeline timeline, int leastMachines) {
     this.timeline = timeline;
     SplittableRandom random = timeline.random;
     int founders = List.of(1, 3, 3, 3, 4, 5, 5, 6).get(random.nextInt(8));
     int zones = random.nextInt(4);
-    for (int id = 0, count = founders + (founders == 1 ? 0 : random.nextInt(3)); id < count; id++) {
+    for (int id = 0,
+            count = Math.max(leastMachines, founders + (founders == 1 ? 0 : random.nextInt(3)));
+        id < count;
+        id++) {
       Member member =
           new Member(id, String.valueOf(id), 7400, zones < 2 ? "" : "zone " + id % zones, true);
       machines.add(new Machine(member, random.nextLong()));
@@ -92,6 +105,7 @@ final class Site {
     first =
         Placement.found(
             charter, IntStream.range(0, founders).mapToObj(id -> machines.get(id).member).toList());
+    replication = Replication.of(charter.replicas());
     links = new Links(timeline, machines.size());
     log = new ModelLog(timeline, links, first.voters());
     maxBacklog = random.nextBoolean() ? 120 : random.nextInt(1, 6);
@@ -115,6 +129,7 @@ final class Site {
                 self.id(),
                 Stream.concat(first.members().stream(), Stream.of(self)).distinct().toList(),
                 () -> new Controller.Founding(first),
+                replication,
                 maxBacklog,
                 files,
                 deadAfter,

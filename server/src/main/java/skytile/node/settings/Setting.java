@@ -49,6 +49,8 @@ public record Setting<T>(
           text -> within(Double.parseDouble(text), 0.1, 10.0));
   public static final Setting<Integer> SHARDS = whole("shards", null, 1, 4096);
   public static final Setting<Integer> REPLICAS = whole("replicas", null, 1, 7);
+  public static final Setting<Boolean> REPLICAS_CHOSEN =
+      of("replicas-chosen", "false", "true or false", Setting::flag);
 
   public static final Setting<Integer> MAX_BACKLOG_EXPOSURES =
       whole("max-backlog-exposures", "120", 1, 100_000);
@@ -96,14 +98,7 @@ public record Setting<T>(
   /** What cannot change once a cluster is founded. */
   public static final List<Setting<?>> FIXED =
       List.of(
-          CLUSTER_ID,
-          FOUNDERS,
-          ZONES,
-          STREAM_ONLY_NODES,
-          TILE_ORDER,
-          MATCH_RADIUS_ARCSEC,
-          SHARDS,
-          REPLICAS);
+          CLUSTER_ID, FOUNDERS, ZONES, STREAM_ONLY_NODES, TILE_ORDER, MATCH_RADIUS_ARCSEC, SHARDS);
 
   public static List<Setting<?>> all() {
     return List.copyOf(ALL);

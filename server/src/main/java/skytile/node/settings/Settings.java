@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import skytile.cluster.Charter;
 import skytile.cluster.Member;
+import skytile.cluster.Replication;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.Tokens;
 import skytile.world.BadInput;
@@ -120,7 +121,15 @@ public final class Settings {
         get(Setting.TILE_ORDER),
         get(Setting.MATCH_RADIUS_ARCSEC),
         find(Setting.SHARDS).orElse(shards),
-        find(Setting.REPLICAS).orElse(Math.min(USUAL_REPLICAS, owners)));
+        replication().atFounding());
+  }
+
+  public Replication replication() {
+    int wanted = find(Setting.REPLICAS).orElse(USUAL_REPLICAS);
+    return new Replication(
+        wanted,
+        Math.min(wanted, tileOwners()),
+        wanted < USUAL_REPLICAS && wanted == tileOwners() && !get(Setting.REPLICAS_CHOSEN));
   }
 
   /** Whether the cluster lives on loopback, so that all its nodes are here. */
@@ -217,10 +226,10 @@ public final class Settings {
         !embedsKafka() || isOnThisMachine(),
         "kafka=embedded is for a cluster on one machine: give the addresses of your brokers");
     require(tileOwners() > 0, "stream-only-nodes leaves no node to hold tiles");
+    long holders = members().stream().filter(Member::holdsTiles).count();
     require(
-        charter().replicas() <= tileOwners(),
-        "replicas is %s, but only %s nodes hold tiles"
-            .formatted(charter().replicas(), tileOwners()));
+        find(Setting.REPLICAS).orElse(1) <= holders,
+        "replicas is %s, but only %s nodes hold tiles".formatted(replication().wanted(), holders));
     require(
         find(Setting.HTTPS_KEY).isPresent() == find(Setting.HTTPS_CERTIFICATE).isPresent(),
         "https-certificate and https-key must be set together");

@@ -109,6 +109,11 @@ public record ClusterStatus(
       return reachable() || (connected && servesMeanwhile);
     }
 
+    /** The same node, with one more thing to wait for, which keeps it from no stream or look-up. */
+    public Node waitingAlsoFor(String words) {
+      return reachable() ? new Node(member, voter, shards, connected, words, version, true) : this;
+    }
+
     /** Connected both ways, let back in and caught up. */
     public boolean reachable() {
       return connected && waitingFor.isEmpty();

@@ -48,6 +48,7 @@ public final class Heartbeat implements Supervision {
   private final ReplicatedLog log;
   private final ClusterClock clock;
   private final String version;
+  private final int replicasWanted;
   private final Set<Integer> awaited = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final NodeLag lag = new NodeLag();
@@ -74,7 +75,13 @@ public final class Heartbeat implements Supervision {
   private volatile Watermarks watermarks = Watermarks.NONE;
 
   public Heartbeat(
-      Scheduler loop, Peers peers, ReplicatedLog log, ClusterClock clock, String version) {
+      Scheduler loop,
+      Peers peers,
+      ReplicatedLog log,
+      ClusterClock clock,
+      String version,
+      int replicasWanted) {
+    this.replicasWanted = replicasWanted;
     this.loop = loop;
     this.peers = peers;
     this.log = log;
@@ -296,7 +303,8 @@ public final class Heartbeat implements Supervision {
             MemoryShare.PROCESS_MIB,
             alertWait.get().toMillis() / 1e3,
             peers.duties().leftToPeers(),
-            log.waitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD));
+            log.waitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD),
+            replicasWanted);
     CompletableFuture<NodeReport.Bulletin> call = peers.call(node, report, Timeouts.ANSWER);
     if (node == leader) {
       // So that the next leader already knows not to wait for a frozen one's replicas.

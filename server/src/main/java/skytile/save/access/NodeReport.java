@@ -20,6 +20,7 @@ import skytile.save.ledger.Watermarks;
  * @param alertWaitSeconds how long it has been waiting for alerts that its live subscribers want
  * @param failing the duties that it leaves to its peers
  * @param couldLead whether its log runs, and it has not lately failed as the leader
+ * @param replicasWanted by its settings; 0 from release 3.0.0
  */
 public record NodeReport(
     int node,
@@ -33,7 +34,8 @@ public record NodeReport(
     int memoryMib,
     double alertWaitSeconds,
     List<Duty.Failure> failing,
-    boolean couldLead)
+    boolean couldLead,
+    int replicasWanted)
     implements Request<NodeReport.Bulletin> {
   @Override
   public boolean crossesEpochs() {

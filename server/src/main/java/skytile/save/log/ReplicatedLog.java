@@ -72,6 +72,9 @@ public interface ReplicatedLog {
   /** On the leader, changes the voters. Completes once the change is committed. */
   CompletableFuture<Void> setVoters(List<Member> voters);
 
+  /** On the leader, the ids of the voters that the log counts now. */
+  List<Integer> voters();
+
   /** Whether this node is a voter whose log runs, and has heard from a leader that recently. */
   boolean wasLedWithin(Duration duration);
 

@@ -39,6 +39,7 @@ final class Leadership {
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
+  private final AtomicLong newcomersTried = new AtomicLong();
   private final CallThread callThread;
   private final SlowLeaderDetector slowness = new SlowLeaderDetector();
   private volatile long asideUntilNanos = System.nanoTime();
@@ -105,7 +106,7 @@ final class Leadership {
    * <p>Newcomers join first. Then the longest silent leave, so that the rest keep their majority.
    */
   CompletableFuture<Void> setVoters(List<Voter> wanted) {
-    List<Voter> present = Protos.voters(division.getRaftConf().getCurrentPeers());
+    List<Voter> present = voters();
     List<Voter> newcomers = without(wanted, present);
     List<Voter> leavers = without(present, wanted);
     if (newcomers.size() + leavers.size() <= 1) {
@@ -115,9 +116,14 @@ final class Leadership {
     if (newcomers.isEmpty()) {
       between.remove(leavers.stream().max(comparingLong(this::silenceMillis)).orElseThrow());
     } else {
-      between.add(newcomers.getFirst());
+      // They take turns, so that one which cannot be called keeps no other out.
+      between.add(newcomers.get(Math.floorMod(newcomersTried.getAndIncrement(), newcomers.size())));
     }
     return change(between).thenCompose(_ -> setVoters(wanted));
+  }
+
+  List<Voter> voters() {
+    return Protos.voters(division.getRaftConf().getCurrentPeers());
   }
 
   private static List<Voter> without(List<Voter> voters, List<Voter> others) {

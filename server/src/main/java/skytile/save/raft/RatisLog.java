@@ -198,6 +198,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         session -> session.leadership().setVoters(voters.stream().map(Voter::of).toList()));
   }
 
+  @Override
+  public List<Integer> voters() {
+    return session()
+        .map(session -> session.leadership().voters().stream().map(Voter::id).toList())
+        .orElse(List.of());
+  }
+
   /** The leader, as far as this node knows. */
   OptionalInt leader() {
     return session().flatMap(Session::leader).map(OptionalInt::of).orElse(OptionalInt.empty());

@@ -1,0 +1,116 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import skytile.cluster.Member;
+import skytile.cluster.Replication;
+import skytile.save.access.ClusterStatus;
+import skytile.simulation.Site.Machine;
+import skytile.world.BadInput;
+
+/** A cluster that has grown or shrunk is as safe as one that was founded at its size. */
+class ResizingTest {
+  @Test
+  void aClusterThatGrowsFromOneNodeGetsThreeReplicas() {
+    try (Drill drill = new Drill(1, 3, _ -> true)) {
+      configure(drill, new Replication(3, 1, false));
+      drill.save(1);
+      grow(drill, 3);
+      assertThat(drill.map().replicas()).allMatch(nodes -> nodes.size() == 3);
+      assertThat(drill.status().problems()).isEmpty();
+      assertThat(drain(drill, 2)).isInstanceOf(BadInput.class);
+    }
+  }
+
+  @Test
+  void oneNodeMayStillMoveToAnotherMachine() {
+    try (Drill drill = new Drill(1, 2, _ -> true)) {
+      configure(drill, new Replication(3, 1, false));
+      drill.save(1);
+      grow(drill, 2);
+      assertThat(drain(drill, 0)).isEqualTo(true);
+      drill.rest(40);
+      assertThat(drill.map().replicas()).containsOnly(List.of(1));
+    }
+  }
+
+  @Test
+  void oneReplicaThatAnEarlierReleaseWroteDownIsAProblemUntilItIsRaised() {
+    try (Drill drill = new Drill(1, 3, _ -> true)) {
+      configure(drill, new Replication(1, 1, true));
+      assertThat(drill.status().problems()).isEmpty();
+      grow(drill, 3);
+      assertThat(drill.status().problems()).singleElement().asString().contains("replicas=3");
+
+      configure(drill, new Replication(3, 1, false));
+      drill.rest(40);
+      assertThat(drill.map().replicas()).allMatch(nodes -> nodes.size() == 3);
+      assertThat(drill.status().problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void aVoterThatTheLogHasNotTakenInIsNotReachable() {
+    try (Drill drill = new Drill(3, 5, _ -> true)) {
+      drill.site.log.refusesNewVoters = true;
+      grow(drill, 5);
+      assertThat(drill.status().nodes())
+          .extracting(ClusterStatus.Node::reachable)
+          .containsExactly(true, true, true, false, false);
+
+      drill.site.log.refusesNewVoters = false;
+      drill.rest(5);
+      assertThat(drill.status().nodes()).allMatch(node -> node.voter() && node.reachable());
+    }
+  }
+
+  @Test
+  void removingANodeLeavesMostVotesWithNodesThatAreUp() {
+    try (Drill drill = fiveWithout(0, 1)) {
+      assertThat(drain(drill, 4)).isEqualTo(true);
+      drill.rest(20);
+      assertThat(drill.map().voters()).hasSize(3).contains(2, 3);
+      drill.save(1);
+    }
+  }
+
+  @Test
+  void aDeadNodeIsRemovedThoughAnotherIsDeadToo() {
+    try (Drill drill = fiveWithout(3, 4)) {
+      drill.save(1);
+      assertThat(drain(drill, 3)).isEqualTo(true);
+      drill.rest(60);
+      assertThat(drill.ask(node -> node.ledger().dropMember(3))).isEqualTo(true);
+    }
+  }
+
+  private static Drill fiveWithout(int one, int other) {
+    Drill drill =
+        new Drill(5, it -> it.deadAfter.toMinutes() > 1 && it.first.charter().shards() >= 10);
+    drill.client = drill.site.machines.get(2);
+    List.of(one, other).forEach(id -> drill.site.machines.get(id).life.kill());
+    drill.rest(10);
+    return drill;
+  }
+
+  private static void configure(Drill drill, Replication replication) {
+    drill.site.replication = replication;
+    drill.site.machines.forEach(machine -> drill.restart(machine, () -> {}));
+    drill.rest(10);
+  }
+
+  private static void grow(Drill drill, int nodes) {
+    for (Machine machine : drill.site.machines.subList(drill.site.first.members().size(), nodes)) {
+      assertThat(drill.ask(node -> node.ledger().putMember(machine.member))).isEqualTo(true);
+      drill.rest(40);
+    }
+  }
+
+  private static Object drain(Drill drill, int id) {
+    Member old = drill.site.machines.get(id).member;
+    return drill.ask(
+        node -> node.ledger().putMember(new Member(id, old.host(), old.port(), old.zone(), false)));
+  }
+}
