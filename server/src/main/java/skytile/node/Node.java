@@ -93,7 +93,6 @@ final class Node {
     LOG.info("stopping");
     frontend.standDown();
     services
-        .controller()
         .standDown()
         .orTimeout(HAND_OVER_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(_ -> null)

@@ -195,6 +195,11 @@ public final class Services {
     stateMachine.start();
   }
 
+  /** Hands over the lead, if this node has it, before a planned stop. */
+  public CompletableFuture<Void> standDown() {
+    return controller.standDown();
+  }
+
   Heartbeat heartbeat() {
     return heartbeat;
   }

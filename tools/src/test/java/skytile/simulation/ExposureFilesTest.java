@@ -405,13 +405,16 @@ class ExposureFilesTest {
 
   @Test
   void aFileThatAFailedWriteLeftBehindIsDeletedToo() {
-    third.exposures.failAfter(4);
+    third.exposures.failAfter(5); // up to the renaming
     for (long id = 1; id <= 3; id++) {
       assertThat(save(Telescope.oneMebibyte(id))).isEqualTo(new Admission.Saved());
       rest(10);
     }
     assertThat(names(leader)).noneMatch(name -> name.startsWith("rows-1-"));
-    assertThat(names(third)).singleElement().asString().matches("rows-1-\\w+\\.0");
+    assertThat(names(third))
+        .satisfiesExactly(
+            name -> assertThat(name).matches("rows-1-\\w+\\.0"),
+            name -> assertThat(name).matches("rows-1-\\w+\\.0\\.unsure"));
 
     third.exposures.heal();
     rest(5);

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Duty;
+import skytile.node.Services;
 import skytile.save.access.ClusterStatus;
 import skytile.simulation.Site.Machine;
 import skytile.world.SimulatedDisk;
@@ -96,6 +97,18 @@ class GivingWayTest {
       drill.rest(40);
       assertThat(drill.map().shardsOf(sick.member.id())).isEmpty();
       assertThat(drill.map().voters()).doesNotContain(sick.member.id());
+    }
+  }
+
+  @Test
+  void aStoppingLeaderPassesOverAVoterThatIsOutOfTheLog() {
+    try (Drill drill = new Drill(5)) {
+      int out = drill.followers.getFirst().member.id();
+      drill.site.log.keptOut = out;
+      drill.rest(1);
+      drill.client = drill.leader;
+      drill.ask(Services::standDown);
+      assertThat(drill.site.log.leader().orElseThrow()).isNotIn(out, drill.leader.member.id());
     }
   }
 

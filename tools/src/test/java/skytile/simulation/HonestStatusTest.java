@@ -126,6 +126,19 @@ class HonestStatusTest {
     assertThat(serving.ledger().lastStatus().flow().isStalled()).isTrue();
   }
 
+  @Test
+  void aNodeKeepsTimeForAnExposureThatItAcknowledgedJustBeforeTheOthersDied() {
+    try (Drill drill = new Drill(3, it -> it.machines.size() == 3)) {
+      drill.site.links.dropsHeartbeats = true;
+      drill.save(1);
+      List.of(drill.leader, drill.followers.getLast()).forEach(it -> it.life.kill());
+      drill.rest(25);
+      ClusterStatus known = drill.client.services.ledger().lastStatus();
+      assertThat(known.watermarks().lastSaved()).isEqualTo(1);
+      assertThat(known.flow().oldestWaitSeconds()).isBetween(24.0, 26.0);
+    }
+  }
+
   private void assertWellOnceHealed() {
     site.machines.forEach(it -> it.exposures.heal());
     rest(3);

@@ -2,9 +2,11 @@ package skytile.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import skytile.save.files.FileSettings;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
 import skytile.world.SimulatedDisk;
@@ -59,6 +61,28 @@ class LastCopiesTest {
       assertThat(drill.site.machines)
           .filteredOn(it -> !rowsOf(it, 1).isEmpty())
           .hasSizeGreaterThan(1);
+    }
+  }
+
+  @Test
+  void aNodeIsReachableOnlyOnceItHasReadOrReplacedTheFilesThatItStartsWith() {
+    try (Drill drill = new Drill(3, it -> it.files.slackBytes() >= 1 << 17)) {
+      Machine hurt = drill.followers.getLast();
+      for (long id = 1; id <= 3; id++) {
+        drill.save(id);
+        drill.rest(1);
+      }
+      drill.rest(10);
+      String name = rowsOf(hurt, 3).getFirst();
+      byte[] whole = hurt.exposures.read(name).orElseThrow();
+      FileSettings usual = drill.site.files;
+      drill.site.files =
+          new FileSettings(0, usual.slackBytes(), usual.reserveBytes(), 0); // no scrub
+
+      drill.restart(hurt, () -> hurt.exposures.write(name, Arrays.copyOf(whole, whole.length / 2)));
+      drill.rest(10);
+      assertThat(drill.statusOf(hurt).reachable()).isTrue();
+      assertThat(hurt.exposures.read(name)).hasValue(whole);
     }
   }
 

@@ -35,6 +35,7 @@ final class Links {
   /** The files that this node sends never arrive. */
   int narrowOutwards = -1;
 
+  boolean dropsHeartbeats;
   private double mishapRate;
   private CompletableFuture<byte[]> lastSaveReply = new CompletableFuture<>();
 
@@ -52,6 +53,7 @@ final class Links {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         onCall.accept(node, request);
         if (dropsCalls.test(node, Integer.parseInt(host))
+            || (dropsHeartbeats && isNamed(request, "NodeReport"))
             || (node == narrowOutwards && isNamed(request, "PutFile"))) {
           return reply;
         }

@@ -53,6 +53,9 @@ final class ModelLog {
   /** As when a new voter is slow to catch up. */
   boolean refusesNewVoters;
 
+  /** This voter says that its log waits, as on a full disk. */
+  int keptOut = Integer.MAX_VALUE;
+
   ModelLog(Timeline timeline, Links links, List<Integer> voters) {
     this.timeline = timeline;
     this.links = links;
@@ -361,6 +364,9 @@ final class ModelLog {
 
     @Override
     public String waitingFor() {
+      if (id == keptOut) {
+        return "its disk is full";
+      }
       return voters.contains(id) && folder.lastIndex == 0 ? "its log is empty" : "";
     }
   }

@@ -68,7 +68,7 @@ final class Site {
   private final List<Services> started = new ArrayList<>();
   final int maxBacklog;
   final Duration deadAfter;
-  final FileSettings files;
+  FileSettings files;
   final StreamLimits streams;
   final TileSettings tiles;
   final int pageRows;

@@ -17,12 +17,14 @@ import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Payload;
 import skytile.save.ledger.Watermarks;
+import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 import skytile.world.World;
 
 /** The cluster's ledger, as any node reaches it: through the leader of the log. */
 public final class ClusterLedger implements LedgerClient {
 
+  private final Scheduler loop;
   private final Peers peers;
   private final Heartbeat heartbeat;
   private final LeaderCalls leader;
@@ -31,6 +33,7 @@ public final class ClusterLedger implements LedgerClient {
 
   public ClusterLedger(
       World world, Peers peers, Heartbeat heartbeat, QuorumWrites writes, int inlineBytes) {
+    this.loop = world.loop();
     this.peers = peers;
     this.heartbeat = heartbeat;
     this.leader = new LeaderCalls(world.loop(), peers, heartbeat);
@@ -43,7 +46,16 @@ public final class ClusterLedger implements LedgerClient {
 
   /** After a failure, the exposure may or may not be saved. */
   public CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump) {
-    return saves.save(exposure, previous, jump);
+    long id = exposure.id();
+    return saves
+        .save(exposure, previous, jump)
+        .thenApply(
+            answer -> {
+              if (answer instanceof Admission.Saved) {
+                loop.execute(() -> heartbeat.acknowledged(id));
+              }
+              return answer;
+            });
   }
 
   /** The operator's order to go on without files that no node has. Says what was given up. */
@@ -84,7 +96,7 @@ public final class ClusterLedger implements LedgerClient {
             .toList();
     double waitSeconds = heartbeat.timeliness().map(Timeliness::oldestWaitSeconds).orElse(0.0);
     return new ClusterStatus(
-        heartbeat.watermarks(),
+        heartbeat.ownWatermarks(),
         heartbeat.answeredWithin(Timeouts.SILENT) ? heartbeat.leader() : Heartbeat.NOBODY,
         nodes,
         map.map(

@@ -26,9 +26,10 @@ import skytile.world.Watch;
 /**
  * Keeps this node's exposure files in line with the ledger. At each start, in each new epoch and on
  * finding damage in a file or a tile, it rejoins: the log voids its receipts, and a voter then
- * <em>owes</em> every file above the watermark. It is not reachable until it holds those, though it
- * votes and vouches meanwhile. A voter fetches later files that it missed too. Any node deletes
- * files up to the watermark. The control thread owns this.
+ * <em>owes</em> every file above the watermark. It is not reachable until it holds those, and has
+ * read any that it had before its start, though it votes and vouches meanwhile. A voter fetches
+ * later files that it missed too. Any node deletes files up to the watermark. The control thread
+ * owns this.
  */
 public final class FileKeeper {
   /**
@@ -131,7 +132,11 @@ public final class FileKeeper {
     if (files.isAtReserve()) {
       return "its disk is full but for reserve-mib, so it takes no uploads";
     }
-    String lacking = owed.isEmpty() ? "" : "it lacks " + owed.size() + " exposure files";
+    long unchecked = owed.stream().filter(files::isUnchecked).count();
+    String lacking =
+        unchecked > 0
+            ? "it has yet to check " + unchecked + " exposure files"
+            : "it lacks " + owed.size() + " exposure files";
     if (files.writeFailure().isPresent()) {
       return (owed.isEmpty() ? "" : lacking + ", and ")
           + "its disk fails to write, so it takes no uploads: "
@@ -237,13 +242,31 @@ public final class FileKeeper {
     if (heartbeat.awaitsNewLeader() || heartbeat.holdsUpCommits()) {
       return;
     }
-    while (!isFetching && files.isOpen() && !files.isAtReserve() && !wanted.isEmpty()) {
-      Payload.InFile next = wanted.iterator().next();
-      wanted.remove(next);
-      if (lacks(next.name())) {
-        fetch(next);
+    for (var next = wanted.iterator(); !isFetching && files.isOpen() && next.hasNext(); ) {
+      Payload.InFile file = next.next();
+      if (!lacks(file.name())) {
+        next.remove();
+      } else if (files.isUnchecked(file.name())) {
+        check(file);
+      } else if (!files.isAtReserve()) {
+        next.remove();
+        fetch(file);
       }
     }
+  }
+
+  private void check(Payload.InFile file) {
+    isFetching = true;
+    Futures.listen(loop, files.check(file.name()), _ -> got(file), _ -> got(file));
+  }
+
+  private void got(Payload.InFile file) {
+    isFetching = false;
+    if (!lacks(file.name())) {
+      owed.remove(file.name());
+    }
+    fetched.signal();
+    fetchNext();
   }
 
   private CompletableFuture<byte[]> unfound(FileName name, Throwable failure) {
@@ -264,11 +287,8 @@ public final class FileKeeper {
             .exceptionallyComposeAsync(failure -> unfound(file.name(), failure), loop)
             .thenComposeAsync(bytes -> files.write(file.name(), bytes), loop),
         _ -> {
-          isFetching = false;
           fetchFailure = "";
-          owed.remove(file.name());
-          fetched.signal();
-          fetchNext();
+          got(file);
         },
         failure -> {
           isFetching = false;

@@ -32,6 +32,9 @@ import skytile.world.Scheduler;
  * as the leader. The control thread owns it, but any thread may read what it has learnt.
  */
 public final class Heartbeat implements Supervision {
+  /** Exposures that this node has acknowledged since it last asked the leader how things stand. */
+  private record Acknowledged(long lastId, int count, long firstNanos, long lastNanos) {}
+
   static final int NOBODY = -1;
 
   private static final Duration ASK_VOTERS_AFTER = Timeouts.HEARTBEAT.multipliedBy(2);
@@ -67,6 +70,7 @@ public final class Heartbeat implements Supervision {
   private volatile EpochStanding standing = EpochStanding.AT_START;
   private long syncThrough;
   private volatile Optional<Timeliness> timeliness = Optional.empty();
+  private volatile Optional<Acknowledged> acknowledged = Optional.empty();
   private volatile boolean behind;
   private volatile int leastMemoryMib = MemoryShare.PROCESS_MIB;
   private volatile long answeredNanos;
@@ -159,8 +163,42 @@ public final class Heartbeat implements Supervision {
    */
   public Optional<Timeliness> timeliness() {
     double laterSeconds = watermarks.backlog() == 0 ? 0 : (loop.nanoTime() - answeredNanos) / 1e9;
+    double ownSeconds =
+        acknowledged.map(own -> (loop.nanoTime() - own.firstNanos()) / 1e9).orElse(0.0);
     return timeliness.map(
-        heard -> new Timeliness(heard.alerts(), heard.oldestWaitSeconds() + laterSeconds));
+        heard ->
+            new Timeliness(
+                heard.alerts(), Math.max(ownSeconds, heard.oldestWaitSeconds() + laterSeconds)));
+  }
+
+  /** This node has acknowledged an exposure, which the leader may never get to tell it of. */
+  void acknowledged(long id) {
+    long now = loop.nanoTime();
+    if (id > watermarks.lastSaved()) {
+      acknowledged =
+          Optional.of(
+              acknowledged
+                  .map(
+                      own ->
+                          new Acknowledged(
+                              Math.max(id, own.lastId()), own.count() + 1, own.firstNanos(), now))
+                  .orElse(new Acknowledged(id, 1, now, now)));
+    }
+  }
+
+  /** The watermarks as the leader last gave them, with what this node has acknowledged since. */
+  Watermarks ownWatermarks() {
+    Watermarks heard = watermarks;
+    return acknowledged
+        .filter(own -> own.lastId() > heard.lastSaved())
+        .map(
+            own ->
+                new Watermarks(
+                    own.lastId(),
+                    heard.lastDecided(),
+                    heard.lastPublished(),
+                    heard.backlog() + own.count()))
+        .orElse(heard);
   }
 
   /** The last node that answered as the leader. */
@@ -315,12 +353,12 @@ public final class Heartbeat implements Supervision {
         call,
         bulletin -> {
           clock.hear(bulletin.answeredAt(), askedNanos);
-          answered(node, bulletin);
+          answered(node, bulletin, askedNanos);
         },
         _ -> awaited.remove(node));
   }
 
-  private void answered(int node, NodeReport.Bulletin bulletin) {
+  private void answered(int node, NodeReport.Bulletin bulletin, long askedNanos) {
     awaited.remove(node);
     bulletin
         .map()
@@ -329,6 +367,9 @@ public final class Heartbeat implements Supervision {
         && (!Epochs.isBefore(bulletin.term(), term) || !answeredWithin(Timeouts.SILENT))) {
       term = bulletin.term();
       watermarks = bulletin.watermarks();
+      acknowledged =
+          acknowledged.filter(
+              own -> own.lastId() > watermarks.lastSaved() && own.lastNanos() - askedNanos >= 0);
       timeliness = Optional.of(bulletin.timeliness());
       syncThrough = bulletin.syncThrough();
       deleteWatermark = bulletin.deleteWatermark();

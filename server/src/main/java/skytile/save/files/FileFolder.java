@@ -1,10 +1,14 @@
 package skytile.save.files;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.world.Disk;
@@ -24,20 +28,30 @@ final class FileFolder {
     }
   }
 
+  /**
+   * The files that a process finds at its start.
+   *
+   * @param unsure those whose names may not be durable
+   */
+  record Listing(List<Copy> copies, List<Copy> unsure) {}
+
   private static final Pattern NAME =
       Pattern.compile(
           "(rows|decisions)-(\\d{1,18})-([0-9a-f]{16})([0-9a-f]{16})\\.(\\d{1,9})(\\.draft)?");
 
   private final Disk disk;
+  private final Set<CompletableFuture<Void>> syncs = ConcurrentHashMap.newKeySet();
+  private final AtomicLong failedSyncs = new AtomicLong();
 
   FileFolder(Disk disk) {
     this.disk = disk;
   }
 
-  /** Deletes the drafts of an earlier process, and gives the files, whose names are then synced. */
-  List<Copy> open() {
+  /** Deletes the drafts of an earlier process, and gives the files. */
+  Listing open() {
     List<Copy> copies = new ArrayList<>();
-    for (String entry : disk.list()) {
+    List<String> entries = disk.list();
+    for (String entry : entries) {
       Matcher parts = NAME.matcher(entry);
       if (parts.matches() && parts.group(6) == null) {
         copies.add(parse(parts));
@@ -45,8 +59,14 @@ final class FileFolder {
         disk.delete(entry);
       }
     }
+    Set<String> unsure = UnsureNames.in(entries);
+    unsure.stream()
+        .filter(name -> !entries.contains(name))
+        .sorted()
+        .forEach(name -> UnsureNames.clear(disk, name));
     disk.syncFolder();
-    return copies;
+    return new Listing(
+        copies, copies.stream().filter(copy -> unsure.contains(copy.toString())).toList());
   }
 
   private static Copy parse(Matcher parts) {
@@ -60,20 +80,52 @@ final class FileFolder {
   }
 
   /**
-   * Syncs the file. If that fails, a new name is taken back: it might never become durable, and the
-   * next process would trust it.
+   * Syncs the file. If that fails, a new name is taken back. An old one stays, since it may be the
+   * last copy, and is marked as unsure.
    *
    * @param isNew whether the folder had no such file, and so no receipt rests on it
    */
   void write(Copy copy, byte[] bytes, boolean isNew) {
+    String draft = copy + ".draft";
     try {
-      disk.write(copy.toString(), bytes);
+      try (Disk.Output file = disk.create(draft)) {
+        file.append(bytes, 0, bytes.length);
+        file.sync();
+      }
+      UnsureNames.mark(disk, copy.toString());
+      renameDurably(draft, copy.toString());
+      UnsureNames.clear(disk, copy.toString());
     } catch (UncheckedIOException failure) {
       if (isNew) {
-        disk.delete(copy.toString());
+        delete(copy);
       }
-      disk.delete(copy + ".draft");
+      disk.delete(draft);
       throw failure;
+    }
+  }
+
+  /**
+   * Only one of the writers that sync the folder at once is told of an error, though it may have
+   * cost any of them its renaming. So each waits for the others' outcomes too.
+   */
+  private void renameDurably(String from, String to) {
+    long failedBefore = failedSyncs.get();
+    disk.rename(from, to);
+    CompletableFuture<Void> own = new CompletableFuture<>();
+    syncs.add(own);
+    try {
+      disk.syncFolder();
+    } catch (UncheckedIOException failure) {
+      failedSyncs.incrementAndGet();
+      throw failure;
+    } finally {
+      syncs.remove(own);
+      own.complete(null);
+    }
+    List.copyOf(syncs).forEach(CompletableFuture::join);
+    if (failedSyncs.get() != failedBefore) {
+      throw new UncheckedIOException(
+          new IOException("another sync of the folder failed meanwhile"));
     }
   }
 
@@ -88,6 +140,7 @@ final class FileFolder {
 
   void delete(Copy copy) {
     disk.delete(copy.toString());
+    UnsureNames.clear(disk, copy.toString());
   }
 
   /** Gives the files names under which nothing reads or deletes them. */

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -39,7 +41,8 @@ import skytile.world.World;
 /**
  * The exposure files on this node. A file is <em>held</em> once it is synced. One that then fails
  * to be read is <em>suspect</em>: it stays, but is not vouched for until it has been written anew.
- * Only {@link #removeThrough} takes a file away. The control thread owns this, and completes its
+ * One that an earlier process left is <em>unchecked</em>, and not held until it has been read. Only
+ * {@link #removeThrough} takes a file away. The control thread owns this, and completes its
  * futures.
  */
 public final class LocalFiles {
@@ -97,6 +100,8 @@ public final class LocalFiles {
   /** For each suspect file, whether its last read succeeded. */
   private final Map<FileName, Boolean> suspects = new HashMap<>();
 
+  private final Set<FileName> unchecked = new HashSet<>();
+
   /** Files whose writes failed. They may be on the disk all the same. */
   private final Set<Copy> strays = new LinkedHashSet<>();
 
@@ -151,9 +156,18 @@ public final class LocalFiles {
     return isOpen;
   }
 
-  /** Whether the file is synced here, and not suspect. */
+  /** Whether the file is synced here, and neither suspect nor unchecked. */
   public boolean holds(FileName name) {
-    return copies.containsKey(name) && !suspects.containsKey(name);
+    return copies.containsKey(name) && !suspects.containsKey(name) && !isUnchecked(name);
+  }
+
+  public boolean isUnchecked(FileName name) {
+    return unchecked.contains(name);
+  }
+
+  /** Reads an unchecked file, which is then held or suspect. */
+  public CompletableFuture<?> check(FileName name) {
+    return check(copies.get(name), world.files());
   }
 
   /** Whether its bytes can probably be had here. */
@@ -244,6 +258,7 @@ public final class LocalFiles {
     List<Requester> askers = new ArrayList<>(List.of(asker));
     writing.put(name, new Write(synced, askers));
     writingBytes += bytes.length;
+    AtomicBoolean hasBegun = new AtomicBoolean();
     Runnable end =
         () -> {
           writing.remove(name);
@@ -260,6 +275,7 @@ public final class LocalFiles {
                     ? Futures.unavailable("its sender had left")
                     : timed(
                         () -> {
+                          hasBegun.set(true);
                           probe.watch(bytes.length, () -> folder.write(copy, bytes, isNew));
                           if (readsBack) {
                             readBack(copy);
@@ -270,11 +286,16 @@ public final class LocalFiles {
           freeBytes -= isNew ? bytes.length : 0;
           copies.put(name, copy);
           suspects.remove(name);
+          unchecked.remove(name);
           synced.complete(true);
         },
         failure -> {
           end.run();
           strays.add(copy);
+          if (copies.containsKey(name) && hasBegun.get()) {
+            unchecked.remove(name);
+            suspects.putIfAbsent(name, true); // its name may no longer be durable
+          }
           synced.completeExceptionally(
               new Unavailable(
                   "node %s cannot write %s: %s".formatted(self, name, failure.getMessage())));
@@ -329,14 +350,17 @@ public final class LocalFiles {
         world.loop(),
         CompletableFuture.supplyAsync(() -> folder.read(copy), threads),
         bytes -> {
+          unchecked.remove(copy.name());
           suspects.replace(copy.name(), true);
           checked.complete(bytes);
         },
         failure -> {
+          // The rejoining at the start has voided any receipt for an unchecked file.
+          boolean wasVouchedFor = !unchecked.remove(copy.name());
           if (copies.containsKey(copy.name()) && suspects.put(copy.name(), false) == null) {
             LOG.warn(
                 "{} cannot be read, and will be fetched again: {}", copy, failure.getMessage());
-            damageFound++;
+            damageFound += wasVouchedFor ? 1 : 0;
           }
           checked.completeExceptionally(
               new Unavailable(
@@ -380,7 +404,10 @@ public final class LocalFiles {
     return CompletableFuture.supplyAsync(folder::open, world.files())
         .thenAcceptAsync(
             found -> {
-              found.forEach(copy -> copies.put(copy.name(), copy));
+              found.copies().forEach(copy -> copies.put(copy.name(), copy));
+              found.unsure().forEach(copy -> suspects.put(copy.name(), true));
+              unchecked.addAll(copies.keySet());
+              unchecked.removeAll(suspects.keySet());
               isOpen = true;
             },
             world.loop());
@@ -438,6 +465,7 @@ public final class LocalFiles {
                     copy -> copy.goOns() != present && !wentOn.test(copy.name())));
     List<Copy> all = List.copyOf(due.values());
     suspects.keySet().removeAll(due.keySet());
+    due.keySet().forEach(unchecked::remove);
     due.clear();
     dueStrays.forEach(strays::remove);
     Futures.listen(

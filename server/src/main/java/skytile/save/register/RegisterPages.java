@@ -18,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.RegisterRow;
+import skytile.save.files.UnsureNames;
 import skytile.save.ledger.Lineage;
 import skytile.wire.Wire;
 import skytile.world.BoundedCache;
@@ -42,6 +43,7 @@ final class RegisterPages {
   private final BoundedCache<PageRange, List<DecidedExposure>> heads =
       new BoundedCache<>(CACHE_BYTES);
   private final Set<String> unsynced = ConcurrentHashMap.newKeySet();
+  private boolean isSecured;
   private volatile Consumer<PageRange> onFailure = _ -> {};
 
   RegisterPages(Disk disk, int pageRows) {
@@ -97,24 +99,51 @@ final class RegisterPages {
    */
   PageRange write(Lineage before, List<RegisterRow> rows) {
     PageRange page = PageRange.of(before, rows);
-    byte[] bytes = PageFile.encode(before, rows);
-    boolean isNew = !disk.list().contains(page.name());
+    write(page.name(), PageFile.encode(before, rows));
+    return page;
+  }
+
+  private void write(String name, byte[] bytes) {
+    boolean isNew = !disk.list().contains(name);
     try (Disk.Output file = disk.create(DRAFT)) {
       file.append(bytes, 0, bytes.length);
       file.sync();
     }
-    disk.rename(DRAFT, page.name());
+    UnsureNames.mark(disk, name);
+    disk.rename(DRAFT, name);
     try {
       disk.syncFolder();
     } catch (UncheckedIOException e) {
-      unsynced.add(page.name());
+      unsynced.add(name);
       if (isNew) {
-        disk.rename(page.name(), DRAFT);
+        disk.rename(name, DRAFT);
       }
       throw e;
     }
-    unsynced.remove(page.name());
-    return page;
+    unsynced.remove(name);
+    UnsureNames.clear(disk, name);
+  }
+
+  /**
+   * Writes anew the pages whose names an earlier process may have failed to sync. One that is
+   * damaged too is left to be copied.
+   */
+  void secure(List<PageRange> pages) {
+    if (isSecured) {
+      return;
+    }
+    Set<String> unsure = UnsureNames.in(disk.list());
+    for (PageRange page : pages) {
+      if (unsure.contains(page.name())) {
+        try {
+          tryRead(page, PageFile::verify);
+          write(page.name(), disk.read(page.name()).orElseThrow());
+        } catch (Wire.Malformed _) {
+          onFailure.accept(page);
+        }
+      }
+    }
+    isSecured = true;
   }
 
   /** Throws unless the page is whole, and its last write did not fail. */

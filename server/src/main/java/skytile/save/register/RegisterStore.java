@@ -257,6 +257,7 @@ public final class RegisterStore {
     synchronized (writing) {
       RegisterState taken = state;
       RegisterState written = extended(taken, rows);
+      pages.secure(taken.pages());
       while (!pages.firstPage(written.tail()).isEmpty()) {
         written = written.sealing(pages.write(written.sealed(), pages.firstPage(written.tail())));
         skyFiles.follow(written.pages());

@@ -202,6 +202,25 @@ class RegisterStoreTest {
   }
 
   @Test
+  void aRepairThatFailedToSyncIsDoneAgainByTheNextProcessBeforeItCountsAsSynced() {
+    for (int seed = 0; seed < 40; seed++) {
+      disk = new SimulatedDisk(seed);
+      RegisterStore store = filled();
+      PageRange page = store.ranges().getFirst();
+      disk.flipBit(page.name(), 200);
+      disk.failSome(Set.of(SimulatedDisk.Call.SYNC), 2);
+      var _ = catchThrowable(() -> store.mend(page, all.subList(0, PAGE_ROWS)));
+      disk.heal();
+      RegisterStore next = load();
+      if (catchThrowable(() -> next.pages().verify(page)) == null) {
+        next.sync();
+        disk.powerCut();
+        assertThat(assertHoldsABeginning(load())).as("seed " + seed).isEqualTo(all.size());
+      }
+    }
+  }
+
+  @Test
   void aCutThatIsKilledAtAnyStepKeepsTheRowsBeforeItAndDeletesNothing() {
     for (int seed = 0; seed < 400; seed++) {
       disk = new SimulatedDisk(seed);
