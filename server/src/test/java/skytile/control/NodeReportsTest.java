@@ -172,7 +172,7 @@ class NodeReportsTest {
                 .toList();
         var files = new NodeReport.Files("", false, false, false, List.of(), 550);
         nodeReports.add(
-            new NodeReport(node, 1, "", 0, files, replicas, 1, "2.0.0", 0, 0, List.of(), false));
+            new NodeReport(node, 1, "", 0, files, replicas, 1, "2.0.0", 0, 0, List.of(), false, 3));
       }
       var _ = nodeReports.noteAbsences(map);
       map = rebalancer.step(map, 0).orElse(map);

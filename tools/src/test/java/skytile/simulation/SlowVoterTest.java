@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import skytile.cluster.ClusterMap;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.node.Services;
@@ -30,6 +31,7 @@ class SlowVoterTest {
               it.machines.size() == 5
                   && it.first.voters().size() == 5
                   && it.first.replicas().size() >= 8
+                  && leavesAThirdOfItsShardsToTheSlowOne(it.first)
                   && it.maxBacklog > 10
                   && it.files.inlineBytes() == 0
                   && it.tiles.flushBytes() == 1 << 15
@@ -37,6 +39,13 @@ class SlowVoterTest {
   private Machine slow;
   private Machine doomed;
   private Machine sound;
+
+  /** Its memory can catch up on so many without a flush, and not on all. */
+  private static boolean leavesAThirdOfItsShardsToTheSlowOne(ClusterMap map) {
+    List<Integer> three = map.replicas().getFirst();
+    return 3 * map.replicas().stream().filter(three::containsAll).count()
+        == map.shardsOf(three.get(1)).size();
+  }
 
   @BeforeEach
   void loseOne() {
@@ -118,7 +127,7 @@ class SlowVoterTest {
   @Test
   void aSlowDiskThatUploadsWaitForFetchesNoOldFileUntilTheyEnd() {
     slow.life.kill();
-    long missed = 40;
+    long missed = 80;
     for (long id = 1; id <= missed; id++) {
       save(id);
     }
@@ -126,12 +135,14 @@ class SlowVoterTest {
     slow.life.slowDisk(SECOND);
     doomed.life.kill();
     rest(20);
-    for (long id = missed + 1; id <= missed + 4; id++) {
-      save(id);
+    long id = missed;
+    // A fetch that had begun ends meanwhile.
+    for (long end = site.timeline.now() + 3 * SECOND; site.timeline.now() < end; ) {
+      save(++id);
     }
     long before = oldFilesOn(slow, missed);
-    for (long id = missed + 5; id <= missed + 12; id++) {
-      save(id);
+    for (int left = 8; left > 0; left--) {
+      save(++id);
     }
     assertThat(oldFilesOn(slow, missed)).isEqualTo(before);
 
