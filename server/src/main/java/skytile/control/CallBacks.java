@@ -65,9 +65,9 @@ final class CallBacks {
     }
   }
 
-  /** Whether the node answered its last ping. */
+  /** False from the first ping to a node until one is answered, and after each that fails. */
   boolean answers(int node) {
-    return lines.containsKey(node) && lines.get(node).hasAnswered;
+    return !lines.containsKey(node) || lines.get(node).hasAnswered;
   }
 
   /** Why calls to the node have failed for some seconds, if they have. */

@@ -175,7 +175,7 @@ final class LeaderDuties {
     return replication.mayBeUnmeant() && map.charter().replicas() < possible
         ? List.of(
             ("The cluster has grown, and still has replicas=%s. Set replicas=%s on every node and"
-                 + " restart them in turn, or set replicas-chosen=true to keep it so.")
+                    + " restart them in turn, or set replicas-chosen=true to keep it so.")
                 .formatted(map.charter().replicas(), possible))
         : List.of();
   }
