@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,7 +41,7 @@ final class FileFolder {
           "(rows|decisions)-(\\d{1,18})-([0-9a-f]{16})([0-9a-f]{16})\\.(\\d{1,9})(\\.draft)?");
 
   private final Disk disk;
-  private final Set<CompletableFuture<Void>> syncs = ConcurrentHashMap.newKeySet();
+  private final Map<String, CompletableFuture<Void>> syncs = new ConcurrentHashMap<>();
   private final AtomicLong failedSyncs = new AtomicLong();
 
   FileFolder(Disk disk) {
@@ -112,17 +113,17 @@ final class FileFolder {
     long failedBefore = failedSyncs.get();
     disk.rename(from, to);
     CompletableFuture<Void> own = new CompletableFuture<>();
-    syncs.add(own);
+    syncs.put(to, own);
     try {
       disk.syncFolder();
     } catch (UncheckedIOException failure) {
       failedSyncs.incrementAndGet();
       throw failure;
     } finally {
-      syncs.remove(own);
+      syncs.remove(to);
       own.complete(null);
     }
-    List.copyOf(syncs).forEach(CompletableFuture::join);
+    List.copyOf(syncs.values()).forEach(CompletableFuture::join);
     if (failedSyncs.get() != failedBefore) {
       throw new UncheckedIOException(
           new IOException("another sync of the folder failed meanwhile"));

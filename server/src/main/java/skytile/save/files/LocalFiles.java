@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -167,7 +168,7 @@ public final class LocalFiles {
 
   /** Reads an unchecked file, which is then held or suspect. */
   public CompletableFuture<?> check(FileName name) {
-    return check(copies.get(name), world.files());
+    return check(Objects.requireNonNull(copies.get(name)), world.files());
   }
 
   /** Whether its bytes can probably be had here. */
