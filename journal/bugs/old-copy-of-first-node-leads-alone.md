@@ -15,6 +15,10 @@ true. And a dismissal rested on the leader's term alone.
   showed it without tiles or dropped it (`Roster`).
 - Its start is a [break](../breaks-in-the-log.md). A node with a longer log sees that the voter had forgotten, keeps its
   log and follows no such leader. The lone voter asks around once a second, and stops leading when it hears of one.
+  It also notes that node's voters as witnesses and drops its mark. A first version did not, and led alone again after its next restart.
+
+Growth to two voters then showed a stall. The old node was let in, but Ratis votes only for voters that its own log names, so nobody
+was ever elected to refill it. Such a log now stays set aside, and the voter starts as an empty one does.
 
 **What we dropped.** Asking the listed nodes without waiting for them mends only the race in which they are up. Waiting for
 all that are listed would hang a cluster that has shrunk, since `nodes` keeps removed addresses. Taking "listed, but not in the map"

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import skytile.world.Unavailable;
 
 /** A cluster's public HTTP interface, on whichever node answers. Safe for any number of threads. */
 public final class Client implements AutoCloseable {
@@ -100,6 +101,39 @@ public final class Client implements AutoCloseable {
         patience,
         reply -> reply.status() != 200 || !reply.hasType("text/"),
         _ -> {});
+  }
+
+  /**
+   * A POST that must not be carried out twice at once. It goes to one node at a time, and to the
+   * next only if that node has answered that it cannot serve now. A reply with the status 0 is from
+   * a node that took the request, and may yet carry it out.
+   *
+   * @param search how long to look for a node that serves
+   */
+  public Reply postToOne(String target, Duration search, Duration patience)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + search.toNanos();
+    List<URI> nodes = endpoints.nodes();
+    String last = "";
+    for (int turn = 0; turn < nodes.size() || System.nanoTime() - deadlineNanos < 0; turn++) {
+      URI node = nodes.get(turn % nodes.size());
+      Reply reply = failover.askOnce(node, request(node, "/healthz").timeout(SILENCE).build());
+      if (reply.status() != 0) {
+        reply =
+            failover.askOnce(
+                node,
+                authorized(request(node, target))
+                    .timeout(patience)
+                    .POST(HttpRequest.BodyPublishers.noBody())
+                    .build());
+        if (reply.status() != 503) {
+          return reply;
+        }
+      }
+      last = reply.status() != 0 || last.isEmpty() ? reply.toString() : last;
+      Thread.sleep(Failover.PAUSE_AFTER_A_ROUND);
+    }
+    throw new Unavailable("no node can answer; the last was " + last);
   }
 
   /** Says where the telescope looks next. It is only a hint, so it is soon given up. */

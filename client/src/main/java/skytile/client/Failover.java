@@ -25,7 +25,7 @@ import skytile.world.Futures;
  * node costs each caller one delay at most. Safe for any number of threads.
  */
 final class Failover {
-  private static final Duration PAUSE_AFTER_A_ROUND = Duration.ofMillis(200);
+  static final Duration PAUSE_AFTER_A_ROUND = Duration.ofMillis(200);
 
   private final HttpClient http;
   private final List<URI> nodes;
@@ -94,6 +94,18 @@ final class Failover {
             witness.accept(Reply.none(node, "abandoned"));
           });
     }
+  }
+
+  /** One request to one node, until its own timeout. */
+  Reply askOnce(URI node, HttpRequest request) throws InterruptedException {
+    BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    var _ = start(node, request, replies);
+    Reply reply = replies.take();
+    if (reply.status() != 0) {
+      untrusted.replied();
+    }
+    untrusted.requireANodeToTrust();
+    return reply;
   }
 
   private static @Nullable Reply await(BlockingQueue<Reply> replies, long nanos, NodeWatch watch)

@@ -28,6 +28,12 @@ public interface Network {
    */
   CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request);
 
+  /** The same, but it fails if another node than this one has that address now. */
+  default CompletableFuture<byte[]> call(
+      int node, String host, int port, Lane lane, byte[] request) {
+    return call(host, port, lane, request);
+  }
+
   /**
    * Starts to answer requests. The handler does not block, and its future does not fail. That
    * future is cancelled if the network learns that the caller has left.

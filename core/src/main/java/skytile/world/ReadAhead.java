@@ -52,10 +52,22 @@ final class ReadAhead implements AutoCloseable {
   private final RecentPages advised = new RecentPages(System::nanoTime);
 
   @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this.
-  ReadAhead(FileChannel file, long size) throws IOException {
-    this.size = size;
+  ReadAhead(FileChannel file, long size) {
     arena = Arena.ofShared();
-    mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
+    mapping = map(file, size, arena);
+    this.size = mapping.byteSize();
+  }
+
+  /** Empty if the file system or the kernel's limits allow none. Then no advice is given. */
+  private static MemorySegment map(FileChannel file, long size, Arena arena) {
+    try {
+      return file.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
+    } catch (IOException e) {
+      if (REFUSALS.getAndIncrement() == 0) {
+        LOG.warn("a file cannot be mapped ({}), so cold fields will be slow", e.getMessage());
+      }
+      return MemorySegment.NULL;
+    }
   }
 
   void fetch(Extents extents) {
@@ -80,7 +92,7 @@ final class ReadAhead implements AutoCloseable {
 
   /** Asks the kernel, and touches no page. The file must be open. */
   boolean isCached(long position, int length) {
-    return mapping.asSlice(position, length).isLoaded();
+    return size > 0 && mapping.asSlice(position, length).isLoaded();
   }
 
   /** Gives 0, or the number of the kernel's error. */

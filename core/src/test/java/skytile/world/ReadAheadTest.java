@@ -3,6 +3,7 @@ package skytile.world;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,15 @@ class ReadAheadTest {
     }
 
     assertThat(ReadAhead.REFUSALS).hasValue(before);
+  }
+
+  /** A file that is open for reading cannot be mapped past its end. */
+  @Test
+  void aFileThatCannotBeMappedGoesWithoutAdvice(@TempDir Path folder) throws IOException {
+    try (FileChannel file = FileChannel.open(Files.createFile(folder.resolve("run")));
+        ReadAhead advice = new ReadAhead(file, 100)) {
+      assertThat(advice.isCached(0, 100)).isFalse();
+    }
   }
 
   @Test

@@ -207,6 +207,7 @@ public final class Peers {
             .array();
     CompletableFuture<byte[]> sent =
         network.call(
+            node,
             member.host(),
             member.peerPort(),
             request.lane(),

@@ -11,6 +11,7 @@ import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.HistoryCheck;
+import skytile.save.access.LedgerClient;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Register;
 import skytile.save.raft.RatisLog;
@@ -37,6 +38,10 @@ public final class GoOnProcedure {
 
   private static final Duration REPLAY_LIMIT = Duration.ofMinutes(10);
 
+  /** A leader that is cut off answers its side until it resigns, and their streams outlast that. */
+  private static final Duration STREAMS_END =
+      LedgerClient.IN_TOUCH.plus(Timeouts.ANSWER).plus(Timeouts.LATE);
+
   private final World world;
   private final Peers peers;
   private final RatisLog log;
@@ -55,13 +60,27 @@ public final class GoOnProcedure {
 
   /** Says what was done. If the log has a leader, only lost exposure files can need the order. */
   CompletableFuture<String> run() {
-    return log.goOn(best -> survivors().thenCompose(running -> requireNoneAhead(best, running)))
+    return log.goOn(
+            best ->
+                survivors()
+                    .thenCompose(
+                        running ->
+                            requireNoneAhead(best, running)
+                                .thenCompose(_ -> outwaitTheSilent(running))))
         .thenApply(end -> "the log goes on from " + end)
         .exceptionallyCompose(
             failure ->
                 Futures.cause(failure) instanceof RatisLog.HasLeader
                     ? ledger.giveUpLostFiles()
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A node that does not answer may be running, and still streaming what is to be given up. */
+  private CompletableFuture<Void> outwaitTheSilent(List<Survivor> running) {
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    Duration wait = running.size() < peers.known().size() ? STREAMS_END : Duration.ZERO;
+    world.loop().schedule(wait, () -> over.complete(null));
+    return over;
   }
 
   private CompletableFuture<List<Survivor>> survivors() {

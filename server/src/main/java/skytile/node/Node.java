@@ -15,8 +15,10 @@ import org.slf4j.LoggerFactory;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
+import skytile.cluster.Timeouts;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.Tls;
+import skytile.cluster.transport.Addressee;
 import skytile.cluster.transport.TlsNetwork;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
@@ -80,6 +82,11 @@ final class Node {
             world, services.follower(), metrics, data, kafka, settings.get(Setting.WARM_UP));
     new NodeMetrics(metrics, settings, world.loop(), services);
     world.loop().execute(this::checkCharter);
+    world
+        .loop()
+        .every(
+            Timeouts.HEARTBEAT,
+            () -> services.ledger().map().map(ClusterMap::members).ifPresent(log::hearOf));
     new HttpServer(
         settings.listenAt(self.port()), https, settings.tokens(), routes(), HttpLimits.DEFAULT);
     LOG.info("node {} listens on {}, for {}", self.id(), settings.listenHost(), settings.url());
@@ -131,7 +138,8 @@ final class Node {
   }
 
   private TlsNetwork network(int port) throws IOException {
-    return new TlsNetwork(settings.listenAt(port), settings.identity());
+    Addressee self = new Addressee(settings.get(Setting.CLUSTER_ID), settings.nodeId());
+    return new TlsNetwork(settings.listenAt(port), settings.identity(), self);
   }
 
   private Optional<Mapping<String, SslContext>> https() throws IOException {

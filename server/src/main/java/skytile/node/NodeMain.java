@@ -2,6 +2,7 @@ package skytile.node;
 
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -41,6 +42,12 @@ public final class NodeMain {
       run(Settings.read(Path.of(args[0])));
     } catch (NoSuchFileException | AccessDeniedException e) {
       throw new BadInput(e.getFile() + " is missing, or this user may not use it");
+    } catch (IOException | UncheckedIOException e) {
+      BadInput.require(
+          !e.toString().contains("No space left on device"),
+          "the node cannot start, because the disk of its data-dir or run-dir is full: "
+              + e.getMessage());
+      throw e;
     }
   }
 

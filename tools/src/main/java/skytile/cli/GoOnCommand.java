@@ -25,6 +25,9 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
   /** The order waits for a reading of the whole log. */
   private static final Duration ORDER_PATIENCE = Duration.ofMinutes(10);
 
+  /** It outlasts a node that is silent or cut off, so that the others are asked too. */
+  private static final Duration STATUS_PATIENCE = Duration.ofSeconds(10);
+
   private static final Duration POLL = Duration.ofMillis(500);
 
   /** A node that cannot accept the log stops within a second of hearing from its leader. */
@@ -51,8 +54,13 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
     }
     err().println(RESENT);
     try (Client admin = cluster.admin()) {
-      JsonNode order = admin.post("/v1/admin/go-on", ORDER_PATIENCE).succeeded().json();
-      String outcome = order.path("outcome").asText();
+      Reply reply =
+          admin.postToOne("/v1/admin/go-on", Duration.ofSeconds(waitSeconds), ORDER_PATIENCE);
+      if (!reply.isFinal()) {
+        throw new Unavailable(
+            "the order may or may not be carried out, so see `skytile status`: " + reply);
+      }
+      String outcome = reply.succeeded().json().path("outcome").asText();
       JsonNode status = awaitWorking(admin, outcome);
       out().println(outcome + "; the last saved exposure is " + status.path("lastSaved"));
       return 0;
@@ -65,7 +73,7 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
   private JsonNode awaitWorking(Client admin, String outcome) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
     for (int good = 0; ; Thread.sleep(POLL)) {
-      Reply reply = admin.get("/v1/status", "application/json", POLL.multipliedBy(GOOD_POLLS));
+      Reply reply = admin.get("/v1/status", "application/json", STATUS_PATIENCE);
       boolean led = reply.status() == 200;
       good = led && reply.json().path("tiles").path("unavailable").asInt() == 0 ? good + 1 : 0;
       if (good == GOOD_POLLS) {

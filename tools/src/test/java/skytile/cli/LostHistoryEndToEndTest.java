@@ -22,6 +22,7 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.node.TestCluster;
+import skytile.save.access.LedgerClient;
 import skytile.store.shard.SegmentStore;
 import skytile.world.BadInput;
 import skytile.world.Disk;
@@ -75,7 +76,11 @@ class LostHistoryEndToEndTest {
       cluster.restart(2);
       try (Client admin =
           new Client(cluster.endpoints().only(2).withToken(cluster.local().adminToken()))) {
+        long beganNanos = System.nanoTime();
         await("the order", () -> admin.post("/v1/admin/go-on", PATIENCE).status() == 200);
+        assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
+            .as("the time in which a silent node's streams end")
+            .isGreaterThan(LedgerClient.IN_TOUCH);
       }
       save(cluster, 2, 2, 30);
       assertThat(positions(cluster, 2, 2)).containsExactly(30.0);

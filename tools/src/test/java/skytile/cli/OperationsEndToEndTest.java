@@ -137,6 +137,19 @@ class OperationsEndToEndTest {
   }
 
   @Test
+  void aFirstStartOnAFullDiskIsRefusedInPlainWords() throws Exception {
+    run("cluster plan 127.0.0.1:" + port + " --set warm-up=false").succeeds();
+    Files.createSymbolicLink(dir.resolve("node-0/pid"), Path.of("/dev/full"));
+    String file = dir.resolve("node-0/node.properties").toString();
+
+    Process node = CommandRun.process("node", "--settings", file).redirectErrorStream(true).start();
+
+    assertThat(node.getInputStream()).asString(UTF_8).contains("run-dir is full");
+    assertThat(node.waitFor()).isEqualTo(78);
+    Files.delete(dir.resolve("node-0/pid"));
+  }
+
+  @Test
   void theNodeCommandBecomesTheNodeUnderItsOwnPidAndMemoryLimit() throws Exception {
     run("cluster plan 127.0.0.1:"
             + port

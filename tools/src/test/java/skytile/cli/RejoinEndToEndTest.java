@@ -19,6 +19,7 @@ import skytile.client.Reply;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.settings.Setting;
+import skytile.node.settings.Settings;
 
 /**
  * Voters that come back, as real processes. A telescope sends all the while, and a subscriber
@@ -129,8 +130,9 @@ class RejoinEndToEndTest {
     int second = (first + 1) % 3;
     cluster.limitFiles(first, "0");
     cluster.limitFiles(second, "0");
-    await("the disk's fault", () -> waitingFor(first).contains("disk"));
-    await("the disk's fault", () -> waitingFor(second).contains("disk"));
+    offerAnEntry((first + 2) % 3);
+    await("the log's fault", () -> waitingFor(first).contains("the log's disk fails"));
+    await("the log's fault", () -> waitingFor(second).contains("the log's disk fails"));
     assertThat(status((first + 2) % 3).status()).isEqualTo(503);
     cluster.limitFiles(first, "unlimited");
     cluster.limitFiles(second, "unlimited");
@@ -157,6 +159,22 @@ class RejoinEndToEndTest {
     cluster.reboot(0);
     cluster.restart(0);
     assertEveryAlertFrom(0);
+  }
+
+  /**
+   * Joins a member again, which the leader logs. An upload would fail at its file and leave the log
+   * idle, and an idle log rightly keeps its majority on any disk.
+   */
+  private void offerAnEntry(int node) throws Exception {
+    Settings settings = cluster.local().node(node).settings();
+    String token = cluster.local().adminToken();
+    try (Client admin = new Client(cluster.endpoints().withToken(token))) {
+      String join =
+          "/v1/admin/nodes/%s/join?host=%s&port=%s"
+              .formatted(node, settings.self().host(), settings.self().port());
+      Reply reply = admin.post(join, Duration.ofSeconds(3));
+      assertThat(reply.isFinal()).as(reply.toString()).isFalse();
+    }
   }
 
   private static void run(String... command) throws Exception {

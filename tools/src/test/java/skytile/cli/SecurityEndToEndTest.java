@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -32,6 +33,7 @@ import skytile.client.Outcome;
 import skytile.client.Subscription;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
+import skytile.cluster.transport.Addressee;
 import skytile.cluster.transport.TlsNetwork;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
@@ -157,7 +159,8 @@ class SecurityEndToEndTest {
   }
 
   private static byte[] call(NodeIdentity identity, int port) throws Exception {
-    try (TlsNetwork network = new TlsNetwork(node.listenAt(0), identity)) {
+    try (TlsNetwork network =
+        new TlsNetwork(node.listenAt(0), identity, new Addressee(UUID.randomUUID(), 0))) {
       return network.call(node.self().host(), port, Lane.CONTROL, new byte[1]).get(60, SECONDS);
     }
   }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,9 +16,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Request;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
 import skytile.save.access.NodeReport;
+import skytile.save.ledger.Admission;
 import skytile.save.log.ReplicatedLog;
 import skytile.world.Futures;
+import skytile.world.SimulatedDisk;
 
 /** A node that is no voter runs on while the voters' log loses entries. */
 public class LostEntriesTest {
@@ -93,6 +98,32 @@ public class LostEntriesTest {
     leader().life.kill();
     run();
     assertThat(answersOnWaking()).isTrue();
+  }
+
+  @Test
+  void aLoneVoterAcknowledgesNothingWhileItCannotReadWhatItsDiskHolds() {
+    site.close();
+    site = Site.where(each -> each.machines.size() == 1 && each.pageRows > 5);
+    survivor = site.machines.getFirst();
+    run();
+    int length = site.log.length();
+    assertThat(savesWithin(Duration.ofSeconds(20), 61_000)).isTrue();
+    site.timeline.rest(Duration.ofSeconds(30));
+    survivor.life.kill();
+    survivor.eachFolder(disk -> disk.failSome(Set.of(SimulatedDisk.Call.READ), 1));
+    site.log.rollBack(length, site.log.terms());
+    site.start(survivor);
+    site.timeline.rest(Duration.ofMinutes(1));
+
+    assertThat(savesWithin(Duration.ofMinutes(1), 62_000)).isFalse();
+  }
+
+  private boolean savesWithin(Duration time, double mjd) {
+    Exposure first = Exposure.blank(1, mjd, Band.R, 1);
+    List<Admission> answers = new ArrayList<>();
+    site.insist(node -> node.ledger().save(first, 0, false), answers::add);
+    site.timeline.runUntil(() -> !answers.isEmpty(), time);
+    return answers.contains(new Admission.Saved());
   }
 
   /** The request lies waiting when the survivor wakes, ahead of any word from the leader. */

@@ -10,7 +10,10 @@ import io.netty.handler.codec.CorruptedFrameException;
  */
 record Frame(Kind kind, long call, int messageBytes, int pieceBytes) {
   enum Kind {
-    /** A sign of life. The caller's first has a message: IP's type of service, for the replies. */
+    /**
+     * A sign of life. The caller's first has a message: IP's type of service, for the replies, and
+     * then the {@link Addressee}.
+     */
     HEARTBEAT,
     REQUEST,
     REPLY,

@@ -21,11 +21,11 @@ final class PeerClient extends PeerConnection {
   private long lastCall;
   private @Nullable Unavailable failure;
 
-  PeerClient(EventLoop loop, String peer, int typeOfService, Consumer<PeerClient> onEnd) {
+  PeerClient(EventLoop loop, String peer, byte[] greeting, Consumer<PeerClient> onEnd) {
     super(loop);
     this.peer = peer;
     this.onEnd = onEnd;
-    outbox.add(Frame.Kind.HEARTBEAT, 0, new byte[] {(byte) typeOfService});
+    outbox.add(Frame.Kind.HEARTBEAT, 0, greeting);
   }
 
   /** Any thread may call. */

@@ -19,14 +19,18 @@ final class PeerServer extends PeerConnection {
   private static final Logger LOG = LoggerFactory.getLogger(PeerServer.class);
 
   private final Channel channel;
+  private final Addressee self;
   private final Function<byte[], CompletableFuture<byte[]>> handler;
 
   /** The calls in progress. Each future completes if its caller cancels or disconnects. */
   private final Map<Long, CompletableFuture<Void>> open = new HashMap<>();
 
-  PeerServer(Channel channel, Function<byte[], CompletableFuture<byte[]>> handler) {
+  private @Nullable String mistake;
+
+  PeerServer(Channel channel, Addressee self, Function<byte[], CompletableFuture<byte[]>> handler) {
     super(channel.eventLoop());
     this.channel = channel;
+    this.self = self;
     this.handler = handler;
   }
 
@@ -37,17 +41,26 @@ final class PeerServer extends PeerConnection {
 
   @Override
   public void receive(Frame.Kind kind, long call, byte[] message) {
-    if (kind == Frame.Kind.REQUEST) {
+    if (kind == Frame.Kind.REQUEST && mistake != null) {
+      send(Frame.Kind.REFUSAL, call, mistake.getBytes(UTF_8));
+    } else if (kind == Frame.Kind.REQUEST) {
       CompletableFuture<Void> left = new CompletableFuture<>();
       open.put(call, left);
       handOn(message, () -> handle(call, message, left));
     } else if (kind == Frame.Kind.HEARTBEAT) {
       channel.config().setOption(ChannelOption.IP_TOS, (int) message[0]);
+      Addressee.in(message).filter(meant -> !meant.equals(self)).ifPresent(this::refuseAll);
     } else {
       Optional.ofNullable(open.remove(call)).ifPresent(left -> left.complete(null));
       assembler.drop(call);
       outbox.drop(call);
     }
+  }
+
+  /** The connection stays, so that this is logged once and not at every call. */
+  private void refuseAll(Addressee meant) {
+    mistake = "the call is for %s, but this is %s".formatted(meant, self);
+    LOG.warn("refusing {}: {}", channel.remoteAddress(), mistake);
   }
 
   private void handle(long call, byte[] request, CompletableFuture<Void> left) {

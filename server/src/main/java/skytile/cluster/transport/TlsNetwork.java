@@ -16,6 +16,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -37,15 +38,18 @@ public final class TlsNetwork implements Network, AutoCloseable {
    */
   private static final int CONNECT_MILLIS = 2500;
 
-  private record Peer(String host, int port, Lane lane) {}
+  private record Peer(String host, int port, Lane lane, Optional<Addressee> meant) {}
 
   private final InetSocketAddress listen;
+  private final Addressee self;
   private final SslContext serverTls;
   private final SslContext clientTls;
   private final Map<Peer, PeerClient> clients = new ConcurrentHashMap<>();
   private final EventLoopGroup loops;
 
-  public TlsNetwork(InetSocketAddress listen, NodeIdentity identity) throws IOException {
+  public TlsNetwork(InetSocketAddress listen, NodeIdentity identity, Addressee self)
+      throws IOException {
+    this.self = self;
     this.listen = listen;
     this.serverTls = Tls.peerServer(identity);
     this.clientTls = Tls.peerClient(identity);
@@ -60,8 +64,19 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   @Override
   public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
+    return call(Optional.empty(), host, port, lane, request);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(
+      int node, String host, int port, Lane lane, byte[] request) {
+    return call(Optional.of(new Addressee(self.cluster(), node)), host, port, lane, request);
+  }
+
+  private CompletableFuture<byte[]> call(
+      Optional<Addressee> meant, String host, int port, Lane lane, byte[] request) {
     boolean isTooLarge = lane == Lane.CONTROL && request.length > Frame.MAX_PIECE_BYTES;
-    Peer peer = new Peer(host, port, isTooLarge ? Lane.SAVING : lane);
+    Peer peer = new Peer(host, port, isTooLarge ? Lane.SAVING : lane, meant);
     return clients.computeIfAbsent(peer, this::connect).call(request);
   }
 
@@ -75,7 +90,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
             .childHandler(
                 onOpen(
                     channel -> {
-                      new PeerServer(channel, handler).attachTo(channel, serverTls);
+                      new PeerServer(channel, self, handler).attachTo(channel, serverTls);
                       unknown.add(channel);
                     }))
             .bind(listen)
@@ -88,11 +103,12 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   private PeerClient connect(Peer peer) {
+    byte service = (byte) typeOfService(peer.lane());
     PeerClient client =
         new PeerClient(
             loops.next(),
             peer.host() + ":" + peer.port(),
-            typeOfService(peer.lane()),
+            peer.meant().map(it -> it.greeting(service)).orElseGet(() -> new byte[] {service}),
             ended -> clients.remove(peer, ended));
     // Looking up a name blocks, so it has a thread of its own.
     Thread.ofPlatform().daemon().name("connect").start(() -> dial(peer, client));

@@ -40,6 +40,7 @@ public final class RegisterFollower {
   private final long startNanos;
   private boolean isCleared;
   private boolean isLoaded;
+  private boolean isUnreadable;
   private boolean isProved;
   private boolean isBusy;
   private boolean asksForWaits;
@@ -65,9 +66,16 @@ public final class RegisterFollower {
     advance();
   }
 
-  /** Where the register ends, once it has been loaded. */
+  /**
+   * Where the register ends, once it has been loaded. A tail whose reads keep failing is passed
+   * over only where other voters vouch for the log: a lone voter's disk is the one witness of a
+   * loss.
+   */
   public Optional<Lineage> end() {
-    return isLoaded ? Optional.of(store.end()) : Optional.empty();
+    boolean hasOtherVoters = ledger.map().filter(map -> map.voters().size() > 1).isPresent();
+    return isLoaded && (!isUnreadable || hasOtherVoters)
+        ? Optional.of(store.end())
+        : Optional.empty();
   }
 
   /** The leader may need the rows of an unread tail before it can confirm any node's history. */
@@ -134,14 +142,19 @@ public final class RegisterFollower {
   private CompletableFuture<Void> load() {
     isProved = false;
     return Futures.handOver(loop, CompletableFuture.runAsync(store::load, world.files()))
+        .thenApply(_ -> true)
         .exceptionallyCompose(
             failure ->
-                failure instanceof UncheckedIOException
+                Futures.cause(failure) instanceof UncheckedIOException
                         && store.isListed()
                         && loop.hasPassed(RegisterKeeper.LASTING, startNanos)
-                    ? completedFuture(null)
+                    ? completedFuture(false)
                     : CompletableFuture.failedFuture(failure))
-        .thenRun(() -> isLoaded = true);
+        .thenAccept(
+            wasRead -> {
+              isUnreadable = !wasRead;
+              isLoaded = true;
+            });
   }
 
   /**

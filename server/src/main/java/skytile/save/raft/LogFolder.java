@@ -23,6 +23,7 @@ import skytile.save.rejoin.LogPosition;
 import skytile.save.rejoin.LogStanding;
 import skytile.save.rejoin.Verdict;
 import skytile.save.rejoin.Verdict.Grounds;
+import skytile.save.rejoin.Voter;
 import skytile.wire.Envelope;
 import skytile.wire.Tag;
 import skytile.world.BadInput;
@@ -71,7 +72,22 @@ final class LogFolder {
     String problem() {
       return current.problem();
     }
+
+    /**
+     * Whether the log is too old to start from. Ratis votes only for voters that its own log names,
+     * so one that names none of the present others could never help to elect the one to refill it.
+     */
+    boolean isStranded(Verdict.Enter entry) {
+      List<Voter> others =
+          entry.voters().stream().filter(it -> it.id() != standing.node()).toList();
+      return standing.log().isBelow(entry.commitBound())
+          && !others.isEmpty()
+          && others.stream().noneMatch(it -> standing.counts(it.id()));
+    }
   }
+
+  /** A voter with less room stays out. */
+  static final long MIN_FREE_BYTES = 32 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
   private static final String OWNER = "voter";
@@ -147,6 +163,7 @@ final class LogFolder {
             best.voters(),
             owner.starts(),
             !whole && !mayBeTorn,
+            !mayBeTorn && current.readFailed(),
             Optional.empty(),
             owner.breaks());
     return new Inspection(standing, current, others, best, identity(settings.folder()));
@@ -186,7 +203,9 @@ final class LogFolder {
     Disk ratis = new FolderDisk(segments);
     ratis.delete(NEXT_TERM_AND_VOTE); // so a write from the last session can no longer land
     StoredLog best = found.best();
-    LogSnapshot base = best.base().orElseGet(() -> LogSnapshot.founding(entry.voters()));
+    boolean stranded = found.isStranded(entry);
+    LogSnapshot base =
+        best.base().filter(_ -> !stranded).orElseGet(() -> LogSnapshot.founding(entry.voters()));
     Path former = aside.add(segments);
     boolean othersHoldAll = entry.grounds() == Grounds.OTHERS_WENT_ON;
     for (StoredLog older : found.aside()) {
@@ -196,7 +215,9 @@ final class LogFolder {
     }
     SegmentFile.deleteAll(segments);
     write(base);
-    best.copySegments(best.equals(found.current()) ? former : best.segmentFolder(), segments);
+    if (!stranded) {
+      best.copySegments(best.equals(found.current()) ? former : best.segmentFolder(), segments);
+    }
     ratis.write(VOTERS, base.conf());
     String termAndVote = "term=" + entry.term() + "\nvotedFor=" + settings.self().id() + "\n";
     ratis.write(TERM_AND_VOTE, termAndVote.getBytes(UTF_8));

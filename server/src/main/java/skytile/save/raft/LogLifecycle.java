@@ -41,7 +41,6 @@ final class LogLifecycle implements Inquiry.Subject {
   private static final Logger LOG = LoggerFactory.getLogger(LogLifecycle.class);
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_A_SECOND = 10;
-  private static final long MIN_FREE_BYTES = 32 << 20;
   private static final long MIN_REREAD_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A waiting voter reads its folder again after this many times as long as that took. */
@@ -157,8 +156,12 @@ final class LogLifecycle implements Inquiry.Subject {
         hasWaited || found.standing().isLoneVoter() ? context.roster().witnesses() : List.of();
     Guard guard = inquiry.askAll(found.standing(), context.highWater().get(), witnesses).join();
     outside = guard.standing();
+    if (!guard.forgotten().isEmpty()) { // or it would lead alone again after a restart
+      context.roster().add(guard.forgotten());
+      context.highWater().set(HighWaterMark.NONE);
+    }
     long free = context.folder().freeBytes();
-    if (free < MIN_FREE_BYTES && guard.dismissal().isEmpty()) {
+    if (free < LogFolder.MIN_FREE_BYTES && guard.dismissal().isEmpty()) {
       return new Verdict.Wait("the log's disk is full: it needs 32 MiB free");
     }
     Optional<LogPosition> entry = inquiry.askForEntry(guard).join();
@@ -198,7 +201,7 @@ final class LogLifecycle implements Inquiry.Subject {
     LogSnapshot base = context.folder().prepare(found, entry);
     context.listenerCalls().restore(base);
     Session running = new Session(context, entry, base, needsPatience);
-    running.start(log);
+    running.start(found.isStranded(entry) ? base.position() : log);
     session = running;
     if (stopped || order.get() != null) {
       running.end("the node is stopping, or an operator said to go on");

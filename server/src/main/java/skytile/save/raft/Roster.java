@@ -53,6 +53,15 @@ final class Roster {
     }
   }
 
+  /** Adds witnesses that neither the settings nor the map have named. */
+  synchronized void add(List<Voter> voters) {
+    List<Member> stored = read();
+    List<Member> more = merged(stored, voters.stream().map(Voter::asMember).toList());
+    if (!more.equals(stored)) {
+      write(more);
+    }
+  }
+
   /** An operator has gone on without them, so they count again only once the map says so. */
   synchronized void passOver() {
     write(withoutTiles(merged(settings.listed(), read())));

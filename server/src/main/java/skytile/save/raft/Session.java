@@ -74,6 +74,7 @@ final class Session {
             .setProperties(RatisSettings.forFolder(context.folder().ratisRoot(), patient))
             .setParameters(rpc.parameters())
             .setStateMachine(machine)
+            .setThreadGroup(new RatisThreads(this::end))
             .build();
     this.division = server.getDivision(group);
     this.leadership = new Leadership(this);
@@ -268,6 +269,7 @@ final class Session {
         commitBound,
         voters(),
         entry.starts(),
+        false,
         false,
         Optional.of(last),
         descent.breaks());

@@ -43,6 +43,7 @@ final class StoredLog {
   private String problem = "";
   private boolean outdated;
   private boolean stoppedEarly;
+  private boolean readFailed;
 
   /**
    * Reads every entry.
@@ -96,6 +97,11 @@ final class StoredLog {
     return stoppedEarly;
   }
 
+  /** Whether a call failed, which says nothing about the bytes: they may read later. */
+  boolean readFailed() {
+    return readFailed;
+  }
+
   /** Whether the reading stopped at a file that a running log had just renamed or trimmed. */
   boolean outdated() {
     return outdated;
@@ -115,6 +121,7 @@ final class StoredLog {
         problem = folder.resolve(SNAPSHOT) + " is damaged";
       }
     } catch (UncheckedIOException e) {
+      readFailed = true;
       problem = folder.resolve(SNAPSHOT) + " cannot be read: " + e.getCause();
     }
   }
@@ -134,6 +141,7 @@ final class StoredLog {
       }
     } catch (IOException e) {
       stoppedEarly = true;
+      readFailed = true;
       outdated = e instanceof NoSuchFileException;
       problem = file.path() + " cannot be read: " + e;
     }
@@ -187,9 +195,10 @@ final class StoredLog {
   }
 
   /**
-   * Puts the run into an empty folder as closed segments, the only kind that Ratis opens without
-   * changing it. A whole, closed segment is linked. Any other is written anew, since a failed sync
-   * may have left bytes in it that no later sync would write. The caller syncs the folder.
+   * Puts the run into an empty folder as closed segments. Each is written anew: Ratis cuts a
+   * segment in place if it reads short or is overruled, and a failed sync may have left bytes in it
+   * that no later sync would write. Only a whole, closed one that the disk has no room for is
+   * linked, since a voter that stays out can never trim its log. The caller syncs the folder.
    *
    * @param from a folder that has this reading's files under the same names
    */
@@ -197,7 +206,9 @@ final class StoredLog {
     Disk disk = new FolderDisk(to);
     for (Part part : parts) {
       SegmentFile file = part.file().in(from);
-      if (part.whole() && !file.isOpen()) {
+      if (part.whole()
+          && !file.isOpen()
+          && disk.freeBytes() - Files.size(file.path()) < LogFolder.MIN_FREE_BYTES) {
         Files.createLink(file.in(to).path(), file.path());
         continue;
       }

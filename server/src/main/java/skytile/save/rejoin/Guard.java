@@ -40,8 +40,8 @@ import skytile.save.rejoin.VoterReport.Role;
  * runs or has a current high-water mark, and the best log covers what it promised. If those that
  * are not could form a quorum, they may have committed an entry that nobody else saw. After a power
  * cut that is every voter, and their folders are taken at their word. They are not if one of them
- * is blank, for a single old copy beside it would then lose the entry, or if a quorum of them is
- * cut short.
+ * is blank or fails to read, for a single old copy beside it would then lose the entry, or if a
+ * quorum of them is cut short.
  *
  * <p><b>Only the process restarted.</b> The {@link HighWaterMark} was raised before each promise,
  * so it is the bounds. It is trusted only for the folder that it was kept for, and only if no peer
@@ -58,8 +58,9 @@ import skytile.save.rejoin.VoterReport.Role;
 public final class Guard {
 
   private static final String REMEDY =
-      " If that cannot be mended, `skytile go-on` goes on with what is left, and may lose saved"
-          + " exposures.";
+      " If that cannot be mended, `skytile go-on` goes on with what is left. It loses nothing if a"
+          + " majority of the voters run on their own data folders, none of them restored or"
+          + " damaged. Otherwise it may lose saved exposures.";
 
   /** A go-on begins at a random term in the first half of its stretch, and so shares none. */
   private static final long GO_ON_TERMS = ReplicatedLog.TERMS_A_GO_ON / 2;
@@ -139,6 +140,16 @@ public final class Guard {
     return rivalry.filter(_ -> own.isLoneVoter()).map(Rivalry::advice);
   }
 
+  /** The voters of a rival history, if this node took itself for the only one. */
+  public List<Voter> forgotten() {
+    return rivalry.stream()
+        .filter(_ -> own.isLoneVoter())
+        .flatMap(pair -> Stream.of(pair.one(), pair.other()))
+        .flatMap(it -> it.voters().stream())
+        .filter(it -> it.id() != own.node())
+        .toList();
+  }
+
   /** This node's descent, with the breaks that it has merely missed. */
   public Descent descent() {
     return rivalry.isPresent() ? own.descent() : allBreaks();
@@ -205,12 +216,24 @@ public final class Guard {
     }
     if (allAnswered) {
       return doubt()
-          .<Verdict>map(Verdict.Wait::new)
+          .<Verdict>map(
+              reason ->
+                  new Verdict.Wait(
+                      isNew() && everyone().noneMatch(LogStanding::cutShort)
+                          ? unfounded()
+                          : reason))
           .orElseGet(() -> vouchedFor(Math.max(term, highestTerm()), vouched));
     }
     if (sameFolder && !best.log().isBelow(highWater.held())) {
       return enter(
           Grounds.ONLY_THE_PROCESS_RESTARTED, term, own.commitBound().max(highWater.held()));
+    }
+    if (isNew() && !awaited.isEmpty()) {
+      return new Verdict.Wait(
+          ("waiting for %s, because a new cluster begins only once all of its first voters have"
+                  + " started. If one of them never will, and the cluster has never run, `skytile"
+                  + " go-on` begins without it and loses nothing.")
+              .formatted(names(awaited)));
     }
     return new Verdict.Wait(
         awaited.isEmpty()
@@ -312,7 +335,8 @@ public final class Guard {
     List<Voter> cutShort = votersAmong(unaccounted, LogStanding::cutShort);
     List<Voter> blank = votersAmong(unaccounted, this::isBlank);
     int quorum = voters().size() / 2 + 1;
-    if (cutShort.size() >= quorum) {
+    boolean anyUnread = unaccounted.stream().anyMatch(LogStanding::unread);
+    if (cutShort.size() >= quorum || (anyUnread && unaccounted.size() >= quorum)) {
       return Optional.of(
           "waiting for the logs of %s to read in full, because no other voter may hold their last entries.%s"
               .formatted(names(cutShort), REMEDY));
@@ -324,6 +348,17 @@ public final class Guard {
               .formatted(names(blank), names(votersAmong(unaccounted, _ -> true)), REMEDY));
     }
     return Optional.empty();
+  }
+
+  /** Whether the best log is just founded, and nobody that answers was ever let in. */
+  private boolean isNew() {
+    return best.log().equals(LogPosition.FOUNDING) && everyone().allMatch(it -> it.starts() == 0);
+  }
+
+  private String unfounded() {
+    return ("the cluster is new, and %s has no log. Stop it, run `skytile cluster found` there, and"
+            + " start it.")
+        .formatted(names(votersAmong(everyone().toList(), it -> !it.hasLog())));
   }
 
   /** Whether it is empty, or was founded again after the cluster had run. */

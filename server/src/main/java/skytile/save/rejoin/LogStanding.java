@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param voters the newest in its log; during a change, both the old and the new
  * @param starts how often it has been let in
  * @param cutShort whether part of the log cannot be read, or is known to be missing
+ * @param unread whether that is because a read failed, so that the entries may still be there
  * @param promised a bound on every entry that it has acknowledged, if it can prove one
  * @param breaks its {@link Descent}
  */
@@ -22,6 +23,7 @@ public record LogStanding(
     List<Voter> voters,
     long starts,
     boolean cutShort,
+    boolean unread,
     Optional<LogPosition> promised,
     List<Descent.Break> breaks) {
 
@@ -51,6 +53,7 @@ public record LogStanding(
         voters,
         starts,
         cutShort || (isCurrent && log.isBelow(highWater.held())),
+        unread,
         isCurrent ? Optional.of(highWater.held()) : promised,
         breaks);
   }

@@ -31,8 +31,13 @@ record Rivalry(LogStanding one, LogStanding other) {
   }
 
   private boolean holds(Function<LogStanding, Descent> descent) {
-    return !descent.apply(one).leadsTo(descent.apply(other), one.log())
-        && !descent.apply(other).leadsTo(descent.apply(one), other.log());
+    return !descent.apply(one).leadsTo(descent.apply(other), end(one))
+        && !descent.apply(other).leadsTo(descent.apply(one), end(other));
+  }
+
+  /** A node that has lost the record of its starts has lost that of its breaks, too. */
+  private static LogPosition end(LogStanding it) {
+    return it.starts() == 0 ? LogPosition.NONE : it.log();
   }
 
   /** For an operator. */

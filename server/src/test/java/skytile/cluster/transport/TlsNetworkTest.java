@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ import skytile.world.Unavailable;
 
 class TlsNetworkTest {
   private static final String HOST = "127.0.0.1";
+  private static final UUID CLUSTER = new UUID(1, 2);
   private static final byte[] HELLO = {1, 2, 3};
 
   @TempDir Path dir;
@@ -59,6 +61,24 @@ class TlsNetworkTest {
     for (AutoCloseable each : opened) {
       each.close();
     }
+  }
+
+  @Test
+  void aCallForAnotherNodeOrFromAnotherClusterNeverReachesTheHandler() throws Exception {
+    AtomicInteger handled = new AtomicInteger();
+    serve(request -> CompletableFuture.completedFuture(new byte[handled.incrementAndGet()]));
+    TlsNetwork old =
+        new TlsNetwork(new InetSocketAddress(0), member, new Addressee(new UUID(3, 4), 0));
+    opened.add(old);
+
+    for (byte[] request : List.of(HELLO, new byte[1 << 20])) {
+      assertThatThrownBy(client.call(2, HOST, port, Lane.CONTROL, request)::join)
+          .hasMessageContainingAll("for node 2", "this is node 1");
+      assertThatThrownBy(old.call(1, HOST, port, Lane.CONTROL, request)::join)
+          .hasMessageContaining("this is node 1 of cluster " + CLUSTER);
+    }
+
+    assertThat(client.call(1, HOST, port, Lane.CONTROL, HELLO).join()).hasSize(1);
   }
 
   @Test
@@ -223,7 +243,10 @@ class TlsNetworkTest {
 
   private TlsNetwork network(NodeIdentity identity) throws IOException {
     TlsNetwork network =
-        new TlsNetwork(new InetSocketAddress(InetAddress.ofLiteral(HOST), port), identity);
+        new TlsNetwork(
+            new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
+            identity,
+            new Addressee(CLUSTER, 1));
     opened.add(network);
     return network;
   }

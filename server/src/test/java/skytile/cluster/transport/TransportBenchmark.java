@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import skytile.cluster.security.Authority;
@@ -30,8 +31,9 @@ final class TransportBenchmark {
     int port = Ports.freeBase(1);
     InetSocketAddress address = new InetSocketAddress(InetAddress.ofLiteral(HOST), port);
     byte[] bulk = new byte[REPLY_BYTES];
-    try (TlsNetwork server = new TlsNetwork(address, identity);
-        TlsNetwork client = new TlsNetwork(address, identity)) {
+    Addressee self = new Addressee(UUID.randomUUID(), 0);
+    try (TlsNetwork server = new TlsNetwork(address, identity, self);
+        TlsNetwork client = new TlsNetwork(address, identity, self)) {
       server.serve(request -> completedFuture(request.length == 0 ? bulk : request));
       for (int round = 0; round < 4; round++) {
         double idleMillis = pings(client, port, new CompletableFuture<>())[1];

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.save.log.ReplicatedLog;
 import skytile.save.raft.SlowLeaderDetector.Cause;
 import skytile.save.raft.Voters.Node;
+import skytile.world.KnownBug;
 
 /** When a leader gives up the lead, and what a change of leader costs. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -194,6 +195,23 @@ class LeadershipTest {
     assertThat(prompt.backsAnotherThan(2)).isFalse();
     slow.leaderElected();
     assertThat(slow.backsAnotherThan(2)).isFalse();
+  }
+
+  @Test
+  @KnownBug("elections-after-a-bad-spell")
+  void aVoterTakesItsShortTimeoutsBackOnceThereIsALeader() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      Node follower = voters.node(voters.others(voters.leader().id())[0]);
+      Session first = follower.log().session().orElseThrow();
+      IntStream.rangeClosed(1, 6).forEach(more -> first.candidacy().stoodIn(first.term() + more));
+      voters.await("the restart", () -> first.ending().isDone());
+      voters.assertNothingLost(0, 1, 2);
+      Voters.rest(Duration.ofSeconds(3));
+
+      assertThat(follower.log().session().orElseThrow().division().properties().maxRpcTimeoutMs())
+          .isEqualTo(900);
+    }
   }
 
   @Test

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.ratis.util.Daemon;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -19,6 +21,7 @@ import skytile.save.log.MustRestart;
 import skytile.save.raft.Voters.Node;
 import skytile.world.BadInput;
 import skytile.world.Folders;
+import skytile.world.KnownBug;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RejoinTest {
@@ -317,6 +320,10 @@ class RejoinTest {
         Files.delete(file);
         Files.createSymbolicLink(file, file); // a loop, which nothing can open
         IntStream.range(0, 3).forEach(voters::start);
+        if (segment) {
+          voters.await("the wait", () -> voters.node(1).log().waitingFor().contains("in full"));
+          voters.awaitGoOn(1);
+        }
       }
       voters.assertNothingLost(0, 1, 2);
     }
@@ -357,6 +364,119 @@ class RejoinTest {
       assertThat(stuck.log().waitingFor()).contains("disk fails");
       Files.delete(obstacle.resolve("undeletable"));
       voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  @Test
+  void aFailureOnAThreadOfRatisRestartsTheLogAndNotTheNode() throws Exception {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.assertNothingLost(0);
+      Session first = voters.node(0).log().session().orElseThrow();
+      Thread failing =
+          Daemon.newBuilder()
+              .setName("failing")
+              .setThreadGroup(first.division().getThreadGroup())
+              .setRunnable(
+                  () -> {
+                    throw new IllegalStateException("the log is closed");
+                  })
+              .build();
+
+      failing.start();
+      failing.join();
+
+      assertThat(first.ending()).isCompletedWithValueMatching(it -> it.reason().contains("closed"));
+      voters.assertNothingLost(0);
+    }
+  }
+
+  @Test
+  @KnownBug("one-dead-and-one-rebooted-wait")
+  void twoOfThreeVotersGoOnThoughOneHasRebooted() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(0, 1);
+      voters.reboot(1);
+      Node rebooted = voters.start(1);
+      voters.await(
+          "the verdict",
+          () ->
+              rebooted.log().session().isPresent()
+                  || rebooted.log().waitingFor().contains("go-on"));
+
+      assertThat(rebooted.log().session()).isPresent();
+    }
+  }
+
+  /** To the two that run, this looks just as if the absent one had died with nothing new. */
+  @Test
+  void aLeaderThatNeverStoppedCannotVouchForARebootedVoter() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      int former = voters.leader().id();
+      int[] others = voters.others(former);
+      voters.stop(others[0]);
+      Folders.copy(voters.folder(others[0]), root.resolve("older"));
+      voters.lose(call -> call.from() == former || call.to() == former);
+      voters.start(others[0]);
+      voters.await("its resignation", () -> voters.node(former).copy().term() == 0);
+      voters.save("unknown to the former leader", 10);
+      voters.stop(others);
+      Folders.copy(root.resolve("older"), voters.folder(others[0]));
+      voters.reboot(others[0]);
+      voters.lose(_ -> false);
+      Node rebooted = voters.start(others[0]);
+
+      voters.assertNoLeader();
+      assertThat(rebooted.log().waitingFor()).contains("node " + others[1], "loses nothing");
+      voters.start(others[1]);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  @Test
+  void rebootedVotersWaitForALogWhoseReadsFailSinceAnotherMayBeAnOldCopy() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(0, 1, 2);
+      Folders.copy(voters.folder(0), root.resolve("older"));
+      byte[] lastSecond = Files.readAllBytes(voters.folder(1).resolve("voter"));
+      voters.start(0);
+      voters.start(1);
+      voters.save("held by two", 10);
+      voters.stop(0, 1);
+      Folders.copy(root.resolve("older"), voters.folder(0));
+      Files.write(voters.folder(1).resolve("voter"), lastSecond);
+      Path segment = voters.segments(1).getLast();
+      Path hidden = Files.move(segment, root.resolve("hidden"));
+      Files.createSymbolicLink(segment, segment);
+      IntStream.range(0, 3).forEach(voters::reboot);
+      IntStream.range(0, 3).forEach(voters::start);
+
+      voters.assertNoLeader();
+      assertThat(voters.node(0).log().waitingFor()).contains("node 1", "to read in full");
+      Files.move(hidden, segment, StandardCopyOption.ATOMIC_MOVE);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  /** Nothing on its machine differs from a reboot at the time of the copy. */
+  @Test
+  @KnownBug("guard-cannot-see-an-old-log-after-reboots")
+  void aSingleVoterThatRebootsOnAnOldCopyLosesNothing() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.assertNothingLost(0);
+      voters.stop(0);
+      Folders.copy(voters.folder(0), root.resolve("older"));
+      voters.start(0);
+      voters.save("after the copy", 10);
+      voters.stop(0);
+      Folders.copy(root.resolve("older"), voters.folder(0));
+      voters.reboot(0);
+      Node back = voters.start(0);
+      voters.leader();
+
+      assertThat(back.copy().names()).contains("after the copy");
     }
   }
 

@@ -34,7 +34,7 @@ class RivalHistoriesTest {
         voters.node(0).log().hearOf(Voters.members(0, 1, 2));
         voters.await("the roster", () -> Files.exists(voters.folder(0).resolve("members")));
       }
-      growAndRollBack(voters);
+      growAndRollBack(voters, 0, 1, 2);
 
       Node old = voters.start(0);
       voters.assertNoLeader();
@@ -48,7 +48,7 @@ class RivalHistoriesTest {
   @Test
   void aVoterThatForgotEvenTheOthersNamesStopsWhenTheyCallAndNoLogIsLost() throws IOException {
     try (Voters voters = new Voters(root, 1)) {
-      growAndRollBack(voters);
+      growAndRollBack(voters, 0, 1, 2);
       voters.start(0);
       voters.leader();
 
@@ -61,7 +61,12 @@ class RivalHistoriesTest {
       voters.assertNoLeader();
       assertThatThrownBy(voters.goOn(1)::join).hasMessageContaining("two histories");
 
+      voters.stop(0, 1, 2);
+      Node again = voters.start(0);
+      voters.await("the wait", () -> again.log().waitingFor().contains("waiting for node 1"));
       voters.stop(0);
+      voters.start(1);
+      voters.start(2);
       voters.awaitGoOn(1);
       voters.assertNothingLost(1, 2);
       voters.start(0);
@@ -69,15 +74,44 @@ class RivalHistoriesTest {
     }
   }
 
-  private void growAndRollBack(Voters voters) throws IOException {
+  /** The other needs its vote, and Ratis gives none to a node that its own log does not name. */
+  @Test
+  void aFolderFromBeforeTheGrowthToTwoVotersIsRefilled() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.list(0, 1);
+      growAndRollBack(voters, 0, 1);
+      voters.start(0);
+      voters.start(1);
+
+      voters.assertNothingLost(0, 1);
+    }
+  }
+
+  @Test
+  void aVoterThatHasLostTheRecordOfItsBreaksIsNoRival() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.start(1);
+      voters.start(2);
+      voters.changeTo(0, 1, 2);
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(1);
+      Voters.flip(voters.folder(1).resolve("voter"), 10);
+      Voters.flip(voters.folder(1).resolve("descent"), 10);
+      voters.start(1);
+
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  private void growAndRollBack(Voters voters, int... ids) throws IOException {
     voters.save("before the copy", 10);
     voters.stop(0);
     Folders.copy(voters.folder(0), root.resolve("older"));
-    IntStream.range(0, 3).forEach(voters::start);
-    voters.changeTo(0, 1, 2);
-    voters.assertNothingLost(0, 1, 2);
-    voters.stop(0, 1, 2);
-    IntStream.range(0, 3).forEach(voters::reboot);
+    IntStream.of(ids).forEach(voters::start);
+    voters.changeTo(ids);
+    voters.assertNothingLost(ids);
+    voters.stop(ids);
+    IntStream.of(ids).forEach(voters::reboot);
     Folders.copy(root.resolve("older"), voters.folder(0));
   }
 

@@ -12,6 +12,8 @@ import java.util.Random;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.save.rejoin.LogPosition;
+import skytile.save.rejoin.Verdict;
 
 class StoredLogTest {
   @TempDir Path root;
@@ -54,6 +56,31 @@ class StoredLogTest {
       assertThat(copied.isWhole()).isTrue();
       assertThat(flips && read.isWhole()).as("seed " + seed).isFalse();
       assertThat(segment).hasBinaryContent(spoilt);
+    }
+  }
+
+  @Test
+  void whatRatisCutsFromItsSegmentIsStillInTheLogThatWasSetAside() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.save("kept", 10_000);
+      voters.stop(0);
+      voters.start(0);
+      voters.assertNothingLost(0); // its first segment is now a closed one
+      voters.stop(0);
+      LogFolder folder = new LogFolder(voters.settings(0));
+      LogFolder.Inspection found = folder.inspect();
+      LogPosition end = found.standing().log();
+      var _ =
+          folder.prepare(
+              found,
+              new Verdict.Enter(
+                  Verdict.Grounds.ALL_VOUCHED, end.term(), end, 3, List.of(), List.of(), false));
+
+      for (Path segment : voters.segments(0)) {
+        Files.write(segment, SegmentFile.header());
+      }
+
+      assertThat(folder.inspect().standing().log()).isEqualTo(end);
     }
   }
 

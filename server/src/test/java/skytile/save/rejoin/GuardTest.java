@@ -35,7 +35,7 @@ class GuardTest {
   private static LogStanding standing(
       int node, long term, LogPosition log, LogPosition commitBound, List<Voter> voters) {
     return new LogStanding(
-        node, term, log, commitBound, voters, 1, false, Optional.empty(), List.of());
+        node, term, log, commitBound, voters, 1, false, false, Optional.empty(), List.of());
   }
 
   private static VoterReport follower(int node, LogPosition log) {
@@ -129,6 +129,7 @@ class GuardTest {
           THREE,
           log.isBelow(OLD) ? 0 : 1,
           this == UNREADABLE,
+          false,
           Optional.of(held).filter(_ -> proved),
           List.of());
     }
@@ -175,6 +176,18 @@ class GuardTest {
       assertThat(afterTwoAcknowledged(0, how))
           .isInstanceOfSatisfying(Enter.class, in -> assertThat(in.commitBound()).isEqualTo(NEW));
     }
+  }
+
+  @Test
+  void aNewClusterSaysWhatItsFirstVotersStillNeed() {
+    LogStanding founded = Return.FOUNDED_AGAIN.of(0, OLD);
+    VoterReport second = new VoterReport(Return.FOUNDED_AGAIN.of(1, OLD), Role.OUTSIDE, 0);
+    VoterReport unfounded = new VoterReport(Return.EMPTY.of(2, OLD), Role.OUTSIDE, 0);
+
+    assertWaits(decide(founded, HighWaterMark.NONE, second), "all of its first voters");
+    assertWaits(
+        decide(founded, HighWaterMark.NONE, second, unfounded),
+        "node 2 (h2) has no log. Stop it, run `skytile cluster found`");
   }
 
   @Test

@@ -1,0 +1,16 @@
+# After `go-on`, a cut-off node delivered what was given up
+
+**Found by** a review of the promises, and then shown by an independent test.
+
+**How it showed.** A stream that was open on a cut-off node went on to its end after `go-on` had answered. And a reader that followed the guide's recipe
+for plain HTTP resumed in the new history, and was not told.
+
+**Cause.** An open stream outlasts its node's last word from a leader by 15 s, so as to survive elections and full links. Nothing kept `go-on` from
+being quicker. The recipe left out `digest`.
+
+**Fix.** If any known node is silent, the order waits 20 s: 5 s for a cut-off leader to resign, and 15 s for its side's streams to end. The recipe now
+asks for checkpoints, and resumes with the digest. Ending streams after a second without a majority lost: a full link is silent for longer than that.
+
+**Cost.** Nearly every `go-on` takes 20 s longer. Bytes that a node has already sent still arrive, and a leader behind a slow link resigns up to 10 s later. The digest covers both.
+
+**Test.** `LostHistoryEndToEndTest.afterGoingOnWithALossAnIdThatIsUsedAgainNeverGivesItsOldAlerts` checks the wait.
