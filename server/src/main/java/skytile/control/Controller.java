@@ -60,7 +60,7 @@ public final class Controller {
   private static final Duration WAIT_FOR_PUBLISHED = Timeouts.LATE.dividedBy(2);
 
   private final Peers peers;
-  private final Duty staysInTouch;
+  private final OwnDuties ownDuties;
   private final LocalFiles files;
   private final long slackBytes;
   private final World world;
@@ -98,8 +98,7 @@ public final class Controller {
       Duration deadAfter,
       long slackBytes) {
     this.peers = peers;
-    this.staysInTouch =
-        peers.duties().add(Duty.Kind.LEAD, "stay in touch with a majority", this::reachesMajority);
+    this.ownDuties = new OwnDuties(peers.duties(), stateMachine, this::reachesMajority);
     this.files = files;
     this.slackBytes = slackBytes;
 
@@ -218,7 +217,7 @@ public final class Controller {
           Optional.of(
               new LeaderDuties(
                   peers,
-                  staysInTouch,
+                  ownDuties,
                   files,
                   world,
                   stateMachine,

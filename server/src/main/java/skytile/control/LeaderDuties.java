@@ -11,7 +11,6 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
-import skytile.cluster.Duty;
 import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.Peers;
@@ -48,7 +47,7 @@ final class LeaderDuties {
 
   private final int self;
   private final Peers peers;
-  private final Duty staysInTouch;
+  private final OwnDuties ownDuties;
   private final Succession succession;
   private final Replication replication;
   private final long slackBytes;
@@ -70,7 +69,7 @@ final class LeaderDuties {
 
   LeaderDuties(
       Peers peers,
-      Duty staysInTouch,
+      OwnDuties ownDuties,
       LocalFiles files,
       World world,
       LedgerStateMachine stateMachine,
@@ -82,7 +81,7 @@ final class LeaderDuties {
     this.replication = replication;
     this.self = peers.self();
     this.peers = peers;
-    this.staysInTouch = staysInTouch;
+    this.ownDuties = ownDuties;
     this.slackBytes = slackBytes;
     this.term = stateMachine.term();
     this.world = world;
@@ -191,11 +190,7 @@ final class LeaderDuties {
     absences = reports.noteAbsences(map);
     leastMemoryMib = reports.leastMemoryMib(map);
     alertWaitSeconds = reports.alertWaitSeconds(map.members());
-    if (reports.isInTouchWithMajority(map)) {
-      staysInTouch.succeeded();
-    } else {
-      staysInTouch.failed("calls between it and most voters get through one way at most");
-    }
+    ownDuties.judge(reports.isInTouchWithMajority(map));
     raiseWatermark(map);
     // The map says who should vote, so a change that a deposed leader began is finished here.
     List<Member> voters = votersOfMap();

@@ -45,6 +45,14 @@ class LoweredMemoryEndToEndTest {
         assertThat(cluster.local().node(node).process()).isPresent();
       }
 
+      int roomy = (client.get("/v1/status", "*/*", PATIENCE).json().path("leader").asInt() + 1) % 3;
+      cluster.kill(roomy);
+      setMemory(roomy, 1024);
+      LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS).startNode(roomy);
+      while (client.get("/v1/status", "*/*", PATIENCE).json().path("lastDecided").asInt() < 1) {
+        Thread.sleep(100);
+      }
+
       restartWith(cluster, 1024);
       awaitPublished(client);
     }
@@ -65,14 +73,18 @@ class LoweredMemoryEndToEndTest {
   private void restartWith(TestCluster cluster, int memoryMib) throws Exception {
     cluster.local().kill();
     for (int node = 0; node < 3; node++) {
-      Path file = dir.resolve("node-" + node).resolve("node.properties");
-      Files.writeString(
-          file, Files.readString(file).replaceAll("memory-mib=\\d+", "memory-mib=" + memoryMib));
+      setMemory(node, memoryMib);
     }
     LocalCluster lowered = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS);
     for (int node = 0; node < 3; node++) {
       lowered.startNode(node);
     }
+  }
+
+  private void setMemory(int node, int memoryMib) throws IOException {
+    Path file = dir.resolve("node-" + node).resolve("node.properties");
+    Files.writeString(
+        file, Files.readString(file).replaceAll("memory-mib=\\d+", "memory-mib=" + memoryMib));
   }
 
   private void awaitPublished(Client client) throws Exception {

@@ -18,6 +18,7 @@ final class Life implements Scheduler {
   private long extraDiskNanos;
   private long extraUpkeepNanos;
   private boolean areReadsStuck;
+  private boolean areQueriesStuck;
   private boolean paused;
   private boolean dead;
   private boolean draining;
@@ -35,7 +36,7 @@ final class Life implements Scheduler {
         pool(2 * MILLI),
         this::inBackground,
         this::read,
-        pool(10 * MILLI)::execute,
+        this::query,
         pool(MILLI)::execute,
         timeline.random.split());
   }
@@ -70,6 +71,11 @@ final class Life implements Scheduler {
   /** No live read of a tile ends from now on. */
   void hangReads() {
     areReadsStuck = true;
+  }
+
+  /** No read for a look-up or a replay ends from now on. */
+  void hangQueries() {
+    areQueriesStuck = true;
   }
 
   /** Moves the time of day alone. */
@@ -107,6 +113,12 @@ final class Life implements Scheduler {
   private void read(Runnable task) {
     if (!areReadsStuck) {
       pool(2 * MILLI).execute(task);
+    }
+  }
+
+  private void query(Runnable task) {
+    if (!areQueriesStuck) {
+      pool(10 * MILLI).execute(task);
     }
   }
 

@@ -137,6 +137,18 @@ class RegisterTest {
   }
 
   @Test
+  void aLeaderWhoseReadsHangGivesOldExposuresFromAnothersDisk() {
+    List<ExposureRecord> listed = saveAll();
+    site.machines.get(site.log.leader().orElseThrow()).life.hangQueries();
+
+    for (int times = 0; times < 3; times++) {
+      long start = site.timeline.now();
+      assertThat(listed()).isEqualTo(listed);
+      assertThat(site.timeline.now() - start).isLessThan(3 * Timeline.SECOND);
+    }
+  }
+
+  @Test
   void aLeaderWithoutARegisterConfirmsOldShardsAndCopiesIt() {
     save(1, 7);
     SimulatedDisk oldShards = node.disk.copy();

@@ -1,5 +1,6 @@
 package skytile.save.register;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,15 +38,19 @@ public final class StoredRegisters implements Register.OnDisk, RegisterSource {
   public record ReadRegisterRows(long after, Lineage within)
       implements Request<List<RegisterRow>> {}
 
+  private static final Duration HEAD_START = Timeouts.LATE;
+
   private final World world;
   private final Peers peers;
   private final RegisterStore store;
   private volatile int firstToAsk;
+  private volatile long slowNanos;
 
   public StoredRegisters(World world, Peers peers, RegisterStore store) {
     this.world = world;
     this.peers = peers;
     this.store = store;
+    this.slowNanos = world.loop().nanoTime() - Timeouts.SLOW.toNanos();
     peers.handle(
         ReadHeads.class,
         ask -> answer(ask.within(), store.publishedThrough(), () -> store.exposures(ask.query())));
@@ -82,13 +87,40 @@ public final class StoredRegisters implements Register.OnDisk, RegisterSource {
     return ask(new ReadRegisterRows(after, within));
   }
 
+  /** This node's disk has a head start, unless it has lately kept a read waiting. */
   private <R> CompletableFuture<R> ask(Request<R> request) {
-    return peers.call(peers.self(), request).exceptionallyCompose(why -> askOthers(request, why));
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    Supplier<CompletableFuture<R>> own = () -> peers.call(peers.self(), request);
+    Supplier<CompletableFuture<R>> others = () -> askOthers(request);
+    boolean isOwnFirst = world.loop().hasPassed(Timeouts.SLOW, slowNanos);
+    CompletableFuture<R> first = (isOwnFirst ? own : others).get();
+    CompletableFuture<Void> turn = new CompletableFuture<>();
+    CompletableFuture<R> second = turn.thenCompose(_ -> (isOwnFirst ? others : own).get());
+    Futures.unlessDone(
+        world.loop(),
+        HEAD_START,
+        first,
+        () -> {
+          if (isOwnFirst) {
+            slowNanos = world.loop().nanoTime();
+          }
+          turn.complete(null);
+        });
+    Futures.listen(first, answer::complete, _ -> turn.complete(null));
+    Futures.listen(
+        second,
+        answer::complete,
+        _ ->
+            Futures.listen(
+                first.exceptionallyCompose(_ -> isOwnFirst ? first : second),
+                answer::complete,
+                answer::completeExceptionally));
+    return answer;
   }
 
-  private <R> CompletableFuture<R> askOthers(Request<R> request, Throwable ownFailure) {
+  private <R> CompletableFuture<R> askOthers(Request<R> request) {
     int first = firstToAsk;
-    CompletableFuture<R> answer = CompletableFuture.failedFuture(ownFailure);
+    CompletableFuture<R> answer = Futures.unavailable("there is no other node");
     for (int node :
         peers.known().stream()
             .map(Member::id)

@@ -1,0 +1,46 @@
+package skytile.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import skytile.cluster.Duties;
+import skytile.cluster.Duty;
+import skytile.limit.MemoryShare;
+import skytile.save.ledger.Ledger;
+import skytile.save.ledger.LedgerStateMachine;
+
+/** The duties that a leader can judge at a glance. The control thread owns this. */
+final class OwnDuties {
+  private final LedgerStateMachine stateMachine;
+  private final Duty inTouch;
+  private final Duty fits;
+
+  OwnDuties(
+      Duties duties,
+      LedgerStateMachine stateMachine,
+      Supplier<CompletableFuture<Boolean>> reachesMajority) {
+    this.stateMachine = stateMachine;
+    inTouch = duties.add(Duty.Kind.LEAD, "stay in touch with a majority", reachesMajority);
+    fits = duties.add(Duty.Kind.LEAD, "decide", () -> completedFuture(lackOfMemory().isEmpty()));
+  }
+
+  /** On the leader, at each tick. */
+  void judge(boolean isInTouchWithMajority) {
+    if (isInTouchWithMajority) {
+      inTouch.succeeded();
+    } else {
+      inTouch.failed("calls between it and most voters get through one way at most");
+    }
+    lackOfMemory().ifPresentOrElse(fits::failed, fits::succeeded);
+  }
+
+  private Optional<String> lackOfMemory() {
+    Ledger ledger = stateMachine.ledger();
+    return ledger.held(ledger.lastDecided(), Long.MAX_VALUE, 1, 0).stream()
+        .findFirst()
+        .flatMap(
+            next -> MemoryShare.tooLittleFor(next.exposure().id(), next.exposure().detections()));
+  }
+}
