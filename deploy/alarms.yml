@@ -33,7 +33,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: Too few voters can write to their disks, so no exposure can be saved.
+          summary: Too few voters can write to their disks, or a node cannot read its ingest token.
 
       - alert: SkytileShardsUnavailable
         expr: max(skytile_shards_unavailable > 0)

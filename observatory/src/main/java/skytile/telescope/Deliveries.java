@@ -50,9 +50,10 @@ final class Deliveries {
     Staged staged;
     try {
       // These come first, so that a change during the reading shows later.
-      files = Arrival.fingerprint(arrival.files());
+      List<Path> all = arrival.tablesAndMissing();
+      files = Arrival.fingerprint(all);
       came = arrival.came();
-      List<Path> tables = wanted(arrival.tablesAndMissing(), withCoverage);
+      List<Path> tables = wanted(all, withCoverage);
       BadInput.require(tables.stream().anyMatch(FileNames::isTable), "it holds no table");
       staged = Staged.read(tables, settings, output);
     } catch (BadInput e) {

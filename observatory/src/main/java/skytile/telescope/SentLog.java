@@ -42,7 +42,7 @@ final class SentLog {
   /**
    * An arrival, by its last exposure.
    *
-   * @param files the fingerprint of its files at any depth
+   * @param files the fingerprint of its tables at any depth
    * @param ownId the id that its tables give
    */
   record Proof(String name, long id, double mjd, OptionalLong files, long ownId, Instant came) {
@@ -145,9 +145,11 @@ final class SentLog {
     return proof == null ? 0 : proof.id;
   }
 
-  /** Takes a subfolder for unsent if a file in it was written, which its own time does not show. */
+  /**
+   * Takes a subfolder for unsent if a table in it was written, which its own time does not show.
+   */
   void forgetIfChanged(Arrival arrival) throws IOException {
-    long files = Arrival.fingerprint(arrival.files());
+    long files = Arrival.fingerprint(arrival.tablesAndMissing());
     sent.computeIfPresent(
         key(arrival), (_, proof) -> proof.files.orElse(files) == files ? proof : null);
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import skytile.cluster.security.Tokens;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.access.ClusterStatus;
@@ -64,10 +65,14 @@ final class NodeMetrics {
         "shards.unavailable",
         "Shards with no replica that answers",
         all -> all.tiles().unavailable());
-    leaderGauge(
+    Tokens tokens = settings.tokens();
+    gauge(
         "uploads.refused",
-        "1 if too few voters can write to their disks",
-        all -> all.flow().takesUploads() ? 0 : 1);
+        "1 if too few voters can write to their disks, or this node cannot read its token",
+        () ->
+            tokens.problem(Tokens.Role.INGEST).isPresent()
+                ? 1
+                : fromQuorum.map(all -> all.flow().takesUploads() ? 0.0 : 1.0).orElse(Double.NaN));
     leaderGauge(
         "new.objects.leap.exposure",
         "The latest night's last exposure that founded far more objects than is usual in its field",

@@ -186,8 +186,12 @@ class WatcherTest {
   @Test
   void aWriteInsideASubfolderThatWasSentIsReported() throws Exception {
     Path chip = write(inbox, "e1/0.csv", table(1, 1, 0));
+    Path notes = write(inbox, "e1/pipeline.log", "");
     write(inbox, "e1.done", "");
     assertThat(rig.settle()).containsExactly(1);
+    Files.writeString(notes, "finished", APPEND);
+    rig.settle();
+    assertThat(rig.output()).doesNotContain("already saved");
     Files.writeString(chip, row(1, 1, 1), APPEND);
     rig.settle();
     assertThat(rig.output()).contains("holding the queue at e1", "409");
@@ -196,6 +200,7 @@ class WatcherTest {
   @Test
   void aChecksumFileHoldsNothingUp() throws Exception {
     write(inbox, ".e1.csv.crc", "crc");
+    Thread.sleep(20); // So that the clock that stamps files has moved.
     deliver("e1.csv", table(1, 1, 0));
     assertThat(rig.settle()).containsExactly(1);
   }

@@ -33,7 +33,7 @@ tests:
         alertname: SkytileUploadsRefused
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Too few voters can write to their disks, so no exposure can be saved."}
+            exp_annotations: {summary: "Too few voters can write to their disks, or a node cannot read its ingest token."}
 
   - name: a broker scrapes only its mirror, which falls behind
     interval: 1m

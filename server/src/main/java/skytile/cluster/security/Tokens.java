@@ -11,8 +11,10 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.world.BadInput;
+import skytile.world.Unavailable;
 
 /**
  * The bearer tokens in a folder: a file for each role, with a token on each line, the newest first.
@@ -62,11 +64,32 @@ public final class Tokens {
     }
     byte[] offered = authorization.substring(SCHEME.length()).strip().getBytes(UTF_8);
     boolean known = false;
-    for (String token : all(role)) {
+    for (String token : accepted(role)) {
       // Constant in time, so that timing reveals nothing of the token.
       known |= MessageDigest.isEqual(offered, token.getBytes(UTF_8));
     }
     return known && offered.length >= MIN_LENGTH;
+  }
+
+  /** Why no request in this role can be let in, as after a copy that gave the file to root. */
+  public Optional<String> problem(Role role) {
+    try {
+      accepted(role);
+      return Optional.empty();
+    } catch (Unavailable e) {
+      return Optional.ofNullable(e.getMessage());
+    }
+  }
+
+  /** The tokens that were read last do not stand in, since the new file may retire one. */
+  private List<String> accepted(Role role) {
+    try {
+      return all(role);
+    } catch (UncheckedIOException _) {
+      throw new Unavailable(
+          "this node cannot read its secrets/%s.token; the file must be there, and belong to the node's account"
+              .formatted(role));
+    }
   }
 
   /** The token that clients should use. */

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.world.BadInput;
+import skytile.world.Unavailable;
 
 class TokensTest {
   @TempDir Path dir;
@@ -43,6 +44,16 @@ class TokensTest {
     assertThat(tokens.allows(INGEST, "Bearer ")).isFalse();
     assertThat(tokens.allows(INGEST, "Bearer short")).isFalse();
     assertThatThrownBy(tokens::check).hasMessageContaining("at least 16");
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsAFaultOfTheNodeThatNamesIt() throws IOException {
+    Tokens tokens = Tokens.create(dir);
+    String header = "Bearer " + tokens.current(INGEST);
+    assertThat(tokens.problem(INGEST)).isEmpty();
+    Files.delete(dir.resolve("ingest.token"));
+    assertThatThrownBy(() -> tokens.allows(INGEST, header)).isInstanceOf(Unavailable.class);
+    assertThat(tokens.problem(INGEST).orElseThrow()).contains("ingest.token", "account");
   }
 
   @Test
