@@ -10,7 +10,5 @@ missing: after a gap that crosses a power of ten, or as a first entry whose coun
 **What lost.** Remembering temporary files that vanished misses an rsync that stops between two files, or while the watcher is down. Holding
 every first entry of two digits or more would stop most nights that begin in a new folder.
 
-**What remains.** A first entry e12 from a source that has e8 but no e10 looks just like a survey that begins at 12. The guide's loop copies
-in the right order.
-
-**Test.** `RsyncTest.anEntryThatNoNumberOrdersWaitsForThoseThatRsyncSendsAfterIt`.
+**Cost.** Under `--gaps` a first entry e12 may have overtaken e8, so there every unpadded number of two digits or more waits. Who has a new
+folder each night then needs a `.skip` each night, or one `--sent-log` for all, or the guide's loop.

@@ -91,14 +91,14 @@ final class Counters {
 
   /**
    * The name, such as e9 for e10, that may be missing since the one before and that sorts after
-   * this one as text. With none before, only a round number can have overtaken its neighbor in that
-   * way.
+   * this one as text. With none before, only a round number can have overtaken another in that way,
+   * unless there may be gaps.
    */
-  static Optional<String> shorter(String before, String name, List<Path> skips) {
+  static Optional<String> shorter(String before, String name, List<Path> skips, boolean hasGaps) {
     Optional<Rise> round =
         in(name).stream()
             .reduce((_, last) -> last)
-            .filter(last -> last.group().matches("10+"))
+            .filter(last -> hasGaps || last.group().matches("10+"))
             .map(
                 last ->
                     new Rise(name.substring(0, last.start()), 0, valueOf(last), Optional.empty()));

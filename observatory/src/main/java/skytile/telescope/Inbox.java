@@ -61,8 +61,8 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
   }
 
   /** An interrupted rsync leaves no sign of the files that it had yet to send. */
-  Optional<String> mayHaveOvertaken(Arrival arrival) throws IOException {
-    Optional<String> shorter = Counters.shorter(lastSent(), arrival.name(), skips);
+  Optional<String> mayHaveOvertaken(Arrival arrival, boolean hasGaps) throws IOException {
+    Optional<String> shorter = Counters.shorter(lastSent(), arrival.name(), skips, hasGaps);
     if (shorter.isPresent() && !isSameWidth(arrival)) {
       for (Path file : arrival.files()) {
         if (Copies.Times.of(file).isCopy()) {

@@ -377,7 +377,7 @@ public final class Watcher implements Closeable {
     }
     for (Arrival each : queueOf(now)) {
       if (each.equals(arrival)) {
-        waitIf(arrival, now.mayHaveOvertaken(arrival));
+        waitIf(arrival, now.mayHaveOvertaken(arrival, settings.allowGaps()));
         return true;
       } else if (!loneCoverage.contains(each.name()) || !each.isOnlyCoverage()) {
         break;

@@ -111,6 +111,17 @@ class RsyncTest {
     assertThat(rig.settle()).endsWith(8, 9, 10);
   }
 
+  @Test
+  void withGapsAnyFirstEntryMayHaveOvertakenAShorterName() throws Exception {
+    rig.allowsGaps = true;
+    rig.restart();
+    write(dir, "out/e12.csv", table(0, 12, 0));
+    rsync("-a", "out/", "inbox/");
+    assertThat(rig.settle()).isEmpty();
+    write(inbox, "e9.skip", "");
+    assertThat(rig.settle()).containsExactly(12);
+  }
+
   /** Each call of rsync in turn fails, having copied only one chip. */
   @Test
   void theGuidesWayIsSafeWhereverItIsInterrupted() throws Exception {
