@@ -18,6 +18,7 @@ import skytile.cluster.Member;
 import skytile.cluster.Timeouts;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.Tls;
+import skytile.cluster.security.Tokens;
 import skytile.cluster.transport.Addressee;
 import skytile.cluster.transport.TlsNetwork;
 import skytile.node.settings.Setting;
@@ -38,6 +39,7 @@ import skytile.store.shard.SegmentStore;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
+import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
@@ -114,7 +116,21 @@ final class Node {
     own.add(
         RejoinRoute.of(
             new GoOnProcedure(world, services.peers(), log, ledger, services.registers())::run));
-    return frontend.routes(own, Wiring.topics(settings), UnaryOperator.identity());
+    return frontend.routes(own, Wiring.topics(settings), UnaryOperator.identity()).stream()
+        .map(route -> route.path().equals(Health.READY) ? needingItsToken(route) : route)
+        .toList();
+  }
+
+  /** A node that cannot check the telescope's token takes no upload. */
+  private Route needingItsToken(Route ready) {
+    return ready.handledBy(
+        call -> {
+          Optional<String> problem = settings.tokens().problem(Tokens.Role.INGEST);
+          if (problem.isPresent()) {
+            throw new Unavailable(problem.get());
+          }
+          return ready.handler().handle(call);
+        });
   }
 
   /**
