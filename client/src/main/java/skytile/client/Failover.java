@@ -3,7 +3,6 @@ package skytile.client;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,12 +27,14 @@ final class Failover {
   static final Duration PAUSE_AFTER_A_ROUND = Duration.ofMillis(200);
 
   private final HttpClient http;
+  private final TokenGuard guard;
   private final List<URI> nodes;
   private final UntrustedNodes untrusted;
   private volatile int preferred;
 
   Failover(HttpClient http, List<URI> nodes, UntrustedNodes untrusted) {
     this.http = http;
+    guard = new TokenGuard(http, TokenGuard::crossesANetworkInTheClear);
     this.nodes = nodes;
     this.untrusted = untrusted;
   }
@@ -122,7 +123,8 @@ final class Failover {
 
   private CompletableFuture<?> start(URI node, HttpRequest request, BlockingQueue<Reply> replies) {
     // Cancelling a future that is derived from the client's own also aborts the exchange.
-    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+    return guard
+        .send(node, request)
         .whenComplete(
             (response, failure) ->
                 replies.add(

@@ -1,5 +1,8 @@
 package skytile.deployment;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,9 +85,24 @@ public final class NodeJvm {
    */
   private static boolean claimsMemory(Settings settings, long freeBytes) {
     String host = settings.self().host();
-    long nodesHere = settings.members().stream().filter(each -> each.host().equals(host)).count();
-    return settings.get(Setting.WARM_UP)
-        && hasRoom(nodesHere * settings.get(Setting.MEMORY_MIB), freeBytes);
+    if (!settings.get(Setting.WARM_UP)) {
+      return false;
+    }
+    long nodesHere =
+        settings.members().stream()
+            .filter(each -> each.host().equals(host) || mayBeHere(each.host()))
+            .count();
+    return hasRoom(nodesHere * settings.get(Setting.MEMORY_MIB), freeBytes);
+  }
+
+  /** One machine may have many names and addresses. */
+  private static boolean mayBeHere(String host) {
+    try {
+      InetAddress address = InetAddress.getByName(host);
+      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    } catch (IOException unknown) {
+      return true;
+    }
   }
 
   private static boolean hasRoom(long wantedMib, long freeBytes) {

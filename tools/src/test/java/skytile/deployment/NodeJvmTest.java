@@ -43,8 +43,9 @@ class NodeJvmTest {
     "127.0.0.1:7400 127.0.0.1:7410 127.0.0.1:7420, 16, true, true",
     "127.0.0.1:7400 127.0.0.1:7410 127.0.0.1:7420, 15, true, false",
     "127.0.0.1:7400 127.0.0.1:7410 127.0.0.1:7420, 64, false, false",
-    "127.0.0.1:7400 127.0.0.2:7400 127.0.0.3:7400, 6, true, true",
-    "127.0.0.1:7400 127.0.0.2:7400 127.0.0.3:7400, 5, true, false"
+    "127.0.0.1:7400 localhost:7410 127.0.0.3:7400, 15, true, false",
+    "203.0.113.1:7400 203.0.113.2:7400 203.0.113.3:7400, 6, true, true",
+    "203.0.113.1:7400 203.0.113.2:7400 203.0.113.3:7400, 5, true, false"
   })
   void memoryIsTakenAtTheStartOnlyWhereAllOfTheMachinesNodesFit(
       String nodes, long freeGib, String warmUp, boolean taken) {

@@ -35,6 +35,15 @@ class ShippedFilesTest {
   }
 
   @Test
+  void aRelaysCacheListensOnlyWhereItsProxyLooksForIt() throws IOException {
+    assertThat(find("deploy/relay-varnish.conf", " -a (\\S+)"))
+        .isEqualTo(find("deploy/relay.conf", "server (127.0.0.1:6081)"));
+    assertThat(Path.of("docs/subscribers/mirror.md"))
+        .content()
+        .contains("deploy/relay-varnish.conf");
+  }
+
+  @Test
   void thePythonPackageHasTheVersionOfTheJars() throws IOException {
     assertThat(find("python/pyproject.toml", "\nversion = \"(.*)\""))
         .isEqualTo(find("pom.xml", "<revision>(.*)</revision>"));

@@ -36,6 +36,7 @@ import skytile.publish.stream.Framing;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamConnection;
 import skytile.publish.stream.StreamPart;
+import skytile.world.KnownBug;
 
 /** Many readers on a node whose budgets hold one listing, and less than one full block. */
 class CrowdedStreamsTest {
@@ -203,6 +204,19 @@ class CrowdedStreamsTest {
     starts.forEach(Runnable::run);
     crowd.forEach(reader -> assertThat(finish(reader)).isEqualTo(expected.get(reader)));
     assertThat(machine.services.streams().openStreams()).isZero();
+  }
+
+  /** Readers that resume after a cut, and know no other rule, would have it from another node. */
+  @Test
+  @KnownBug("slow-outward-link-starves-stock-readers")
+  void aNodeWhoseWritesAllCrawlSendsItsReadersAwayWithinTheMinute() {
+    expose(1100);
+    List<Reader> readers =
+        IntStream.range(0, 2)
+            .mapToObj(_ -> open(1, "alertId % 97 = 0", () -> 100 * Timeline.SECOND))
+            .toList();
+    site.timeline.rest(Duration.ofSeconds(60));
+    assertThat(readers).allMatch(reader -> reader.closed.isDone());
   }
 
   private void expose(int rows) {

@@ -6,7 +6,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** The connection that a stream's bytes go to. Any thread may use it. */
 public interface StreamConnection {
-  /** Sends and releases the buffers. The future ends once they are gone, sent or not. */
+  /**
+   * Sends and releases the buffers. The future ends once they are gone, with false if they were not
+   * sent.
+   */
   CompletableFuture<?> write(List<ByteBuf> buffers);
 
   /** Ends cleanly, after all that was written. */

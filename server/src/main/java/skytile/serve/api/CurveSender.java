@@ -18,8 +18,8 @@ import skytile.exposure.DetectionCodec;
 import skytile.limit.Limiter;
 import skytile.publish.lookup.CurveBatches;
 import skytile.publish.stream.LongHistories;
+import skytile.publish.stream.StreamConnection;
 import skytile.serve.http.Call;
-import skytile.serve.http.ChunkedBody;
 import skytile.world.Unavailable;
 
 /**
@@ -41,7 +41,7 @@ final class CurveSender {
   private final boolean hasLimits;
   private final Limiter turns;
   private final Executor threads;
-  private final ChunkedBody body;
+  private final StreamConnection body;
   private final LongHistories histories;
   private final LongAnswer out;
   private final Queue<Page> ahead = new ArrayDeque<>();
@@ -59,7 +59,7 @@ final class CurveSender {
       boolean hasLimits,
       Limiter turns,
       Executor threads,
-      ChunkedBody body) {
+      StreamConnection body) {
     this.curves = curves;
     this.table = table;
     this.hasLimits = hasLimits;

@@ -8,10 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.commons.lang3.ArrayUtils;
@@ -26,6 +29,7 @@ import skytile.publish.lookup.CurveBatches;
 import skytile.publish.lookup.Lookups;
 import skytile.publish.lookup.WatchedObjects;
 import skytile.publish.stream.ArrowStream;
+import skytile.publish.stream.StreamConnection;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
 import skytile.serve.http.Part;
@@ -66,7 +70,7 @@ final class LightCurvesRoute {
   private record Found(
       long[] objectIds,
       LongFunction<byte[]> coneOf,
-      Stream<byte[]> unmatched,
+      Supplier<Stream<byte[]>> unmatched,
       Map<String, String> headers) {}
 
   private final Lookups lookups;
@@ -105,7 +109,7 @@ final class LightCurvesRoute {
       wanted = readings.pass(() -> readInTurn(parts.getFirst(), radius));
     }
     try {
-      return respond(wanted, type, hasLimits, hasUnmatched);
+      return respond(call, wanted, type, hasLimits, hasUnmatched);
     } catch (RuntimeException refusal) {
       wanted.memory().close();
       throw refusal;
@@ -138,7 +142,8 @@ final class LightCurvesRoute {
     return memory.take(Call.holder(), CurveSender.MEMORY_BYTES + bytes);
   }
 
-  private Response respond(Wanted wanted, String type, boolean hasLimits, boolean hasUnmatched) {
+  private Response respond(
+      Call call, Wanted wanted, String type, boolean hasLimits, boolean hasUnmatched) {
     CurveBatches curves = Call.await(lookups.batches());
     Executor threads = lookups.threads().shareOf(Call.holder().origin());
     Found found =
@@ -149,20 +154,27 @@ final class LightCurvesRoute {
     Map<String, String> headers = new HashMap<>(found.headers());
     headers.put("Skytile-As-Of", Long.toString(curves.asOf()));
     Schema schema = CurveRows.schema(hasLimits, wanted instanceof ByCone);
-    TableWriter table =
-        switch (type) {
-          case PARQUET -> new ParquetTableWriter(schema);
-          case CSV -> new CsvTableWriter(schema);
-          default -> TableWriter.arrow(schema);
-        };
+    Supplier<TableWriter> table =
+        () ->
+            switch (type) {
+              case PARQUET -> new ParquetTableWriter(schema);
+              case CSV -> new CsvTableWriter(schema);
+              default -> TableWriter.arrow(schema);
+            };
+    Consumer<StreamConnection> send =
+        body ->
+            new CurveSender(
+                    curves, lookups.longHistories(), table.get(), hasLimits, turns, threads, body)
+                .send(found.objectIds(), found.coneOf(), found.unmatched().get());
     Limiter.Permit permit = wanted.memory();
     return new Response.Streamed(
         type.equals(CSV) ? CSV + "; charset=utf-8" : type,
         headers,
+        false,
+        type.equals(CSV) ? DeclaredLength.ofCsv(call, send) : OptionalLong.empty(),
         body -> {
           try (permit) {
-            new CurveSender(curves, lookups.longHistories(), table, hasLimits, turns, threads, body)
-                .send(found.objectIds(), found.coneOf(), found.unmatched());
+            send.accept(body);
           }
         });
   }
@@ -182,7 +194,7 @@ final class LightCurvesRoute {
                 .formatted(some[unknown], curves.asOf()));
       }
     }
-    return new Found(ids, _ -> NO_CONE, Stream.empty(), Map.of());
+    return new Found(ids, _ -> NO_CONE, Stream::empty, Map.of());
   }
 
   /** All objects are found before the answer starts, so that too many are a refusal and no cut. */
@@ -211,7 +223,7 @@ final class LightCurvesRoute {
     return new Found(
         ids,
         id -> cone.apply(rows.get(id)),
-        hasUnmatched ? unmatched.stream().mapToObj(cone) : Stream.empty(),
+        () -> hasUnmatched ? unmatched.stream().mapToObj(cone) : Stream.empty(),
         Map.of("Skytile-Unmatched", Integer.toString(unmatched.cardinality())));
   }
 }

@@ -8,15 +8,15 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.LongHistories.Page;
+import skytile.publish.stream.StreamConnection;
 import skytile.serve.http.Call;
-import skytile.serve.http.ChunkedBody;
 import skytile.world.Unavailable;
 
 /** An answer that is too long to hold. Its handler's thread waits while the client takes it. */
 final class LongAnswer extends OutputStream {
-  private final ChunkedBody body;
+  private final StreamConnection body;
 
-  LongAnswer(ChunkedBody body) {
+  LongAnswer(StreamConnection body) {
     this.body = body;
   }
 
@@ -32,7 +32,7 @@ final class LongAnswer extends OutputStream {
 
   /** Sends bytes that nobody changes. A client may stall for as long as nobody needs its room. */
   void send(byte[] bytes) {
-    if (!body.write(List.of(Unpooled.wrappedBuffer(bytes))).join()) {
+    if (Boolean.FALSE.equals(body.write(List.of(Unpooled.wrappedBuffer(bytes))).join())) {
       throw new Unavailable("the client has left");
     }
   }

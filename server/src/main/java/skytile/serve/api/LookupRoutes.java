@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.alert.AlertJson;
@@ -19,6 +21,7 @@ import skytile.publish.stream.AvroContainer;
 import skytile.publish.stream.JsonLines;
 import skytile.publish.stream.LongAlert;
 import skytile.publish.stream.LongHistories;
+import skytile.publish.stream.StreamConnection;
 import skytile.publish.stream.StreamFormat;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
@@ -71,7 +74,7 @@ final class LookupRoutes {
         Call.await(lookups.alert(id))
             .orElseThrow(() -> new HttpError(404, "no alert " + id + " has been published"));
     if (alert.unread().isPresent()) {
-      return longAlert(type, alert.unread().get());
+      return longAlert(call, type, alert.unread().get());
     }
     Supplier<byte[]> body =
         () ->
@@ -83,11 +86,12 @@ final class LookupRoutes {
         type, alert.bytes().length > LARGE_BYTES ? largeTurns.pass(body) : body.get());
   }
 
-  private Response longAlert(String type, LongAlert alert) {
+  private Response longAlert(Call call, String type, LongAlert alert) {
     StreamFormat format =
         type.equals(AVRO) ? AvroContainer.PLAIN : new JsonLines(alert.recipe(), false, false);
     LongHistories.Parts parts = lookups.longHistories().parts(alert, format);
     return streamed(
+        call,
         type,
         out -> {
           out.write(format.header(alert.recipe()));
@@ -108,10 +112,10 @@ final class LookupRoutes {
             .orElseThrow(() -> new HttpError(404, "there is no object " + id));
     Optional<List<UpperLimit>> limits =
         hasLimits ? Optional.of(Call.await(lookups.limits(curve))) : Optional.empty();
-    Stream<byte[]> pages =
-        LongAnswer.pages(lookups.longHistories(), id, curve.asOf(), curve.first());
     Content content =
         out -> {
+          Stream<byte[]> pages =
+              LongAnswer.pages(lookups.longHistories(), id, curve.asOf(), curve.first());
           switch (type) {
             case CSV -> LightCurveFormats.csv(pages, limits, out);
             case VOTABLE -> LightCurveFormats.voTable(curve, pages, limits, out);
@@ -119,22 +123,31 @@ final class LookupRoutes {
           }
         };
     if (curve.first().isFull() || limits.map(List::size).orElse(0) > LongAlert.PAGE_DETECTIONS) {
-      return streamed(type, content);
+      return streamed(call, type, content);
     }
     ByteArrayOutputStream whole = new ByteArrayOutputStream();
     write(content, whole);
     return Response.of(type, whole.toByteArray());
   }
 
-  private Response streamed(String type, Content content) {
+  private Response streamed(Call call, String type, Content content) {
+    Consumer<StreamConnection> send =
+        body -> {
+          write(content, new BufferedOutputStream(new LongAnswer(body), CHUNK_BYTES));
+          body.end();
+        };
+    // It is counted within the turn of a look-up, before there is a slot to give back.
+    OptionalLong length =
+        type.equals(CSV) ? DeclaredLength.ofCsv(call, send) : OptionalLong.empty();
     Limiter.Permit slot = longAnswers.take(Call.holder(), 1);
     return new Response.Streamed(
         type,
         Map.of(),
+        false,
+        length,
         body -> {
           try (slot) {
-            write(content, new BufferedOutputStream(new LongAnswer(body), CHUNK_BYTES));
-            body.end();
+            send.accept(body);
           }
         });
   }

@@ -56,6 +56,11 @@ public final class StreamRoutes {
           .description("Requests for a stream that were answered with 503")
           .register(Metrics.globalRegistry);
   private final FilterFactory filters = new FilterFactory();
+
+  /** Opening begins with a search for the patch of sky that the filter reaches. */
+  private final HandlerLimiter patchSearches =
+      new HandlerLimiter("searches for a filter's patch", 4);
+
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
 
   public StreamRoutes(Streams streams, Subscribers subscribers) {
@@ -131,7 +136,10 @@ public final class StreamRoutes {
   }
 
   private OpenStream open(Call call, Selection selection, String description) {
-    CompletableFuture<OpenStream> opening = streams.open(selection, call.caller());
+    CompletableFuture<OpenStream> opening =
+        selection.filter().isEmpty()
+            ? streams.open(selection, call.caller())
+            : patchSearches.pass(() -> streams.open(selection, call.caller()));
     try {
       OpenStream stream = Call.await(opening);
       subscribers.add(call.caller(), description, stream);

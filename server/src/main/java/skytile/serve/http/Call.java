@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skytile.limit.Holder;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
@@ -80,6 +81,11 @@ public final class Call {
 
   public Optional<String> header(String name) {
     return Optional.ofNullable(request.headers().get(name));
+  }
+
+  /** Whether a proxy has left its mark on the request. */
+  public boolean isProxied() {
+    return Stream.of("X-Forwarded-For", "Forwarded", "Via").anyMatch(request.headers()::contains);
   }
 
   /** The body's type in lower case, without parameters; "" if there is none. */

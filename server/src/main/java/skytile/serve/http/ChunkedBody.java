@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import skytile.publish.stream.StreamConnection;
@@ -19,10 +20,16 @@ public final class ChunkedBody implements StreamConnection {
   private final ChannelHandlerContext socket;
   private final Caller caller;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final boolean isChunked;
   private int unsentChunks;
 
+  /** Of a declared length, which takes the place of the chunks' framing. */
+  private long bytesLeft;
+
   /** Writes to this context pass below the HTTP encoder, so that a chunk can be many buffers. */
-  ChunkedBody(ChannelHandlerContext socket, Caller caller) {
+  ChunkedBody(ChannelHandlerContext socket, Caller caller, OptionalLong length) {
+    isChunked = length.isEmpty();
+    bytesLeft = length.orElse(Long.MAX_VALUE);
     this.caller = caller;
     this.socket = socket;
     socket.channel().closeFuture().addListener(_ -> closed.complete(null));
@@ -51,7 +58,13 @@ public final class ChunkedBody implements StreamConnection {
     }
     inOrder(
         () -> {
-          var _ = socket.write(ascii(Long.toHexString(bytes) + "\r\n"), socket.voidPromise());
+          bytesLeft -= bytes;
+          if (bytesLeft < 0) {
+            discard.run();
+            abort();
+            return;
+          }
+          var _ = socket.write(framing(Long.toHexString(bytes) + "\r\n"), socket.voidPromise());
           for (ByteBuf buffer : buffers) {
             var _ = socket.write(buffer, socket.voidPromise());
           }
@@ -88,12 +101,12 @@ public final class ChunkedBody implements StreamConnection {
     return closed;
   }
 
-  private ChannelFuture flush(String framing) {
-    return socket.writeAndFlush(ascii(framing));
+  private ChannelFuture flush(String text) {
+    return socket.writeAndFlush(framing(text));
   }
 
-  private ByteBuf ascii(String text) {
-    return ByteBufUtil.writeAscii(socket.alloc(), text);
+  private ByteBuf framing(String text) {
+    return ByteBufUtil.writeAscii(socket.alloc(), isChunked ? text : "");
   }
 
   private void inOrder(Runnable ifOpen, Runnable ifClosed) {

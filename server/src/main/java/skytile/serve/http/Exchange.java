@@ -161,7 +161,7 @@ final class Exchange implements Dispatcher.Client {
       case Response.Streamed streamed -> {
         moveTo(streamed.isLive() ? server.loops().live : server.loops().queries).join();
         HttpConnection.onLoop(context, () -> sendHead(streamed, done));
-        ChunkedBody chunks = new ChunkedBody(belowCodec, caller);
+        ChunkedBody chunks = new ChunkedBody(belowCodec, caller, streamed.length());
         try {
           streamed.source().accept(chunks);
         } catch (RuntimeException failure) {
@@ -258,7 +258,11 @@ final class Exchange implements Dispatcher.Client {
       return;
     }
     HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
-    HttpUtil.setTransferEncodingChunked(head, true);
+    streamed
+        .length()
+        .ifPresentOrElse(
+            bytes -> HttpUtil.setContentLength(head, bytes),
+            () -> HttpUtil.setTransferEncodingChunked(head, true));
     // Asks a reverse proxy not to hold alerts back.
     head.headers().set("X-Accel-Buffering", "no");
     setHeaders(head, streamed.contentType(), streamed.headers());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -23,14 +24,27 @@ public sealed interface Response {
   }
 
   /**
-   * A 200 with a chunked body.
+   * A 200 whose body is written as it is made.
    *
    * @param isLive whether it begins as a live stream, and not as a replay or a look-up
+   * @param length empty for a chunked body
    * @param source is called exactly once, on the handler's thread, even if the client has gone
    */
   record Streamed(
-      String contentType, Map<String, String> headers, boolean isLive, Consumer<ChunkedBody> source)
+      String contentType,
+      Map<String, String> headers,
+      boolean isLive,
+      OptionalLong length,
+      Consumer<ChunkedBody> source)
       implements Response {
+    public Streamed(
+        String contentType,
+        Map<String, String> headers,
+        boolean isLive,
+        Consumer<ChunkedBody> source) {
+      this(contentType, headers, isLive, OptionalLong.empty(), source);
+    }
+
     public Streamed(String contentType, Map<String, String> headers, Consumer<ChunkedBody> source) {
       this(contentType, headers, false, source);
     }

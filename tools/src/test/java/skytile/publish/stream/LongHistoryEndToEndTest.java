@@ -140,6 +140,36 @@ class LongHistoryEndToEndTest {
     }
   }
 
+  @Test
+  void behindAProxyALongCsvTableDeclaresItsLength() throws Exception {
+    String light = "/v1/alerts?history=false&from=1&until=1&where=alertId=" + Ids.alertId(1, 0);
+    String id = Json.MAPPER.readTree(get(0, light, JsonLines.MEDIA_TYPE)).get("objectId").asText();
+    URI node = cluster.endpoints().nodes().getFirst();
+    String parts =
+        "--b\r\nContent-Disposition: form-data; name=objects\r\n\r\nobjectId\n"
+            + id
+            + "\r\n--b--\r\n";
+    for (HttpRequest.Builder request :
+        List.of(
+            HttpRequest.newBuilder(node.resolve("/v1/objects/" + id + "?format=csv")),
+            HttpRequest.newBuilder(node.resolve("/v1/light-curves?format=csv&limits=true"))
+                .header("Content-Type", "multipart/form-data; boundary=b")
+                .POST(HttpRequest.BodyPublishers.ofString(parts)))) {
+      get(
+          0,
+          "/v1/alerts?history=false&where=flux%3C0&from=" + LAST + "&until=" + LAST,
+          JsonLines.MEDIA_TYPE);
+      byte[] direct = HTTP.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()).body();
+      HttpResponse<byte[]> proxied =
+          HTTP.send(
+              request.header("X-Forwarded-For", "192.0.2.1").build(),
+              HttpResponse.BodyHandlers.ofByteArray());
+      assertThat(direct.length).isGreaterThan(1 << 20);
+      assertThat(proxied.headers().firstValueAsLong("Content-Length")).hasValue(direct.length);
+      assertThat(Arrays.mismatch(proxied.body(), direct)).isEqualTo(-1);
+    }
+  }
+
   private static long count(InputStream body, char mark) throws IOException {
     long[] count = {0};
     try (body) {
