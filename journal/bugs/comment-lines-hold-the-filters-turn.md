@@ -1,0 +1,9 @@
+# comment-lines-hold-the-filters-turn
+
+**Found by** a timing of odd watchlists: 4 MiB of `#` lines took 3.7 s, in the one turn for large filters.
+
+**Cause.** A comment is checked for being a row whose name starts with `#`, and that check compiled its pattern for every line.
+
+**Fix.** The pattern is compiled once, and a line with too few separators to be a row never reaches it.
+
+**Test.** `HostileTablesTest.commentLinesCostLittle`.
