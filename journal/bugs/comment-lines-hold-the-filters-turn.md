@@ -4,6 +4,6 @@
 
 **Cause.** A comment is checked for being a row whose name starts with `#`, and that check compiled its pattern for every line.
 
-**Fix.** The pattern is compiled once, and a line with too few separators to be a row never reaches it.
+**Fix.** The line is scanned by hand. Compiling the pattern once was the first try, but 8 MiB of `#,,,x` lines still took 2 s.
 
 **Test.** `HostileTablesTest.commentLinesCostLittle`.

@@ -2,12 +2,8 @@ package skytile.table;
 
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.RecordType;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the CSV parser's fields straight into a {@link Row}, passing over lines with no data. */
@@ -18,8 +14,9 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   private static final Pattern NUMBER = Pattern.compile("\"?[-+\u2212]?\\.?[0-9]");
 
+  private final Matcher number = NUMBER.matcher("");
+  private final Matcher error = SPREADSHEET_ERROR.matcher("");
   private final char separator;
-  private final Pattern cell;
   private final int width;
   private final long linesToSkip;
   private final long linesBefore;
@@ -32,7 +29,6 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   CsvRows(CsvHeader header, long linesToSkip, Row row) {
     separator = header.separator();
-    cell = Pattern.compile("((?:\"[^\"]*+\")*+[^%1$c]*+)[%1$c]".formatted(separator));
     width = header.columns().size();
     this.linesToSkip = linesToSkip;
     linesBefore = row.line();
@@ -82,7 +78,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
       return;
     }
     String text = new String(chars, offset, length);
-    if (SPREADSHEET_ERROR.matcher(text).lookingAt()) {
+    if (error.reset(text).lookingAt()) {
       commentProblem = "its first value is a spreadsheet's error; correct it, or remove the row";
     } else if (row.takesAnyText(0) && mayBeARow("#" + text)) { // such as one with the name #1
       commentProblem = "it may be a comment or a row; remove it, or quote its first value";
@@ -90,22 +86,31 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   }
 
   private boolean mayBeARow(String line) {
-    if (StringUtils.countMatches(line, separator) < width - 1) {
-      return false;
-    }
-    List<String> cells = new ArrayList<>();
-    for (Matcher each = cell.matcher(line + separator); each.find(); ) {
-      if (separator != ' ' || !each.group(1).isEmpty()) {
-        cells.add(each.group(1));
+    int cells = 0;
+    // Any sentence has spaces, so between those only a number in a wanted column suggests a row.
+    boolean isLikely = separator != ' ';
+    for (int from = 0, to; from <= line.length(); from = to + 1) {
+      to = endOfCell(line, from);
+      if (cells >= width && !line.substring(from, to).isBlank()) {
+        return false;
+      }
+      if (separator != ' ' || to > from) {
+        isLikely =
+            isLikely
+                || (!row.takesAnyText(cells) && number.reset(line).region(from, to).lookingAt());
+        cells++;
       }
     }
-    // Any sentence has spaces, so between those only a number in a wanted column suggests a row.
-    return cells.size() >= width
-        && cells.subList(width, cells.size()).stream().allMatch(String::isBlank)
-        && (separator != ' '
-            || IntStream.range(0, width)
-                .anyMatch(
-                    at -> !row.takesAnyText(at) && NUMBER.matcher(cells.get(at)).lookingAt()));
+    return cells >= width && isLikely;
+  }
+
+  private int endOfCell(String line, int from) {
+    int at = from;
+    while (line.startsWith("\"", at) && line.indexOf('"', at + 1) > 0) {
+      at = line.indexOf('"', at + 1) + 1;
+    }
+    int end = line.indexOf(separator, at);
+    return end < 0 ? line.length() : end;
   }
 
   @Override

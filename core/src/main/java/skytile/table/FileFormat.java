@@ -11,8 +11,8 @@ import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import skytile.world.BadInput;
+import skytile.world.Gzip;
 
 /** The formats of files, which their first bytes tell apart. */
 enum FileFormat {
@@ -27,7 +27,6 @@ enum FileFormat {
   TEXT("");
 
   static final int MAGIC_BYTES = 64;
-  private static final int BUFFER_BYTES = 1 << 16;
 
   private final Pattern magic;
 
@@ -65,7 +64,7 @@ enum FileFormat {
     if (of(bytes) != GZIP) {
       return bytes;
     }
-    try (InputStream in = new GZIPInputStream(new SegmentStream(bytes), BUFFER_BYTES)) {
+    try (InputStream in = Gzip.unpacking(new SegmentStream(bytes))) {
       return MemorySegment.ofArray(budget.readAll(in));
     } catch (IOException e) {
       throw FormatErrors.of("gzip", e);

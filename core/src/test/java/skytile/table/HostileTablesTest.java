@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,11 +92,26 @@ class HostileTablesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"#\n", "#x\n", "# a, b\n"})
+  @ValueSource(strings = {"#\n", "#x\n", "# a, b\n", "#,,,x\n"})
   void commentLinesCostLittle(String line) {
     int lines = 500_000;
     byte[] file = ("name,ra,dec\na,1,2\n" + line.repeat(lines)).getBytes(UTF_8);
-    assertThat(Allocation.of(() -> names(file))).isLessThan(600L * lines);
+    assertThat(Allocation.of(() -> names(file))).isLessThan(300L * lines);
+  }
+
+  @Test
+  void anyNumberOfGzipMembersIsRead() throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    for (String member :
+        Stream.concat(Collections.nCopies(30_000, "").stream(), Stream.of("name,ra,dec\na,1,2\n"))
+            .toList()) {
+      try (OutputStream gzip = new GZIPOutputStream(file)) {
+        gzip.write(member.getBytes(UTF_8));
+      }
+    }
+    assertThat(names(file.toByteArray())).containsExactly("a");
+    file.write(1);
+    assertThatThrownBy(() -> names(file.toByteArray())).isInstanceOf(BadInput.class);
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
-import java.util.zip.GZIPInputStream;
 import org.apache.james.mime4j.MimeException;
 import org.jspecify.annotations.Nullable;
 import skytile.limit.Holder;
@@ -16,6 +15,7 @@ import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
 import skytile.limit.Origin;
 import skytile.world.BadInput;
+import skytile.world.Gzip;
 import skytile.world.Unavailable;
 
 /**
@@ -26,7 +26,6 @@ public final class BodyReader {
   /** Bodies up to this size skip the budget: the limit on requests in progress bounds them. */
   private static final int UNCOUNTED_BYTES = 32 << 10;
 
-  private static final int GZIP_BUFFER_BYTES = 8 << 10;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   private final int maxBodyBytes;
@@ -176,7 +175,7 @@ public final class BodyReader {
         reserve(knownBytes);
       }
       InputStream sent = new Metered(call.body());
-      return gzip ? new Metered(new GZIPInputStream(sent, GZIP_BUFFER_BYTES)) : sent;
+      return gzip ? new Metered(Gzip.unpacking(sent)) : sent;
     }
 
     private void reserve(long bytes) {

@@ -7,6 +7,7 @@ import static skytile.serve.http.RawClient.assertRefused;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -174,6 +175,17 @@ class HttpServerTest {
         assertThat(answer.status()).isIn(400, 415);
       }
     }
+  }
+
+  @Test
+  void aGzipBodyWhoseSecondMemberIsDamagedIsRefused() throws IOException {
+    byte[] member = Bodies.gzip(new byte[10]);
+    byte[] body = ByteBuffer.allocate(2 * member.length).put(member).put(member).array();
+    body[member.length] ^= 1;
+    RawClient.Answer answer =
+        RawClient.send(
+            server.port, "PUT /bytes", body, server.ingestHeader, "Content-Encoding: gzip");
+    assertThat(answer.status()).isEqualTo(400);
   }
 
   @Test
