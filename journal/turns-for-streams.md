@@ -20,6 +20,9 @@ In both, a stream now waits before it takes the memory.
 
 ## Queued blocks
 
-Letting a stream replace a block that its socket had just taken would spare readers that have begun. But then slow readers that never quite stall could keep all of the memory for ever. So each block gets in line, and the client that has queued the least goes first.
+Letting a stream replace a block that its socket had just taken would spare readers that have begun. But then slow readers that never quite stall could keep all of the memory for ever. So streams get in line, and the client that has queued the least goes first.
+
+The first version gave a turn for one block. Beside 1,000 Arrow streams that never read, at 512 MiB, a live reader from another address then took 103 s for an exposure. It was first in line each time, but the memory that its last block freed had gone to the flood before it asked again, so it got one block for each round of evictions.
+A turn now lasts 5 s, or until it lies unused for one, and counts as a full block meanwhile.
 
 A stream asks only when its alerts are in hand, or replays would hold turns while they wait for their fetches. A part of a long alert asks before it is read, since it has no other bound.

@@ -54,6 +54,7 @@ class CrowdedStreamsTest {
     final CompletableFuture<Void> closed = new CompletableFuture<>();
     final List<CompletableFuture<?>> unsent = new ArrayList<>();
     final LongSupplier pauseNanos;
+    String address = "one address";
     long sinceNanos;
     boolean isEnding;
     boolean wasCut;
@@ -115,7 +116,7 @@ class CrowdedStreamsTest {
 
     @Override
     public Origin origin() {
-      return new Origin("one address", "");
+      return new Origin(address, "");
     }
 
     @Override
@@ -151,6 +152,18 @@ class CrowdedStreamsTest {
     List<Reader> stalled = IntStream.range(0, 10).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     assertThat(finish(open(1, "", () -> 0))).isEqualTo(alone);
     assertThat(stalled).anyMatch(reader -> reader.wasCut);
+  }
+
+  @Test
+  void aReaderFromElsewhereNeedNotOutlastThoseThatDoNotRead() {
+    expose(6000);
+    List<Reader> stalled = IntStream.range(0, 40).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
+    Reader prompt = open(1, "", () -> 0);
+    prompt.address = "another";
+    site.timeline.rest(Duration.ofSeconds(15));
+    assertThat(prompt.closed).isCompleted();
+    assertThat(prompt.wasCut).isFalse();
+    assertThat(stalled).anyMatch(reader -> !reader.wasCut);
   }
 
   @Test

@@ -85,6 +85,7 @@ public final class BlockWriter implements Subscriber {
     tagBytes = form() == Form.TAGGED_AVRO ? 1 : 0;
     this.framing = framing;
     toMatch = subscription.selection().filter().flatMap(Filter::toMatch);
+    subscription.queue().expect((long) format.growth() * format.blockBytes());
     progress = new ProgressTracker(subscription.start());
   }
 
@@ -152,22 +153,21 @@ public final class BlockWriter implements Subscriber {
    * A part takes its turn before it is read, since any number of streams may be waiting for one.
    */
   private CompletableFuture<?> sendPart(LongHistories.Parts parts) {
-    QueueTurns.Turn turn = subscription.queueTurn();
-    CompletableFuture<?> sent =
-        turn.granted()
-            .thenComposeAsync(_ -> parts.next(), executor)
-            .thenAcceptAsync(
-                part -> {
-                  if (part.isEmpty()) {
-                    longAlertSent.complete(null);
-                  } else if (!subscription.isStopped()) {
-                    send(part.get());
-                    sendParts(parts);
-                  }
-                },
-                executor);
-    Futures.whenDone(sent, turn::release);
-    return sent;
+    return subscription
+        .queue()
+        .reserve()
+        .thenComposeAsync(_ -> parts.next(), executor)
+        .thenAcceptAsync(
+            part -> {
+              part.filter(_ -> !subscription.isStopped()).ifPresent(this::send);
+              subscription.queue().made();
+              if (part.isEmpty()) {
+                longAlertSent.complete(null);
+              } else if (!subscription.isStopped()) {
+                sendParts(parts);
+              }
+            },
+            executor);
   }
 
   private void beginAlert(int itsRecipe, long alertId) {

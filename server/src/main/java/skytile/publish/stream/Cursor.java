@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import skytile.exposure.DecidedExposure;
 import skytile.save.access.LedgerClient;
 
@@ -35,7 +34,6 @@ final class Cursor {
 
   private long stepNanos;
   private long ticks;
-  private QueueTurns.@Nullable Turn queueTurn;
 
   // Of the span that is being sent: how many of its exposures are complete, and the alerts taken.
   private int completed;
@@ -62,7 +60,7 @@ final class Cursor {
       ahead.letGo();
     }
     ahead.followLane();
-    stream.sweepQueues();
+    stream.queue().tick(subscriber.room().isDone() && ahead.first().isPresent());
     if (++ticks % TICKS_A_HEARTBEAT == 0) {
       subscriber.heartbeat();
     }
@@ -89,7 +87,6 @@ final class Cursor {
       return false;
     }
     if (!subscriber.room().isDone()) {
-      releaseTurn();
       awaitRoom();
       return false;
     }
@@ -97,7 +94,6 @@ final class Cursor {
     ahead.advance(depth, this::hasTime);
     Pick pick = ahead.first().orElse(null);
     if (pick == null) {
-      releaseTurn();
       steps.await(noting(ahead.awaited()), _ -> step());
       return false;
     }
@@ -106,7 +102,7 @@ final class Cursor {
         return false;
       }
       finish(pick.span());
-      releaseTurn();
+      stream.queue().used();
       return true;
     }
     var lease = stream.lane().alerts(stream, pick);
@@ -119,7 +115,7 @@ final class Cursor {
         return false;
       }
       offer(pick, lease.value().resultNow());
-      releaseTurn();
+      stream.queue().used();
       if (pick.rows().wanted.isEmpty()) {
         ahead.removeFirst();
         // Nobody else is likely to want a filter's own alerts.
@@ -135,21 +131,15 @@ final class Cursor {
 
   /** Whether the node has memory for a block. If not, the next step comes once it has. */
   private boolean mayQueue() {
-    if (queueTurn == null && !stream.mayQueue()) {
-      queueTurn = stream.queueTurn();
-    }
-    if (queueTurn == null || queueTurn.granted().isDone()) {
+    if (stream.isOwn()) {
       return true;
     }
-    steps.await(queueTurn.granted(), _ -> step());
-    return false;
-  }
-
-  private void releaseTurn() {
-    if (queueTurn != null) {
-      queueTurn.release();
-      queueTurn = null;
+    CompletableFuture<?> turn = stream.queue().ask();
+    if (turn.isDone()) {
+      return true;
     }
+    steps.await(turn, _ -> step());
+    return false;
   }
 
   private <T> CompletableFuture<T> noting(CompletableFuture<T> awaited) {

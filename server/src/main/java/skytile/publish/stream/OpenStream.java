@@ -32,6 +32,7 @@ public final class OpenStream {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile boolean hasConnection;
+  private final QueueTurns.Account queue;
   private final SubscriberLag lag;
   private final long openedNanos;
   private volatile long completeThrough;
@@ -61,7 +62,8 @@ public final class OpenStream {
     lag = new SubscriberLag(ahead, start.lastPublished(), recent, openedNanos);
     slot = streams.slots().enter(selection, isLive(), lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
-    whenStopped(() -> streams.queues().leave(slot));
+    queue = streams.queues().new Account(slot);
+    whenStopped(queue::leave);
   }
 
   public Selection selection() {
@@ -168,26 +170,9 @@ public final class OpenStream {
     return slot.state() == Holder.State.STALLED;
   }
 
-  /** Notes a change in what its connection has queued. */
-  void queue(long bytes) {
-    streams.queues().queue(slot, bytes);
-  }
-
-  /** Whether its connection may queue a block without a turn. */
-  boolean mayQueue() {
-    return isOwn() || streams.queues().isFree();
-  }
-
-  QueueTurns.Turn queueTurn() {
-    QueueTurns.Turn turn = streams.queues().take(slot);
-    if (isStopped()) {
-      turn.release();
-    }
-    return turn;
-  }
-
-  void sweepQueues() {
-    streams.queues().sweep();
+  /** The memory that its connection has queued, or may. */
+  QueueTurns.Account queue() {
+    return queue;
   }
 
   /** The node's own streams are few, and wait for no turn: their steps may be held up for long. */

@@ -158,7 +158,7 @@ final class Outbox {
 
   private void hold(long more) {
     held += more;
-    stream.queue(more);
+    stream.queue().add(more);
   }
 
   private void checkRoom() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,89 +22,163 @@ final class QueueTurns {
   /** Time for those who were evicted to free their memory. */
   private static final long SWEEP_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** Given back after each block, the memory would go to others before its stream asked again. */
+  private static final long SLICE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final long IDLE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final CompletableFuture<Void> AT_ONCE = CompletableFuture.completedFuture(null);
+
   private final PagePool pool;
   private final StreamSlots slots;
-  private final long turnBytes;
+  private final long leastTurnBytes;
   private final LongSupplier clock;
-  private final Set<Turn> waiting = new LinkedHashSet<>();
-  private final Set<Turn> held = new LinkedHashSet<>();
+  private final Set<Account> waiting = new LinkedHashSet<>();
   private volatile boolean hasWaiters;
   private long sweptNanos;
 
   /**
    * Makes one.
    *
-   * @param turnBytes what a turn counts as, until its block is queued
+   * @param leastTurnBytes allows for a block that ends with a large alert
    */
-  QueueTurns(PagePool pool, StreamSlots slots, long turnBytes, LongSupplier clock) {
+  QueueTurns(PagePool pool, StreamSlots slots, long leastTurnBytes, LongSupplier clock) {
     this.pool = pool;
     this.slots = slots;
-    this.turnBytes = turnBytes;
+    this.leastTurnBytes = leastTurnBytes;
     this.clock = clock;
     sweptNanos = clock.getAsLong();
   }
 
-  /** Room for one block, from when it is granted until it is released. */
-  final class Turn {
+  /** One stream's account. During a turn it counts as a full block at least, whatever is queued. */
+  final class Account {
     private final StreamSlots.Slot slot;
-    private final CompletableFuture<Void> granted = new CompletableFuture<>();
+    private CompletableFuture<Void> granted = AT_ONCE;
+    private long turnBytes = leastTurnBytes;
+    private long queuedBytes;
+    private long countedBytes;
+    private long grantedNanos;
+    private long usedNanos;
+    private volatile boolean hasTurn;
+    private boolean isUsed;
+    private boolean isPinned;
+    private boolean hasLeft;
 
-    private Turn(StreamSlots.Slot slot) {
+    Account(StreamSlots.Slot slot) {
       this.slot = slot;
     }
 
-    CompletableFuture<?> granted() {
+    /** Says what a full block of this stream takes. */
+    synchronized void expect(long blockBytes) {
+      turnBytes = Math.max(leastTurnBytes, blockBytes);
+    }
+
+    /** Notes a change in what the connection has queued. */
+    void add(long bytes) {
+      recount(bytes);
+      if (bytes < 0) {
+        grant();
+      }
+    }
+
+    /** Is done once a block that is in hand may be queued. */
+    CompletableFuture<?> ask() {
+      return hasTurn || (!hasWaiters && !pool.isExhausted()) ? AT_ONCE : ask(false);
+    }
+
+    /** The same for a block that is yet to be made, whose room is kept until {@link #made}. */
+    CompletableFuture<?> reserve() {
+      return ask(true);
+    }
+
+    private CompletableFuture<?> ask(boolean pins) {
+      CompletableFuture<?> turn;
+      synchronized (QueueTurns.this) {
+        isPinned |= pins;
+        if (!hasTurn && !hasLeft && waiting.add(this)) {
+          granted = new CompletableFuture<>();
+          hasWaiters = true;
+        }
+        turn = granted;
+      }
+      grant();
+      return turn;
+    }
+
+    void made() {
+      synchronized (QueueTurns.this) {
+        isPinned = false;
+      }
+      used();
+    }
+
+    /** Notes that alerts have been queued. */
+    void used() {
+      endIf(
+          now -> {
+            isUsed = true;
+            usedNanos = now;
+            return !hasWaiters || now - grantedNanos >= SLICE_NANOS;
+          });
+    }
+
+    /**
+     * Called each second.
+     *
+     * @param isWanted whether the stream has room, and waits only for alerts that it has picked
+     */
+    void tick(boolean isWanted) {
+      endIf(
+          now ->
+              isWanted
+                  ? isUsed && now - grantedNanos >= SLICE_NANOS
+                  : now - usedNanos >= IDLE_NANOS);
+      sweep();
+    }
+
+    /** For a stream that has stopped. What it has queued still counts. */
+    void leave() {
+      synchronized (QueueTurns.this) {
+        hasLeft = true;
+        isPinned = false;
+        waiting.remove(this);
+        hasWaiters = !waiting.isEmpty();
+      }
+      endIf(_ -> true);
+    }
+
+    private void endIf(LongPredicate isOver) {
+      if (!hasTurn) {
+        return;
+      }
+      synchronized (QueueTurns.this) {
+        if (isOver.test(clock.getAsLong()) && !isPinned) {
+          hasTurn = false;
+        }
+      }
+      recount(0);
+      grant();
+    }
+
+    private CompletableFuture<Void> begin() {
+      hasTurn = true;
+      isUsed = false;
+      grantedNanos = clock.getAsLong();
+      usedNanos = grantedNanos;
+      recount(0);
       return granted;
     }
 
-    /** May be called more than once. */
-    void release() {
-      synchronized (QueueTurns.this) {
-        waiting.remove(this);
-        hasWaiters = !waiting.isEmpty();
-        if (held.remove(this)) {
-          count(slot, -turnBytes);
-        }
-      }
-      grant();
+    private synchronized void recount(long more) {
+      queuedBytes += more;
+      long change = Math.max(queuedBytes, hasTurn ? turnBytes : 0) - countedBytes;
+      countedBytes += change;
+      slot.queue(change);
+      pool.queue(change);
     }
   }
 
-  /** Whether a block may be queued without a turn. */
-  boolean isFree() {
-    return !hasWaiters && !pool.isExhausted();
-  }
-
-  Turn take(StreamSlots.Slot slot) {
-    Turn turn = new Turn(slot);
-    synchronized (this) {
-      waiting.add(turn);
-      hasWaiters = true;
-    }
-    grant();
-    return turn;
-  }
-
-  /** Notes a change in what a stream's connection has queued. */
-  void queue(StreamSlots.Slot slot, long bytes) {
-    count(slot, bytes);
-    if (bytes < 0) {
-      grant();
-    }
-  }
-
-  /** Releases all turns of a stream that has stopped. */
-  void leave(StreamSlots.Slot slot) {
-    List<Turn> all;
-    synchronized (this) {
-      all = new ArrayList<>(waiting);
-      all.addAll(held);
-    }
-    all.stream().filter(turn -> turn.slot.equals(slot)).forEach(Turn::release);
-  }
-
-  /** Evicts some streams that have stalled, if others wait. Each stream calls it at its ticks. */
-  void sweep() {
+  /** Evicts some streams that have stalled, if others wait. */
+  private void sweep() {
     if (hasWaiters && isSweepDue()) {
       slots.evictStalled(pool.excessBytes());
     }
@@ -116,31 +191,24 @@ final class QueueTurns {
     return isDue;
   }
 
-  private void count(StreamSlots.Slot slot, long bytes) {
-    slot.queue(bytes);
-    pool.queue(bytes);
-  }
-
   private void grant() {
     if (!hasWaiters || pool.isExhausted()) {
       return;
     }
     Map<Object, Long> queued = slots.queuedByClient();
-    List<Turn> granted = new ArrayList<>();
+    List<CompletableFuture<Void>> granted = new ArrayList<>();
     synchronized (this) {
       while (!waiting.isEmpty() && !pool.isExhausted()) {
-        Turn next =
+        Account next =
             Collections.min(
                 waiting,
-                comparingLong((Turn it) -> queued.getOrDefault(it.slot.origin().address(), 0L))
+                comparingLong((Account it) -> queued.getOrDefault(it.slot.origin().address(), 0L))
                     .thenComparingLong(it -> queued.getOrDefault(it.slot.origin(), 0L)));
         waiting.remove(next);
-        held.add(next);
-        count(next.slot, turnBytes);
-        granted.add(next);
+        granted.add(next.begin());
       }
       hasWaiters = !waiting.isEmpty();
     }
-    granted.forEach(turn -> turn.granted.complete(null));
+    granted.forEach(turn -> turn.complete(null));
   }
 }

@@ -41,7 +41,7 @@ public final class Streams implements AutoCloseable {
     owners = new TileOwners(replicas, ledger::map, waits);
     slots = new StreamSlots(limits);
     pool = new PagePool(limits.chunkBytes() / PAGES_A_CHUNK, limits.live().alertCacheBytes());
-    queues = new QueueTurns(pool, slots, limits.chunkBytes() / 2, world.loop()::nanoTime);
+    queues = new QueueTurns(pool, slots, limits.chunkBytes() / 4, world.loop()::nanoTime);
     Limiter turns = new Limiter("steps of slow streams", limits.live().renders());
     someSenders =
         new FairPool(
