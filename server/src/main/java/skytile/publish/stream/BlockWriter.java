@@ -81,7 +81,7 @@ public final class BlockWriter implements Subscriber {
               connection.abort();
             });
     outbox = new Outbox(connection, subscription, executor);
-    block = new OpenBlock(subscription.memory());
+    block = new OpenBlock(subscription.memory(), subscription.shelf());
     tagBytes = form() == Form.TAGGED_AVRO ? 1 : 0;
     this.framing = framing;
     toMatch = subscription.selection().filter().flatMap(Filter::toMatch);
@@ -98,10 +98,7 @@ public final class BlockWriter implements Subscriber {
     subscription.setStripes(framing.stripes());
     BlockWriter writer = new BlockWriter(subscription, formats, framing, connection);
     subscription.attach(connection);
-    Futures.whenDone(
-        connection.closed(),
-        () ->
-            writer.executor.execute(() -> writer.block.take().slices().forEach(ByteBuf::release)));
+    Futures.whenDone(connection.closed(), () -> writer.executor.execute(writer.block::discard));
     writer.executor.execute(
         () -> {
           writer.sendProgress(false);
@@ -189,6 +186,8 @@ public final class BlockWriter implements Subscriber {
     count += end - from;
     if (length >= format.blockBytes()) {
       flush();
+    } else {
+      block.pause();
     }
     return end;
   }

@@ -24,14 +24,22 @@ final class OpenBlock {
 
   private final int pageBytes;
   private final Pages copies;
+  private final BlockShelf shelf;
   private List<ByteBuf> slices = new ArrayList<>();
   private int copiesLent;
   private long weight;
 
+  /** What the shelf knows it to hold. */
+  private long heldBytes;
+
+  /** Has what comes before the slices. */
+  private BlockShelf.@Nullable Place shelved;
+
   /** A page that two blocks share counts for the first. */
   private @Nullable ByteBuf lastPage;
 
-  OpenBlock(PagePool pool) {
+  OpenBlock(PagePool pool, BlockShelf shelf) {
+    this.shelf = shelf;
     pageBytes = pool.pageBytes();
     copies = new Pages(pool);
   }
@@ -56,8 +64,47 @@ final class OpenBlock {
     copies.append(alert);
   }
 
+  /** Says that the block stays unfinished for now. If memory is short, it then holds none. */
+  void pause() {
+    long more = weight + copies.capacity() - heldBytes;
+    heldBytes += more;
+    if (more > 0 && !shelf.hold(more)) {
+      shelved = shelved == null ? shelf.takePlace() : shelved;
+      List<ByteBuf> held = takeHeld().slices();
+      try {
+        shelved.append(held);
+      } finally {
+        held.forEach(ByteBuf::release);
+      }
+    }
+  }
+
   /** Gives what was added, and starts again. */
   Body take() {
+    if (shelved == null) {
+      return takeHeld();
+    }
+    byte[] start = shelved.read();
+    leaveShelf();
+    Body rest = takeHeld();
+    rest.slices().addFirst(Unpooled.wrappedBuffer(start));
+    return new Body(rest.slices(), rest.weight() + start.length);
+  }
+
+  void discard() {
+    takeHeld().slices().forEach(ByteBuf::release);
+    leaveShelf();
+  }
+
+  private void leaveShelf() {
+    try (var _ = shelved) {
+      shelved = null;
+    }
+  }
+
+  private Body takeHeld() {
+    shelf.hold(-heldBytes);
+    heldBytes = 0;
     if (slices.isEmpty() && copies.length() < LEND_BYTES) {
       // A page for each small block would let a crowd of narrow filters fill a small node.
       ByteBuffer small = ByteBuffer.allocate(copies.length());

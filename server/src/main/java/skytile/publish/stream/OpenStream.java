@@ -251,4 +251,8 @@ public final class OpenStream {
   PagePool memory() {
     return streams.memory();
   }
+
+  BlockShelf shelf() {
+    return streams.shelf();
+  }
 }

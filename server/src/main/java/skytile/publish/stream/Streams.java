@@ -22,6 +22,7 @@ import skytile.world.World;
  */
 public final class Streams implements AutoCloseable {
   private static final int PAGES_A_CHUNK = 32;
+  private static final long LEAST_UNFINISHED_BYTES = 24 << 20;
 
   private final World world;
   private final LedgerClient ledger;
@@ -32,6 +33,7 @@ public final class Streams implements AutoCloseable {
   private final StreamLane replay;
   private final PagePool pool;
   private final QueueTurns queues;
+  private final BlockShelf shelf;
   private final SharedPool someSenders;
 
   public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
@@ -41,6 +43,7 @@ public final class Streams implements AutoCloseable {
     owners = new TileOwners(replicas, ledger::map, waits);
     slots = new StreamSlots(limits);
     pool = new PagePool(limits.chunkBytes() / PAGES_A_CHUNK, limits.live().alertCacheBytes());
+    shelf = new BlockShelf(Math.max(LEAST_UNFINISHED_BYTES, limits.live().alertCacheBytes() / 4));
     queues = new QueueTurns(pool, slots, limits.chunkBytes() / 4, world.loop()::nanoTime);
     Limiter turns = new Limiter("steps of slow streams", limits.live().renders());
     someSenders =
@@ -144,6 +147,10 @@ public final class Streams implements AutoCloseable {
 
   PagePool memory() {
     return pool;
+  }
+
+  BlockShelf shelf() {
+    return shelf;
   }
 
   QueueTurns queues() {
