@@ -11,6 +11,8 @@ being quicker. The recipe left out `digest`.
 **Fix.** If any known node is silent, the order waits 20 s: 5 s for a cut-off leader to resign, and 15 s for its side's streams to end. The recipe now
 asks for checkpoints, and resumes with the digest. Ending streams after a second without a majority lost: a full link is silent for longer than that.
 
+The wait brought a fault of its own. A caller that gave up after 15 s and asked again never got an answer, and left several orders under way. A repeated order now joins the one that is running.
+
 **Cost.** Nearly every `go-on` takes 20 s longer. Bytes that a node has already sent still arrive, and a leader behind a slow link resigns up to 10 s later. The digest covers both.
 
 **Test.** `LostHistoryEndToEndTest.afterGoingOnWithALossAnIdThatIsUsedAgainNeverGivesItsOldAlerts` checks the wait.

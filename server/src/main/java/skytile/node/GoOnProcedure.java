@@ -47,6 +47,7 @@ public final class GoOnProcedure {
   private final RatisLog log;
   private final ClusterLedger ledger;
   private final Register.OnDisk registers;
+  private CompletableFuture<String> latest = CompletableFuture.completedFuture("");
 
   GoOnProcedure(
       World world, Peers peers, RatisLog log, ClusterLedger ledger, Register.OnDisk registers) {
@@ -58,8 +59,16 @@ public final class GoOnProcedure {
     peers.handle(FindAhead.class, this::findAhead);
   }
 
-  /** Says what was done. If the log has a leader, only lost exposure files can need the order. */
-  CompletableFuture<String> run() {
+  /** Says what was done. An order that is repeated while it is under way is still one order. */
+  synchronized CompletableFuture<String> run() {
+    if (latest.isDone()) {
+      latest = begin();
+    }
+    return latest;
+  }
+
+  /** If the log has a leader, only lost exposure files can need the order. */
+  private CompletableFuture<String> begin() {
     return log.goOn(
             best ->
                 survivors()

@@ -77,7 +77,10 @@ class LostHistoryEndToEndTest {
       try (Client admin =
           new Client(cluster.endpoints().only(2).withToken(cluster.local().adminToken()))) {
         long beganNanos = System.nanoTime();
-        await("the order", () -> admin.post("/v1/admin/go-on", PATIENCE).status() == 200);
+        await(
+            "an order that outlasts its caller's patience",
+            () -> admin.post("/v1/admin/go-on", Duration.ofSeconds(8)).status() == 0);
+        assertThat(admin.post("/v1/admin/go-on", PATIENCE).status()).isEqualTo(200);
         assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
             .as("the time in which a silent node's streams end")
             .isGreaterThan(LedgerClient.IN_TOUCH);
