@@ -12,35 +12,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Chips;
 
 /** The real rsync fills the folder. A filter stands for an interruption, so that no test races. */
 @EnabledOnOs(OS.LINUX)
-class RsyncTest {
-  @TempDir Path dir;
-  private Path inbox;
-  private WatchRig rig;
-
-  @BeforeEach
-  void start() throws IOException {
-    inbox = Files.createDirectory(dir.resolve("inbox"));
-    rig = new WatchRig(inbox);
-    rig.restart();
-  }
-
-  @AfterEach
-  void stop() throws IOException {
-    rig.close();
-  }
-
+class RsyncTest extends WatchedInbox {
   @Test
   void aMarkerDoesNotVouchForAChipThatAnEarlierRunCopied() throws Exception {
     rig.chips = Chips.parse("0-1");

@@ -14,35 +14,16 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Chips;
 
 @EnabledOnOs(OS.LINUX)
-class WatcherTest {
-  @TempDir Path dir;
-  private Path inbox;
-  private WatchRig rig;
-
-  @BeforeEach
-  void start() throws IOException {
-    inbox = Files.createDirectory(dir.resolve("inbox"));
-    rig = new WatchRig(inbox);
-    rig.restart();
-  }
-
-  @AfterEach
-  void stop() throws IOException {
-    rig.close();
-  }
-
+class WatcherTest extends WatchedInbox {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSubfolderWhoseCoverageComesFirstKeepsItsPlace(boolean isNewFolder) throws Exception {
