@@ -2,6 +2,7 @@ package skytile.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -83,6 +84,25 @@ class LastCopiesTest {
       drill.rest(10);
       assertThat(drill.statusOf(hurt).reachable()).isTrue();
       assertThat(hurt.exposures.read(name)).hasValue(whole);
+    }
+  }
+
+  /** A write takes 75 ms on average, so one at a time these would take 15 s. */
+  @Test
+  void anEmptiedVoterWritesSeveralSmallFilesAtOnce() {
+    try (Drill drill = new Drill(3, it -> it.machines.size() == 3)) {
+      drill.followers.getLast().life.kill(); // so that the files stay
+      for (long id = 1; id <= 100; id++) {
+        drill.save(id);
+        drill.publishesWithin(id, 5);
+      }
+      Machine emptied = drill.followers.getLast();
+      drill.site.start(emptied);
+      emptied.life.slowUpkeep(100_000 * Timeline.SECOND);
+      emptied.life.slowDisk(300 * Timeline.MILLI);
+      drill.site.timeline.runUntil(() -> !rowsOf(emptied, 1).isEmpty(), Duration.ofSeconds(30));
+      drill.rest(6);
+      assertThat(emptied.exposures.list()).hasSizeGreaterThanOrEqualTo(200);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import skytile.cluster.Peers;
@@ -43,6 +44,11 @@ public final class FileKeeper {
 
   private static final int MAX_REPORTED = 16;
 
+  /** Small files cost a disk its syncs and not its bandwidth, and syncs can be shared. */
+  private static final int SMALL_WRITES_AT_ONCE = 6;
+
+  private static final int SMALL_BYTES = 256 << 10;
+
   private final int self;
   private final Scheduler loop;
   private final Heartbeat heartbeat;
@@ -62,7 +68,8 @@ public final class FileKeeper {
   private Optional<Cause> rejoinedFor = Optional.empty();
   private long tileDamageFound;
   private boolean isRejoining;
-  private boolean isFetching;
+  private boolean isReading;
+  private final Set<FileName> writing = new HashSet<>();
   private String fetchFailure = "";
 
   /**
@@ -235,19 +242,24 @@ public final class FileKeeper {
   }
 
   /**
-   * One at a time, oldest first. One that fails goes to the back, and the next tick goes on. A vote
-   * and a new exposure come first.
+   * One is read at a time, oldest first, and a few small ones may be written meanwhile. One that
+   * fails goes to the back, and the next tick goes on. A vote and a new exposure come first.
    */
   private void fetchNext() {
     if (heartbeat.awaitsNewLeader() || heartbeat.holdsUpCommits()) {
       return;
     }
-    for (var next = wanted.iterator(); !isFetching && files.isOpen() && next.hasNext(); ) {
+    for (var next = wanted.iterator(); !isReading && files.isOpen() && next.hasNext(); ) {
       Payload.InFile file = next.next();
-      if (!lacks(file.name())) {
+      if (!lacks(file.name()) || writing.contains(file.name())) {
         next.remove();
       } else if (files.isUnchecked(file.name())) {
         check(file);
+      } else if (writing.size()
+          >= (file.bytes() <= SMALL_BYTES && !files.isSlow() && fetchFailure.isEmpty()
+              ? SMALL_WRITES_AT_ONCE
+              : 1)) {
+        return;
       } else if (!files.isAtReserve()) {
         next.remove();
         fetch(file);
@@ -256,12 +268,18 @@ public final class FileKeeper {
   }
 
   private void check(Payload.InFile file) {
-    isFetching = true;
-    Futures.listen(loop, files.check(file.name()), _ -> got(file), _ -> got(file));
+    isReading = true;
+    Futures.whenDone(
+        files.check(file.name()),
+        () ->
+            loop.execute(
+                () -> {
+                  isReading = false;
+                  got(file);
+                }));
   }
 
   private void got(Payload.InFile file) {
-    isFetching = false;
     if (!lacks(file.name())) {
       owed.remove(file.name());
     }
@@ -278,24 +296,38 @@ public final class FileKeeper {
   }
 
   private void fetch(Payload.InFile file) {
-    isFetching = true;
+    isReading = true;
     Optional<Cause> startedFor = rejoinedFor;
-    Futures.listen(
-        loop,
-        reads
-            .read(file.name(), file.bytes())
-            .exceptionallyComposeAsync(failure -> unfound(file.name(), failure), loop)
-            .thenComposeAsync(bytes -> files.write(file.name(), bytes), loop),
-        _ -> {
-          fetchFailure = "";
-          got(file);
-        },
+    Consumer<Throwable> onFailure =
         failure -> {
-          isFetching = false;
           fetchFailure = ": " + failure.getMessage();
           if (rejoinedFor.equals(startedFor) || owed.contains(file.name())) {
             wanted.add(file);
           }
-        });
+        };
+    Futures.listen(
+        loop,
+        reads
+            .read(file.name(), file.bytes())
+            .exceptionallyComposeAsync(failure -> unfound(file.name(), failure), loop),
+        bytes -> {
+          isReading = false;
+          write(file, bytes, onFailure);
+          fetchNext();
+        },
+        onFailure.andThen(_ -> isReading = false));
+  }
+
+  private void write(Payload.InFile file, byte[] bytes, Consumer<Throwable> onFailure) {
+    writing.add(file.name());
+    Futures.listen(
+        loop,
+        files.write(file.name(), bytes),
+        _ -> {
+          writing.remove(file.name());
+          fetchFailure = "";
+          got(file);
+        },
+        onFailure.andThen(_ -> writing.remove(file.name())));
   }
 }

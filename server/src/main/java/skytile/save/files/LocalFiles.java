@@ -206,7 +206,8 @@ public final class LocalFiles {
     return isSlow() && (putsUnderWay > 0 || !world.loop().hasPassed(Timeouts.ANSWER, putNanos));
   }
 
-  private boolean isSlow() {
+  /** Whether a write has lately taken long. */
+  public boolean isSlow() {
     return !world.loop().hasPassed(Timeouts.SLOW, slowNanos);
   }
 
