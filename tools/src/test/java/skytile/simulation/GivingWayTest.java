@@ -72,6 +72,29 @@ class GivingWayTest {
   }
 
   @Test
+  void aLeaderWhoseReadsOfRowsHangGetsThemFromAPeerAndHandsOver() {
+    try (Drill drill = new Drill(3, it -> it.machines.size() == 3)) {
+      drill.site.machines.forEach(it -> it.life.hangReads());
+      drill.save(1);
+      drill.rest(1);
+      long terms = drill.site.log.terms();
+      // Each has the rows on its disk alone, and the next leader has yet to read them.
+      drill.site.machines.forEach(it -> it.life.kill());
+      drill.rest(3);
+      drill.site.machines.forEach(drill.site::start);
+      drill.site.timeline.runUntil(() -> drill.site.log.terms() > terms, Duration.ofSeconds(10));
+      Machine hung = drill.site.machines.get(drill.site.log.leader().orElseThrow());
+      hung.life.hangFiles();
+      drill.client = drill.site.machines.get((hung.member.id() + 1) % 3);
+
+      assertThat(drill.publishesWithin(1, 14)).isTrue();
+      drill.rest(10);
+      assertThat(drill.status().leader()).isNotEqualTo(hung.member.id());
+      assertThat(drill.statusOf(hung).reachable()).isFalse();
+    }
+  }
+
+  @Test
   void aNodeThatNobodyCanCallIsNotReachable() {
     try (Drill drill = new Drill(4, it -> it.first.charter().shards() >= 4)) {
       Machine walled = drill.site.machines.get(3);

@@ -18,6 +18,7 @@ final class Life implements Scheduler {
   private long extraDiskNanos;
   private long extraUpkeepNanos;
   private boolean areReadsStuck;
+  private boolean areFilesStuck;
   private boolean areQueriesStuck;
   private boolean paused;
   private boolean dead;
@@ -33,7 +34,7 @@ final class Life implements Scheduler {
         this,
         pool(2 * MILLI),
         this::read,
-        pool(2 * MILLI),
+        this::onFiles,
         this::inBackground,
         this::read,
         this::query,
@@ -78,6 +79,11 @@ final class Life implements Scheduler {
     areQueriesStuck = true;
   }
 
+  /** No read or write of an exposure file ends from now on. */
+  void hangFiles() {
+    areFilesStuck = true;
+  }
+
   /** Moves the time of day alone. */
   void stepWallClock(Duration step) {
     wallOffsetMillis += step.toMillis();
@@ -119,6 +125,12 @@ final class Life implements Scheduler {
   private void query(Runnable task) {
     if (!areQueriesStuck) {
       pool(10 * MILLI).execute(task);
+    }
+  }
+
+  private void onFiles(Runnable task) {
+    if (!areFilesStuck) {
+      pool(2 * MILLI).execute(task);
     }
   }
 

@@ -101,6 +101,9 @@ public final class LocalFiles {
   /** For each suspect file, whether its last read succeeded. */
   private final Map<FileName, Boolean> suspects = new HashMap<>();
 
+  /** When each read that somebody waits for was asked for. */
+  private final Map<Object, Long> readsSinceNanos = new HashMap<>();
+
   private final Set<FileName> unchecked = new HashSet<>();
 
   /** Files whose writes failed. They may be on the disk all the same. */
@@ -173,7 +176,7 @@ public final class LocalFiles {
 
   /** Whether its bytes can probably be had here. */
   public boolean canRead(FileName name) {
-    return (copies.containsKey(name) && suspects.getOrDefault(name, true))
+    return (copies.containsKey(name) && suspects.getOrDefault(name, true) && !readsHang())
         || recent.get(name) != null;
   }
 
@@ -336,9 +339,26 @@ public final class LocalFiles {
     if (cached != null) {
       return completedFuture(cached);
     }
-    return copy == null
-        ? Futures.unavailable("node " + self + " lacks " + name)
-        : check(copy, world.files()).thenApply(bytes -> remember(name, bytes));
+    return copy == null ? Futures.unavailable("node " + self + " lacks " + name) : readInTime(copy);
+  }
+
+  /** A read that hangs proves nothing about the file, so it only sends the caller to a peer. */
+  private CompletableFuture<byte[]> readInTime(Copy copy) {
+    String hang = "the disk of node " + self + " does not answer reads";
+    if (readsHang()) {
+      return Futures.unavailable(hang);
+    }
+    Object read = new Object();
+    readsSinceNanos.put(read, world.loop().nanoTime());
+    CompletableFuture<byte[]> bytes =
+        check(copy, world.files()).thenApply(it -> remember(copy.name(), it));
+    Futures.whenDone(bytes, () -> readsSinceNanos.remove(read));
+    return Futures.within(world.loop(), Timeouts.SLOW, bytes.copy(), () -> hang);
+  }
+
+  private boolean readsHang() {
+    return readsSinceNanos.values().stream()
+        .anyMatch(since -> world.loop().hasPassed(Timeouts.SLOW, since));
   }
 
   byte[] remember(FileName name, byte[] bytes) {
@@ -397,7 +417,9 @@ public final class LocalFiles {
     } else {
       probe.failure().ifPresentOrElse(storing::failed, storing::succeeded);
     }
-    if (suspects.isEmpty()) {
+    if (readsHang()) {
+      reading.failed("the disk does not answer");
+    } else if (suspects.isEmpty()) {
       reading.succeeded();
     }
   }
