@@ -7,6 +7,7 @@ Five ways to stop a node without a token were found in one hour, so we went thro
 | input | turns into | bound | test |
 | --- | --- | --- | --- |
 | a connection | a descriptor and buffers | 4,096, and the free descriptors | `HttpLimitsTest`, `AcceptBrakeTest` |
+| a TLS handshake or record, half sent | buffers outside the heap | 64 KiB each, in the budget of heads (new) | `HttpLimitsTest` |
 | a head, half sent, whole or pipelined | decoded headers and parameters | 48 KiB each, and one budget for all (new) | `HttpLimitsTest`, `MalformedRequestTest` |
 | a body | its bytes, unpacked | a limit for each route, reserved before it is read; small ones count with the head (new) | `HttpServerTest`, `HttpLimitsTest` |
 | multipart | parts and their headers | 2 or 3 parts of 16 headers | `HttpLimitsTest` |
@@ -48,6 +49,7 @@ On one node of 512 MiB with four cores:
 - **62 hostile files**, each at its format's weak spot and up to the largest body. None took over 2 s. [One got a 500](bugs/gzip-members-overflow-the-stack.md).
 - **22 floods** of 500 to 4,000 connections, with an upload of 150,000 detections during each, and a live reader at another address. The node lived through all, saved each upload within 0.5 s, and answered status and health at once.
   One flood [starved the live reader](turns-for-streams.md#queued-blocks), and one [cut its own readers](bugs/unfinished-blocks-fill-the-memory.md). Both are mended.
+- **Three floods of HTTPS**, as an afterthought, since all the others had been plain. [One ended the node](bugs/half-a-handshake-stops-node.md), and is mended.
 
 The longest wait since then was 31 s, beside 1,000 Arrow streams that never read. By reading, those that wait for memory keep their turns at listings, and the live reader waits for one of them. Taking those turns away could leave a stream with never both at once.
 

@@ -1,6 +1,7 @@
 package skytile.serve.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
@@ -34,6 +35,11 @@ final class HeldInput extends ChannelInboundHandlerAdapter {
   private long chargedBytes;
   private long lastReadBytes;
   private long undecodedBytes;
+  private long lastSealedReadBytes;
+
+  /** What TLS has read and not passed on: half a handshake, or half a record. */
+  private long sealedBytes;
+
   private long queuedBytes;
   private long bodyBytes;
 
@@ -48,7 +54,20 @@ final class HeldInput extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     lastReadBytes = ((ByteBuf) message).readableBytes();
     undecodedBytes += lastReadBytes;
+    sealedBytes = Math.clamp(sealedBytes - lastReadBytes, 0, lastSealedReadBytes);
     context.fireChannelRead(message);
+  }
+
+  /** Goes before TLS, if there is any. */
+  ChannelHandler beforeTls() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object message) {
+        lastSealedReadBytes = ((ByteBuf) message).readableBytes();
+        sealedBytes += lastSealedReadBytes;
+        context.fireChannelRead(message);
+      }
+    };
   }
 
   /** Notes that the decoder has given a head or a piece of a body, which now waits. */
@@ -76,7 +95,10 @@ final class HeldInput extends ChannelInboundHandlerAdapter {
    */
   void charge(Holder connection, boolean holdsBody) {
     long held =
-        COPIES * undecodedBytes + queuedBytes + largestHeadBytes + (holdsBody ? bodyBytes : 0);
+        COPIES * (sealedBytes + undecodedBytes)
+            + queuedBytes
+            + largestHeadBytes
+            + (holdsBody ? bodyBytes : 0);
     if (held <= UNCOUNTED_BYTES || held > chargedBytes || held < chargedBytes / 2) {
       release();
       if (held > UNCOUNTED_BYTES) {

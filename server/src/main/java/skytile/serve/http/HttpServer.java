@@ -68,12 +68,14 @@ public final class HttpServer implements AutoCloseable {
                   @Override
                   protected void initChannel(SocketChannel channel) {
                     Sockets.tune(channel);
+                    HeldInput input = new HeldInput(connections.input());
                     tls.ifPresent(
                         byName ->
                             channel
                                 .pipeline()
-                                .addLast(new SniHandler(byName, MAX_READ_BYTES, HANDSHAKE_MILLIS)));
-                    HeldInput input = new HeldInput(connections.input());
+                                .addLast(
+                                    input.beforeTls(),
+                                    new SniHandler(byName, MAX_READ_BYTES, HANDSHAKE_MILLIS)));
                     channel
                         .pipeline()
                         .addLast(

@@ -5,20 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.serve.http.RawClient.assertRefused;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.Mapping;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.cluster.security.Tokens;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.world.BadInput;
@@ -173,6 +184,37 @@ class HttpLimitsTest {
     input.release();
     assertThat(budget.used()).isZero();
     channel.finishAndReleaseAll();
+  }
+
+  @Test
+  void halfSentHandshakesAreBoundedInAll() throws Exception {
+    var anywhere = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    Mapping<String, SslContext> never =
+        _ -> {
+          throw new AssertionError("no hello is whole");
+        };
+    // Four records, which hold most of a hello of 65,280 bytes.
+    ByteBuffer hello = ByteBuffer.allocate(4 * 16_005);
+    for (int record = 0; record < 4; record++) {
+      hello.put(record * 16_005, new byte[] {22, 3, 1, 0x3e, (byte) 0x80});
+    }
+    hello.put(5, new byte[] {1, 0, (byte) 0xff, 0, 3, 3});
+    MeterRegistry metrics = new SimpleMeterRegistry();
+    Metrics.addRegistry(metrics);
+    try (var https =
+        new HttpServer(
+            anywhere, Optional.of(never), Tokens.create(folder), List.of(), HttpLimits.DEFAULT)) {
+      for (int bytes = 0; bytes < HttpLimits.INPUT_BYTES / 2; bytes += hello.capacity()) {
+        clients.add(new RawClient(https.port()).write(hello.array()));
+      }
+      Counter evictions = metrics.counter("skytile.limit.evicted", "limit", "bytes of requests");
+      for (int wait = 0; wait < 3000 && evictions.count() == 0; wait++) {
+        Thread.sleep(10);
+      }
+      assertThat(evictions.count()).isPositive();
+    } finally {
+      Metrics.removeRegistry(metrics);
+    }
   }
 
   @Test
