@@ -17,6 +17,8 @@ voters whether they could do it, and hands over to the first that says yes. [The
   The price is the transfer's own limit, 10 s and 2 s a mebibyte, before the lead moves.
 - **A fixed minute before a node may lead again.** With three voters and tries of 15 s, the first is eligible again just as the third gives up, and the lead circles for ever.
   The rest now doubles while a node has no success between.
+- **End the rest at any success.** That was the first version. With every link too slow for a first try, each deposed leader's second try got through after it had handed over, which made it an heir again.
+  The lead circled every 10 s, and nothing was ever published. A rest now runs its course.
 - **Bar an heir only for the duty in question.** A node with a slow uplink and one that cannot reach Kafka then pass the lead to and fro, each curing the other's fault.
   Barring for every duty is wrong too: an outage of Kafka would leave no heir for a leader that nobody can call. Hence three kinds in order of urgency. An heir must be clear of the failing kind and of those above it.
 - **Always ask the heir.** A leader whose own calls fail cannot. Heartbeats still reach it, so each carries `couldLead`, which is used only in that case.

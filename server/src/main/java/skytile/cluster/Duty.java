@@ -48,9 +48,10 @@ public final class Duty {
     this.job = job;
   }
 
+  /** A rest goes on, since a try from before the hand-over may succeed too late to be of use. */
   public synchronized void succeeded() {
     lastError = Optional.empty();
-    timesGivenUp = 0;
+    timesGivenUp = isResting() ? timesGivenUp : 0;
   }
 
   /**

@@ -136,6 +136,18 @@ class GivingWayTest {
   }
 
   @Test
+  void aDecisionGetsThroughThoughEveryLinkIsTooSlowForItsFirstTry() {
+    try (Drill drill = new Drill(3)) {
+      drill.site.machines.forEach(it -> it.life.hangReads());
+      drill.save(1);
+      drill.site.links.fileNanos = 14 * Timeline.SECOND;
+      drill.site.machines.forEach(it -> drill.restart(it, () -> {}));
+
+      assertThat(drill.publishesWithin(1, 60)).isTrue();
+    }
+  }
+
+  @Test
   void theLeadSettlesWhenAllFailAlike() {
     try (Drill drill = new Drill(3)) {
       long before = drill.site.log.terms();

@@ -35,6 +35,9 @@ final class Links {
   /** The files that this node sends never arrive. */
   int narrowOutwards = -1;
 
+  /** How long any file takes to reach a voter. */
+  long fileNanos;
+
   boolean dropsHeartbeats;
   private double mishapRate;
   private CompletableFuture<byte[]> lastSaveReply = new CompletableFuture<>();
@@ -58,6 +61,10 @@ final class Links {
           return reply;
         }
         lastSaveReply = isNamed(request, "SaveExposure") ? reply : lastSaveReply;
+        if (fileNanos > 0 && isNamed(request, "PutFile")) {
+          timeline.after(fileNanos, () -> send(node, life, Integer.parseInt(host), request, reply));
+          return reply;
+        }
         if (request.length > 50_000
             ? narrow.contains(Integer.parseInt(host))
             : isNamed(request, "GetFile") && narrow.contains(node)) {

@@ -25,11 +25,21 @@ public final class QuorumWrites {
 
   static final Duration HEDGE_AFTER = Timeouts.LATE.dividedBy(2);
 
+  private static final int MAX_DOUBLINGS = 3;
+
   private final Scheduler loop;
   private final Peers peers;
   private final List<Surplus> surplus = new ArrayList<>();
   private final Map<Integer, Long> incarnations = new HashMap<>();
   private final Map<Integer, Long> rejoinSeenNanos = new HashMap<>();
+
+  private final Map<Integer, Long> bytesUnderWay = new HashMap<>();
+
+  /**
+   * Writes that have run out of time since the last that succeeded. Each doubles the next limit, or
+   * a narrow link would carry the same first bytes for ever.
+   */
+  private int timeouts;
 
   public QuorumWrites(Scheduler loop, Peers peers) {
     this.loop = loop;
@@ -37,7 +47,7 @@ public final class QuorumWrites {
   }
 
   /** How long a file may take to cross a link: two more seconds for each mebibyte. */
-  static Duration transferLimit(int bytes) {
+  static Duration transferLimit(long bytes) {
     return Timeouts.SLOW.plusSeconds(bytes >> 19);
   }
 
@@ -142,8 +152,14 @@ public final class QuorumWrites {
 
     private void ask(Receipt voter) {
       unasked.remove(voter);
-      CompletableFuture<Boolean> call =
-          peers.call(voter.node(), put, transferLimit(put.bytes().length));
+      long bytes = put.bytes().length;
+      // Files to one voter share its link, as an exposure's rows and its early decision do.
+      Duration limit =
+          transferLimit(bytesUnderWay.merge(voter.node(), bytes, Long::sum))
+              .multipliedBy(1L << Math.min(timeouts, MAX_DOUBLINGS));
+      CompletableFuture<Boolean> call = peers.call(voter.node(), put, limit);
+      Futures.whenDone(
+          call, () -> loop.execute(() -> bytesUnderWay.merge(voter.node(), -bytes, Long::sum)));
       calls.put(voter.node(), call);
       Futures.listen(loop, call, _ -> synced(voter), this::failed);
     }
@@ -172,6 +188,7 @@ public final class QuorumWrites {
     private void finish() {
       if (!result.isDone()) {
         calls.forEach((node, call) -> keep(new Surplus(node, loop.nanoTime(), call)));
+        timeouts = 0;
         result.complete(List.copyOf(receipts));
       }
     }
@@ -182,6 +199,7 @@ public final class QuorumWrites {
       }
       failures.add(why.getMessage());
       if (failures.size() > mayFail) {
+        timeouts += loop.hasPassed(Timeouts.SLOW, startNanos) ? 1 : 0;
         result.completeExceptionally(
             new Unavailable(
                 "no majority of the voters has synced the file: " + String.join("; ", failures)));
