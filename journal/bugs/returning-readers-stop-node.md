@@ -6,6 +6,6 @@
 
 **Fix.** A stream holds a listing, and keys from it, only during a turn, and turns are granted within a budget. [The design](../turns-for-streams.md) has the rules and what lost. Columns are held only by the stream that is waiting for them.
 
-**Cost.** In such a crowd a reader is served in bursts, with heartbeats between them, and an exposure may be listed more than once. The case above, on four busy cores, gave 36 GB in 70 s and cut nobody.
+**Cost.** In such a crowd a reader is served in bursts, with heartbeats between them, and an exposure may be listed more than once. The case above, on four busy cores, gave 36 GB in 70 s and cut nobody. At 512 MiB, 600 filtered readers at 23 exposures, some of them pausing, each got the bytes that it gets alone.
 
 **Tests.** `CrowdedStreamsTest.readersAtDifferentExposuresWaitForTheirListings`, and `everyReaderOfACrowdGetsTheBytesThatItWouldGetAlone`, whose readers pause at random.
