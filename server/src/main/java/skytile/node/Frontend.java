@@ -37,6 +37,7 @@ final class Frontend {
   private final World world;
   private final SurveyFollower follower;
   private final CompletableFuture<Void> warm;
+  private final Lookups lookups;
   private final Optional<Publisher> publisher;
   private final ProcessMetrics metrics;
 
@@ -58,8 +59,9 @@ final class Frontend {
                     Thread.ofPlatform().name("warm-up")::start)
                 .thenCompose(_ -> follower.tiles().shards().sky().prepared())
             : CompletableFuture.completedFuture(null);
+    lookups = new Lookups(follower.ledger(), follower.replicas(), streams, world.queries());
     publisher =
-        kafka.map(chosen -> new Publisher(chosen, follower.peers(), follower.ledger(), streams));
+        kafka.map(chosen -> new Publisher(chosen, follower.peers(), follower.ledger(), lookups));
     metrics.gauge("streams.open", "This node's subscribers", streams::openStreams);
     metrics.gauge(
         "kafka.stopped",
@@ -82,7 +84,6 @@ final class Frontend {
   List<Route> routes(List<Route> own, List<Topic> topics, UnaryOperator<List<Route>> reads) {
     LedgerClient ledger = follower.ledger();
     ReplicaCalls replicas = follower.replicas();
-    Lookups lookups = new Lookups(ledger, replicas, follower.streams(), world.queries());
     Subscribers subscribers = new Subscribers();
     return Stream.of(
             new Health(follower.peers().self(), world.loop(), ledger, warm, publisher).routes(),

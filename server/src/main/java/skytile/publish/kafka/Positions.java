@@ -45,7 +45,7 @@ final class Positions implements AutoCloseable {
 
   private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
   private static final Duration POLL = Duration.ofMillis(20);
-  private static final Duration STALL = Duration.ofSeconds(15);
+  static final Duration STALL = Duration.ofSeconds(15);
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 

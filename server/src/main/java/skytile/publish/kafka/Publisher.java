@@ -18,6 +18,7 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.exposure.HistoryDigest;
+import skytile.publish.lookup.Lookups;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamPart;
@@ -43,6 +44,7 @@ public final class Publisher {
   private final KafkaSettings settings;
   private final Peers peers;
   private final LedgerClient ledger;
+  private final Lookups lookups;
   private final Streams streams;
   private final PublisherHealth health;
   private final SurveyView view = new View();
@@ -61,11 +63,12 @@ public final class Publisher {
   /** Each subscription queues one step at a time, a check every second, and its heartbeats. */
   private final BlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
 
-  public Publisher(KafkaSettings settings, Peers peers, LedgerClient ledger, Streams streams) {
+  public Publisher(KafkaSettings settings, Peers peers, LedgerClient ledger, Lookups lookups) {
     this.settings = settings;
     this.peers = peers;
     this.ledger = ledger;
-    this.streams = streams;
+    this.lookups = lookups;
+    streams = lookups.streams();
     health = new PublisherHealth(settings.topics(), this::leads, System::nanoTime);
   }
 
@@ -73,6 +76,8 @@ public final class Publisher {
     peers.handle(
         KafkaStatus.GetKafkaStatus.class, _ -> CompletableFuture.completedFuture(health.status()));
     Thread.ofPlatform().name("kafka-publisher").daemon().start(this::run);
+    BrokerReach reach = new BrokerReach(settings, peers.duties());
+    Thread.ofVirtual().name("kafka-reach").start(() -> reach.judge(this::leads, this::isStopped));
   }
 
   /** Waits briefly for a last checkpoint, so that a planned stop repeats no alert. */
@@ -264,6 +269,13 @@ public final class Publisher {
         throw new Unavailable("this node no longer knows that it leads");
       }
       var _ = health.status(); // logs a stall even when nobody asks
+    }
+
+    @Override
+    public boolean hasAlert(long alertId, byte[] value)
+        throws ExecutionException, InterruptedException {
+      Optional<Lookups.Alert> ours = lookups.alert(alertId).get();
+      return ours.isPresent() && OlderTopics.isRecordOf(ours.get(), value);
     }
 
     @Override

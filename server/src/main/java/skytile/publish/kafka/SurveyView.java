@@ -12,6 +12,9 @@ interface SurveyView {
   /** The same, but by a quorum read. Blocks. */
   void confirmLead() throws ExecutionException, InterruptedException;
 
+  /** Whether a record's value is that of the survey's alert with this id. Blocks. */
+  boolean hasAlert(long alertId, byte[] value) throws ExecutionException, InterruptedException;
+
   /** As last heard, so it may be behind. */
   long lastDecided();
 

@@ -110,7 +110,7 @@ record TakeOver(
 
   private TopicPosition ofThisHistory(
       TopicDescription topic, @Nullable TopicPosition last, List<PartitionEnd> told)
-      throws ExecutionException, InterruptedException {
+      throws ExecutionException, InterruptedException, IOException {
     String name = topic.name();
     String topicId = topic.topicId().toString();
     boolean isEmpty = told.stream().allMatch(end -> end.offset() == 0);
@@ -126,19 +126,23 @@ record TakeOver(
       return stamp(
           TopicPosition.first(settings.cluster(), topicId, told.size(), settings.fromExposure()));
     }
-    if (last.digest() == null) {
-      BadInput.require(
-          isEmpty || last.cluster().equals(settings.cluster()),
-          "topic '%s' is another cluster's, and its position has no digest to compare: %s"
-              .formatted(name, BEGIN_AGAIN));
+    if (last.digest() == null && (isEmpty || last.cluster().equals(settings.cluster()))) {
       return stamp(last);
     }
-    Optional<HistoryDigest> ours = survey.digestAsOf(last.digestAsOf());
+    long reached = last.digest() == null ? last.exposureId() : last.digestAsOf();
+    Optional<HistoryDigest> ours = survey.digestAsOf(reached);
     BadInput.require(
         ours.isPresent(),
         ("topic '%s' has reached exposure %s, which this survey has not. After a restore or go-on,"
                 + " send the lost exposures again and it goes on. If it is another survey's, %s")
-            .formatted(name, last.digestAsOf(), BEGIN_AGAIN));
+            .formatted(name, reached, BEGIN_AGAIN));
+    if (last.digest() == null) {
+      BadInput.require(
+          new OlderTopics(settings, survey).endsWithOurAlerts(name, last.partitions()),
+          "topic '%s' is another cluster's, and does not end with this survey's alerts: %s"
+              .formatted(name, BEGIN_AGAIN));
+      return last.withDigest(reached, ours.orElseThrow());
+    }
     BadInput.require(
         ours.orElseThrow().toString().equals(last.digest()),
         ("topic '%s' is another survey's, or from history that was given up: its exposures up to"

@@ -17,7 +17,7 @@ import skytile.publish.stream.Subscriber;
  */
 record TopicSubscriber(String topic, OpenStream stream, Queue<Event> events) implements Subscriber {
   /** A zero byte and the schema's id, as Confluent's serializers write. */
-  private static final int FRAME_BYTES = 5;
+  static final int FRAME_BYTES = 5;
 
   /** An alert is on the heap twice while it is sent, outside every budget. */
   private static final long MAX_HELD_BYTES =

@@ -245,6 +245,21 @@ final class Topics implements AutoCloseable {
     }
   }
 
+  /** Asks a question of every broker that leads a part of those topics that exist. */
+  void reachLeaders() throws ExecutionException, InterruptedException {
+    List<TopicDescription> existing = new ArrayList<>();
+    for (var topic : describe(settings.topics().stream().map(Topic::name).toList()).values()) {
+      try {
+        existing.add(topic.get());
+      } catch (ExecutionException failure) {
+        if (!(failure.getCause() instanceof UnknownTopicOrPartitionException)) {
+          throw failure;
+        }
+      }
+    }
+    var _ = ends(existing);
+  }
+
   /** Each topic's, in the order of its partitions. */
   Map<String, List<PartitionEnd>> ends(Collection<TopicDescription> topics)
       throws ExecutionException, InterruptedException {

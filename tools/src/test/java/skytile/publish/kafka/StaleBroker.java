@@ -10,12 +10,14 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -43,6 +45,8 @@ final class StaleBroker implements AutoCloseable {
 
   private final ServerSocket relay = new ServerSocket(0, 0, HERE);
   private final int port;
+  private final int controllerPort;
+  private final UUID cluster = UUID.randomUUID();
   private final Path folder;
   private final Properties properties = new Properties();
   private final AtomicInteger emptyListings = new AtomicInteger();
@@ -52,12 +56,12 @@ final class StaleBroker implements AutoCloseable {
 
   StaleBroker(Path folder, Map<String, String> settings) throws IOException {
     this.folder = folder;
-    String controller;
     try (ServerSocket one = new ServerSocket(0, 0, HERE);
         ServerSocket other = new ServerSocket(0, 0, HERE)) {
       port = one.getLocalPort();
-      controller = address(other.getLocalPort());
+      controllerPort = other.getLocalPort();
     }
+    String controller = address(controllerPort);
     try (var usual = Broker.class.getResourceAsStream("broker.properties")) {
       properties.load(Objects.requireNonNull(usual));
     }
@@ -70,7 +74,7 @@ final class StaleBroker implements AutoCloseable {
             "advertised.listeners", "PLAINTEXT://" + address()));
     properties.putAll(settings);
     Thread.startVirtualThread(this::serve);
-    broker = Broker.start(folder, UUID.randomUUID(), properties);
+    broker = Broker.start(folder, cluster, properties);
   }
 
   String address() {
@@ -95,6 +99,55 @@ final class StaleBroker implements AutoCloseable {
     deniedDescriptions.set(times);
   }
 
+  /** A second broker, of id 1, whose link to the controller can be cut. */
+  final class Second implements AutoCloseable {
+    private final ServerSocket link = new ServerSocket(0, 0, HERE);
+    private final List<Socket> linked = new CopyOnWriteArrayList<>();
+    private final Broker second;
+
+    Second(Path folder) throws IOException {
+      Properties own = new Properties();
+      own.putAll(properties);
+      own.remove("advertised.listeners");
+      own.putAll(
+          Map.of(
+              "node.id", "1",
+              "process.roles", "broker",
+              "controlled.shutdown.enable", "false",
+              "controller.quorum.voters", "0@" + address(link.getLocalPort()),
+              "listeners", "PLAINTEXT://" + address(0)));
+      Thread.startVirtualThread(this::serveLink);
+      second = Broker.start(folder, cluster, own);
+    }
+
+    void cutOff() throws IOException {
+      link.close();
+      for (Socket socket : linked) {
+        socket.close();
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      second.stop();
+      link.close();
+    }
+
+    private void serveLink() {
+      try {
+        while (true) {
+          Socket from = link.accept();
+          Socket to = new Socket(HERE, controllerPort);
+          linked.add(from);
+          Thread.startVirtualThread(() -> pass(from, to, request -> request));
+          Thread.startVirtualThread(() -> pass(to, from, answer -> answer));
+        }
+      } catch (IOException _) {
+        // The link is cut.
+      }
+    }
+  }
+
   /** The bytes of a topic's first partition. */
   long size(String topic) throws IOException {
     return Files.size(log(topic));
@@ -113,7 +166,7 @@ final class StaleBroker implements AutoCloseable {
       }
     }
     Files.delete(folder.resolve("data/.kafka_cleanshutdown"));
-    broker = Broker.start(folder, UUID.randomUUID(), properties);
+    broker = Broker.start(folder, cluster, properties);
   }
 
   private Path log(String topic) {

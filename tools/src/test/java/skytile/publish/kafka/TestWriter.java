@@ -120,6 +120,11 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   @Override
+  public boolean hasAlert(long alertId, byte[] value) {
+    return false;
+  }
+
+  @Override
   public long lastDecided() {
     return 0;
   }

@@ -103,6 +103,38 @@ class TopicWatchTest {
     assertThat(TopicReader.read(broker.access(), "denied")).containsOnlyKeys(1L, 2L);
   }
 
+  /** Inside an exposure, so that only the producer can find the new leader. */
+  @Test
+  void aRunningPublisherLeavesABrokerThatHasLostItsController(@TempDir Path other)
+      throws Exception {
+    try (StaleBroker sound = new StaleBroker(other.resolve("sound"), Map.of());
+        Admin operator = Admin.create(sound.access())) {
+      KafkaSettings settings = TestWriter.settings(sound.address(), "cut", 1);
+      new TestWriter(TestWriter.settings(sound.address(), "other", 1)).begin().close();
+      try (StaleBroker.Second doomed = sound.new Second(other.resolve("doomed"))) {
+        operator.createTopics(List.of(new NewTopic("cut", Map.of(0, List.of(1, 0))))).all().get();
+        try (TestWriter writer = new TestWriter(settings).begin()) {
+          writer.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
+          writer.checkpoint();
+          doomed.cutOff();
+          while (leaderOf(operator, "cut") != 0) {
+            Thread.sleep(50);
+          }
+          writer.send(2, Ids.alertId(1, 1), TestWriter.SMALL);
+          writer.complete(1);
+        }
+      }
+      assertThat(TopicReader.read(sound.access(), "cut"))
+          .containsOnlyKeys(1L, 2L)
+          .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+    }
+  }
+
+  private static int leaderOf(Admin operator, String topic) throws Exception {
+    var described = operator.describeTopics(List.of(topic)).allTopicNames().get().values();
+    return described.iterator().next().partitions().getFirst().leader().id();
+  }
+
   @Test
   void aDeletionEndsASendAndATopicThatTheBrokersRemakeIsRefused() throws Exception {
     KafkaSettings settings = settings("remade");
