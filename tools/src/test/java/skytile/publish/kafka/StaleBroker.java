@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
+import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -41,7 +42,11 @@ import skytile.broker.Broker;
 final class StaleBroker implements AutoCloseable {
   private static final InetAddress HERE = InetAddress.getLoopbackAddress();
   private static final Set<ApiKeys> AGED =
-      Set.of(ApiKeys.LIST_OFFSETS, ApiKeys.METADATA, ApiKeys.DESCRIBE_TOPIC_PARTITIONS);
+      Set.of(
+          ApiKeys.LIST_OFFSETS,
+          ApiKeys.METADATA,
+          ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
+          ApiKeys.END_TXN);
 
   private final ServerSocket relay = new ServerSocket(0, 0, HERE);
   private final int port;
@@ -52,6 +57,7 @@ final class StaleBroker implements AutoCloseable {
   private final AtomicInteger emptyListings = new AtomicInteger();
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private volatile boolean isStale;
+  private volatile boolean stallsCommits;
   private Broker broker;
 
   StaleBroker(Path folder, Map<String, String> settings) throws IOException {
@@ -87,6 +93,11 @@ final class StaleBroker implements AutoCloseable {
 
   void setStale(boolean stale) {
     isStale = stale;
+  }
+
+  /** Answers each commit as a coordinator does that cannot write its own log. */
+  void stallCommits(boolean stalls) {
+    stallsCommits = stalls;
   }
 
   /** Says that it has no topics, to so many of the next requests for them all. */
@@ -230,6 +241,8 @@ final class StaleBroker implements AutoCloseable {
       case DescribeTopicPartitionsResponseData some when takeOne(deniedDescriptions) ->
           some.topics()
               .forEach(each -> each.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()));
+      case EndTxnResponseData commit when stallsCommits ->
+          commit.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code());
       default -> {}
     }
     ResponseHeader header = question.toResponseHeader();

@@ -2,10 +2,13 @@ package skytile.publish.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterAll;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.exposure.Ids;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 /** What befalls a topic under a running publisher, or between two. */
@@ -127,6 +131,23 @@ class TopicWatchTest {
       assertThat(TopicReader.read(sound.access(), "cut"))
           .containsOnlyKeys(1L, 2L)
           .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+    }
+  }
+
+  /** Only new clients get past it, so the writer must end, within a request's 15 s or so. */
+  @Test
+  @KnownBug("broker-cut-from-controller-stops-and-repeats")
+  void aCommitThatIsStuckIsNotWaitedForUntilItsTransactionExpires() throws Exception {
+    try (TestWriter writer = new TestWriter(settings("stuck")).begin()) {
+      broker.stallCommits(true);
+      Thread publisher =
+          Thread.startVirtualThread(new FutureTask<>(() -> catchThrowable(writer::publishNext)));
+      try {
+        assertThat(publisher.join(Duration.ofSeconds(20))).as("the writer has ended").isTrue();
+      } finally {
+        broker.stallCommits(false);
+        publisher.join();
+      }
     }
   }
 
