@@ -9,3 +9,4 @@
 **Fix.** The brokers' hook first waits for the publisher.
 
 **Test.** `HandOverEndToEndTest.aMirrorMakesItsLastCheckpointBeforeItStopsItsOwnBrokers`.
+It is a weak test: the fault is a race, and it passed in its one run with the fix taken out. The case that first showed the bug repeats nothing now.

@@ -13,3 +13,4 @@ every release answers, so there is no new message.
 **Cost.** Kafka resumes a few tenths of a second later after a hand-over, and up to 3 s later if the old leader is stuck.
 
 **Test.** `HandOverEndToEndTest.theRemovalOfTheLeaderUnderLoadRepeatsNothing`.
+It is a weak test: the fault is a race, and it passed in its one run with the fix taken out. The case that first showed the bug repeats nothing now.
