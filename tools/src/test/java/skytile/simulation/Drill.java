@@ -35,9 +35,13 @@ final class Drill implements AutoCloseable {
   }
 
   Drill(int founders, int leastMachines, Predicate<Site> fits) {
+    this(founders, leastMachines, 0, fits);
+  }
+
+  Drill(int founders, int leastMachines, int leastShards, Predicate<Site> fits) {
     site =
         LongStream.iterate(1, seed -> seed + 1)
-            .mapToObj(seed -> new Site(new Timeline(seed), leastMachines))
+            .mapToObj(seed -> new Site(new Timeline(seed), leastMachines, leastShards))
             .filter(it -> it.first.members().size() == founders && it.maxBacklog > 10)
             .filter(it -> it.files.inlineBytes() == 0 && fits.test(it))
             .findFirst()

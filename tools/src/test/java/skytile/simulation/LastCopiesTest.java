@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import skytile.save.files.FileSettings;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 
@@ -103,6 +104,21 @@ class LastCopiesTest {
       drill.site.timeline.runUntil(() -> !rowsOf(emptied, 1).isEmpty(), Duration.ofSeconds(30));
       drill.rest(6);
       assertThat(emptied.exposures.list()).hasSizeGreaterThanOrEqualTo(200);
+    }
+  }
+
+  @Test
+  @KnownBug("refill-is-slow-with-many-files")
+  void anEmptiedNodeCopiesHundredsOfEmptyShardsWithinSeconds() {
+    try (Drill drill = new Drill(3, 0, 256, it -> it.machines.size() == 3)) {
+      drill.save(1);
+      drill.leader.exposures.fillUp(3 * drill.site.files.reserveBytes() + 150); // no slack
+      drill.rest(30);
+      Machine emptied = drill.followers.getLast();
+      drill.restart(emptied, () -> emptied.eachFolder(SimulatedDisk::wipe));
+      emptied.life.slowDisk(50 * Timeline.MILLI);
+      drill.rest(5);
+      assertThat(drill.statusOf(emptied).waitingFor()).isEmpty();
     }
   }
 

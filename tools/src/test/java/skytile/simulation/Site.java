@@ -79,11 +79,11 @@ final class Site {
   private final Function<Member, Services.Config> config;
 
   Site(Timeline timeline) {
-    this(timeline, 0);
+    this(timeline, 0, 0);
   }
 
-  /** With at least so many machines, founders or not. */
-  Site(Timeline timeline, int leastMachines) {
+  /** With at least so many machines, founders or not, and shards. */
+  Site(Timeline timeline, int leastMachines, int leastShards) {
     this.timeline = timeline;
     SplittableRandom random = timeline.random;
     int founders = List.of(1, 3, 3, 3, 4, 5, 5, 6).get(random.nextInt(8));
@@ -100,7 +100,7 @@ final class Site {
         new Charter(
             random.nextInt(6, 14),
             random.nextInt(4) == 0 ? 10 : 2,
-            random.nextInt(1, 13),
+            Math.max(leastShards, random.nextInt(1, 13)),
             Math.min(3, founders));
     first =
         Placement.found(
