@@ -19,6 +19,8 @@ true. And a dismissal rested on the leader's term alone.
 
 Growth to two voters then showed a stall. The old node was let in, but Ratis votes only for voters that its own log names, so nobody
 was ever elected to refill it. Such a log now stays set aside, and the voter starts as an empty one does.
+At first it also threw away a leader's snapshot from before the growth, again and again. `RatisLogTest` hung on that. Asking whether there is a leader did not mend it:
+one that needs this voter cannot commit yet, and so does not report that it leads. The rule now spares a snapshot that has just come.
 
 **What we dropped.** Asking the listed nodes without waiting for them mends only the race in which they are up. Waiting for
 all that are listed would hang a cluster that has shrunk, since `nodes` keeps removed addresses. Taking "listed, but not in the map"

@@ -198,12 +198,13 @@ final class LogFolder {
   /**
    * Builds a log that Ratis can start from, and writes anew every file that a failed sync may have
    * touched. Ratis's files of the term and of the voters have no checksum, so they are never kept.
+   *
+   * @param stranded whether to start from an empty log, and leave the one that was found set aside
    */
-  LogSnapshot prepare(Inspection found, Verdict.Enter entry) throws IOException {
+  LogSnapshot prepare(Inspection found, Verdict.Enter entry, boolean stranded) throws IOException {
     Disk ratis = new FolderDisk(segments);
     ratis.delete(NEXT_TERM_AND_VOTE); // so a write from the last session can no longer land
     StoredLog best = found.best();
-    boolean stranded = found.isStranded(entry);
     LogSnapshot base =
         best.base().filter(_ -> !stranded).orElseGet(() -> LogSnapshot.founding(entry.voters()));
     Path former = aside.add(segments);

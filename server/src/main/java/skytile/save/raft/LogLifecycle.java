@@ -56,6 +56,7 @@ final class LogLifecycle implements Inquiry.Subject {
   private volatile String waitingFor = "reading the log";
   private boolean needsPatience;
   private boolean hasWaited;
+  private boolean hasLeadersSnapshot;
 
   LogLifecycle(SessionContext context, Inquiry inquiry) {
     this.context = context;
@@ -198,10 +199,12 @@ final class LogLifecycle implements Inquiry.Subject {
     if (entry.grounds() == Verdict.Grounds.OPERATOR && entry.voters().size() == 1) {
       context.roster().passOver();
     }
-    LogSnapshot base = context.folder().prepare(found, entry);
+    // A leader's snapshot may be just such a log, but that leader is about to send the rest.
+    boolean stranded = !hasLeadersSnapshot && found.isStranded(entry);
+    LogSnapshot base = context.folder().prepare(found, entry, stranded);
     context.listenerCalls().restore(base);
     Session running = new Session(context, entry, base, needsPatience);
-    running.start(found.isStranded(entry) ? base.position() : log);
+    running.start(stranded ? base.position() : log);
     session = running;
     if (stopped || order.get() != null) {
       running.end("the node is stopping, or an operator said to go on");
@@ -210,8 +213,9 @@ final class LogLifecycle implements Inquiry.Subject {
     session = null;
     needsPatience = running.candidacy().isFruitless();
     Session.Ending ending = running.ending().join();
-    if (ending.replacement().isPresent()) {
-      context.folder().install(ending.replacement().get());
+    hasLeadersSnapshot = ending.replacement().isPresent();
+    if (hasLeadersSnapshot) {
+      context.folder().install(ending.replacement().orElseThrow());
     }
     running.recordCommitBound();
   }

@@ -108,6 +108,8 @@ class RivalHistoriesTest {
     voters.stop(0);
     Folders.copy(voters.folder(0), root.resolve("older"));
     IntStream.of(ids).forEach(voters::start);
+    long trim = voters.save("in a snapshot that names one voter", 10);
+    voters.node(0).log().trim(trim, voters.node(0).copy().snapshot(trim));
     voters.changeTo(ids);
     voters.assertNothingLost(ids);
     voters.stop(ids);

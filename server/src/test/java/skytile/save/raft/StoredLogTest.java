@@ -74,7 +74,8 @@ class StoredLogTest {
           folder.prepare(
               found,
               new Verdict.Enter(
-                  Verdict.Grounds.ALL_VOUCHED, end.term(), end, 3, List.of(), List.of(), false));
+                  Verdict.Grounds.ALL_VOUCHED, end.term(), end, 3, List.of(), List.of(), false),
+              false);
 
       for (Path segment : voters.segments(0)) {
         Files.write(segment, SegmentFile.header());
