@@ -50,6 +50,7 @@ class Cluster:
         self.last = 0
         self.mjd = 61_000.0
         self.away = set()
+        self.next_query = {}
 
     def run(self, *words):
         subprocess.run([ROOT / "skytile", "cluster", *words, "--dir", self.folder], check=True)
@@ -63,6 +64,7 @@ class Cluster:
         """Saves (ra, dec, flux, fluxErr) rows as the next exposure, and gives their alerts' ids."""
         self.last += 1
         self.mjd += days
+        query, self.next_query = self.next_query | query, {}
         table = f"{columns}\n" + "".join(",".join(map(str, row)) + "\n" for row in rows)
         headers = {"Authorization": f"Bearer {self.described['ingestToken']}"}
         if coverage is None:
@@ -162,6 +164,7 @@ def restored_from_release_1(folder, *settings):
         backup.extractall(folder / "backup")
     cluster = restored(folder / "backup", folder / "cluster", *settings)
     cluster.last, cluster.mjd = 3, 61_004.0
+    cluster.next_query = {"jump": "true"}  # the next is of another recipe
     return cluster
 
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
@@ -42,12 +43,20 @@ public record Endpoints(List<URI> nodes, Optional<String> token, Optional<Path> 
       return new Endpoints(
           cluster.path("nodes").valueStream().map(n -> URI.create(n.path("url").asText())).toList(),
           Optional.ofNullable(cluster.path("ingestToken").textValue()),
-          Optional.ofNullable(cluster.path("ca").textValue()).map(dir::resolve));
+          Optional.ofNullable(cluster.path("ca").textValue()).map(ca -> caIn(dir, ca)));
     } catch (IOException e) {
       throw new BadInput(
           "cannot read %s; make a cluster with: skytile cluster up --dir %s"
               .formatted(e.getMessage(), dir));
     }
+  }
+
+  /** A cluster's folder that was copied or renamed has its own, and names that of its old place. */
+  private static Path caIn(Path dir, String named) {
+    Path own = dir.resolve("secrets/ca.pem");
+    return Path.of(named).endsWith("secrets/ca.pem") && Files.exists(own)
+        ? own
+        : dir.resolve(named);
   }
 
   /** The same cluster, reached through one of its nodes alone. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -36,6 +37,16 @@ public final class FolderDisk implements Disk {
       make(parent);
       Files.createDirectories(folder);
       sync(parent);
+    }
+  }
+
+  /** The files in a folder and below it, by their paths from it. None, if it is not there. */
+  public static List<Path> filesUnder(Path folder) throws IOException {
+    if (!exists(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> all = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      return all.filter(it -> !Files.isDirectory(it)).map(folder::relativize).toList();
     }
   }
 

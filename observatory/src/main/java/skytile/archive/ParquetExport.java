@@ -139,6 +139,11 @@ public final class ParquetExport {
         "ra,dec,flux,fluxErr\n".getBytes(US_ASCII));
   }
 
+  /** Whether a file has the name of one shard's rows, which are those of some part of the sky. */
+  public static boolean isShardFile(Path file) {
+    return String.valueOf(file.getFileName()).matches("shard-\\d{4}\\.parquet");
+  }
+
   private static void writeShard(
       SurveySnapshot snapshot, int shard, Executor threads, Path folder) {
     String name = String.format(Locale.ROOT, "shard-%04d.parquet", shard);

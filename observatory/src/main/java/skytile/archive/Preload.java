@@ -10,7 +10,9 @@ import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.ClusterMap;
 import skytile.node.DataFolder;
 import skytile.node.Wiring;
+import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.save.raft.LogState;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.store.shard.SegmentStore;
@@ -21,7 +23,8 @@ import skytile.world.FolderDisk;
 
 /**
  * Fills the shards of stopped nodes that have none. They are written into a folder beside their
- * place, which takes that place in one step, and a node does not start while it is there.
+ * place, which takes that place in one step, and a node does not start while it is there. A load
+ * that has finished gives way only to one of the same exposures.
  */
 public final class Preload implements AutoCloseable {
   private final List<Settings> nodes;
@@ -34,37 +37,68 @@ public final class Preload implements AutoCloseable {
   }
 
   /**
-   * Locks these nodes' folders, and drops an unfinished load. A finished one stays until the
-   * commit.
+   * Comes before anything that can fail or take long: from now on these nodes do not start empty.
+   * If one of them has run, it refuses and changes nothing.
    */
+  public static void announce(List<Settings> nodes) throws IOException {
+    for (Settings node : nodes) {
+      requireUnused(node);
+    }
+    for (Settings node : nodes) {
+      if (!isLoaded(DataFolder.shardsOf(node))) {
+        DataFolder.awaitLoad(node);
+      }
+    }
+  }
+
+  /** Locks the folders of nodes that it was announced to, and drops an unfinished load. */
   public static Preload begin(List<Settings> nodes) throws IOException {
     Preload preload = new Preload(nodes);
     try {
       for (Settings node : nodes) {
         preload.folders.add(DataFolder.open(node));
-        requireUnused(preload.folders.getLast().shards());
+        requireUnused(node);
       }
       for (DataFolder folder : preload.folders) {
-        deleteAll(folder.loading());
         new FolderDisk(folder.loading());
+        PathUtils.cleanDirectory(folder.loading());
+        deleteAll(replaced(folder));
       }
       deleteAll(preload.anchors());
       return preload;
     } catch (IOException | RuntimeException e) {
-      preload.close();
+      preload.unlock();
       throw e;
     }
   }
 
-  private static void requireUnused(Path shards) {
-    Disk disk = new FolderDisk(shards);
-    Path register = shards.resolve(RegisterStore.FOLDER);
-    boolean hasFiles =
-        disk.list().stream().anyMatch(name -> !name.equals(RegisterStore.FOLDER))
-            || (Files.isDirectory(register) && !new FolderDisk(register).list().isEmpty());
-    if (hasFiles && !BackupContents.isIn(disk)) {
-      throw new BadInput(
-          shards + " belongs to a node that has run. Only a new cluster can be loaded.");
+  /** Until its first flush, all that a node has saved is in its log and its exposure files. */
+  private static void requireUnused(Settings node) throws IOException {
+    Path shards = DataFolder.shardsOf(node);
+    boolean hasFlushed = !FolderDisk.filesUnder(shards).isEmpty() && !isLoaded(shards);
+    BadInput.require(
+        !hasFlushed && LogState.of(DataFolder.logOf(node)) != LogState.USED,
+        node.path(Setting.DATA_DIR)
+            + " belongs to a node that has run. Only a new cluster can be loaded or restored:"
+            + " use a new folder, or first move all of this one's data away.");
+  }
+
+  private static boolean isLoaded(Path shards) throws IOException {
+    return FolderDisk.exists(shards.resolve(BackupContents.FILE));
+  }
+
+  /** Refuses contents that would take the place of another load's. */
+  public void requireNoOther(BackupContents contents) throws IOException {
+    for (DataFolder folder : folders) {
+      if (isLoaded(folder.shards())) {
+        BackupContents held = BackupContents.read(new FolderDisk(folder.shards())).orElseThrow();
+        BadInput.require(
+            held.isOfSameExposures(contents),
+            ("%s already holds other exposures, through %s, from an earlier load or restore. Give"
+                    + " one load all the files, or start the cluster and ingest the later ones. To"
+                    + " replace them, first delete that folder on every node.")
+                .formatted(folder.shards(), held.through()));
+      }
     }
   }
 
@@ -96,21 +130,48 @@ public final class Preload implements AutoCloseable {
     return new SegmentStore(new FolderDisk(anchors()));
   }
 
+  /** The nodes' new shards, for small files that go with them. */
+  public List<Disk> disks() {
+    return folders.stream().<Disk>map(folder -> new FolderDisk(folder.loading())).toList();
+  }
+
   public void commit(BackupContents contents) throws IOException {
+    requireNoOther(contents);
     deleteAll(anchors());
+    disks().forEach(contents::write);
     for (DataFolder folder : folders) {
-      contents.write(new FolderDisk(folder.loading()));
-      deleteAll(folder.shards());
+      if (FolderDisk.exists(folder.shards())) {
+        Files.move(folder.shards(), replaced(folder), StandardCopyOption.ATOMIC_MOVE);
+      }
       Files.move(folder.loading(), folder.shards(), StandardCopyOption.ATOMIC_MOVE);
       new FolderDisk(folder.shards().resolve("..")).syncFolder();
+      deleteAll(replaced(folder));
     }
   }
 
+  /** A node that an earlier load had filled is left as it was. */
   @Override
   public void close() throws IOException {
+    try {
+      deleteAll(anchors());
+      for (DataFolder folder : folders) {
+        if (isLoaded(folder.shards())) {
+          deleteAll(folder.loading());
+        }
+      }
+    } finally {
+      unlock();
+    }
+  }
+
+  private void unlock() throws IOException {
     for (DataFolder folder : folders) {
       folder.close();
     }
+  }
+
+  private static Path replaced(DataFolder folder) {
+    return folder.shards().resolveSibling("loading-replaced");
   }
 
   private Path anchors() {

@@ -14,21 +14,27 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.Charter;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.PrivateFiles;
 import skytile.cluster.security.Tokens;
+import skytile.node.DataFolder;
 import skytile.node.Ports;
 import skytile.node.settings.Address;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.save.raft.LogState;
 import skytile.world.BadInput;
+import skytile.world.FolderDisk;
 
 /**
  * Everything that sets up a cluster, on one machine or many.
  *
  * <pre>
  * cluster.json            for clients: the nodes' URLs and the tokens
+ * unfinished              is there while the folder is first written
  * adding-node             the address of a node whose add-node has not finished
  * secrets/                the certificate authority and the tokens
  * kafka/                  the embedded brokers' data and log
@@ -37,14 +43,23 @@ import skytile.world.BadInput;
  */
 public record ClusterFolder(Path dir) {
   private static final List<Setting<?>> MADE_HERE =
-      List.of(Setting.CLUSTER_ID, Setting.NODE_ID, Setting.NODES, Setting.FOUNDERS);
+      List.of(
+          Setting.CLUSTER_ID,
+          Setting.NODE_ID,
+          Setting.NODES,
+          Setting.FOUNDERS,
+          Setting.REMOVED_NODES);
+
+  /** The settings that name the members, which grow with the cluster. */
+  private static final List<Setting<?>> OF_MEMBERS =
+      List.of(Setting.NODES, Setting.ZONES, Setting.STREAM_ONLY_NODES);
 
   public ClusterFolder {
     dir = dir.toAbsolutePath().normalize();
   }
 
   public boolean exists() {
-    return Files.exists(dir.resolve("cluster.json"));
+    return Files.exists(dir.resolve("cluster.json")) && !Files.exists(unfinished());
   }
 
   /** Each node's settings for a new cluster. Nothing is written yet. */
@@ -75,13 +90,19 @@ public record ClusterFolder(Path dir) {
     return IntStream.range(0, nodes.size()).mapToObj(id -> forNode(id, values)).toList();
   }
 
-  /** Writes a draft, with new certificates and tokens. The cluster exists once it is described. */
+  /**
+   * Writes a draft, with new certificates and tokens, in the place of one that was cut short. The
+   * cluster exists from {@link #finishCreate} on.
+   */
   public void create(List<Settings> draft) throws IOException {
     if (exists()) {
       throw new BadInput(dir + " already holds a cluster");
+    } else if (Files.exists(unfinished())) {
+      dropUnfinished();
     } else if (Files.exists(secrets()) || !ids().isEmpty()) {
       throw new BadInput(dir + " holds parts of a cluster, but no cluster.json. Use a new folder.");
     }
+    PrivateFiles.write(unfinished(), "");
     Authority.create(secrets());
     Tokens.create(secrets());
     for (Settings node : draft) {
@@ -89,11 +110,39 @@ public record ClusterFolder(Path dir) {
     }
   }
 
+  public void finishCreate() throws IOException {
+    describe(readNodes());
+    Files.delete(unfinished());
+    new FolderDisk(dir).syncFolder();
+  }
+
+  private void dropUnfinished() throws IOException {
+    List<Settings> written = readNodes();
+    for (Settings node : written) {
+      BadInput.require(
+          LogState.of(DataFolder.logOf(node)) != LogState.USED,
+          "%s was never finished, but its node %s has run. To keep it, delete %s"
+              .formatted(dir, node.nodeId(), unfinished()));
+    }
+    for (Settings node : written) {
+      PathUtils.deleteDirectory(node.file().resolveSibling(".").normalize());
+    }
+    if (Files.exists(secrets())) {
+      PathUtils.deleteDirectory(secrets());
+    }
+  }
+
+  private Path unfinished() {
+    return dir.resolve("unfinished");
+  }
+
   /**
    * The settings for one more node. An address that is already listed keeps its id. Without an
-   * address, it is the node whose adding was cut short, or else one on the next ports.
+   * address, it is the node whose adding was cut short, or else one on the next ports. Its zone and
+   * role go into the settings too, since a restore founds the cluster from those.
    */
-  public Settings draftNode(Optional<Address> given) throws IOException {
+  public Settings draftNode(Optional<Address> given, Optional<String> zone, boolean isStreamOnly)
+      throws IOException {
     Settings newest = nodes().getLast();
     List<Address> addresses = new ArrayList<>(newest.get(Setting.NODES));
     if (given.isEmpty() && !newest.isOnThisMachine()) {
@@ -111,7 +160,26 @@ public record ClusterFolder(Path dir) {
     }
     Map<String, String> values = newest.values();
     values.put(Setting.NODES.key(), join(addresses));
-    Settings node = forNode(addresses.indexOf(address), values);
+    int id = addresses.indexOf(address);
+    Settings usual = forNode(id, values);
+    if (zone.isPresent() && !zone.get().equals(usual.self().zone())) {
+      BadInput.require(!zone.get().contains(","), "a zone's name cannot hold a comma");
+      values.put(
+          Setting.ZONES.key(),
+          join(
+              IntStream.range(0, addresses.size())
+                  .mapToObj(each -> each == id ? zone.get() : usual.member(each).zone())
+                  .map(name -> name.isBlank() ? Settings.NO_ZONE : name)
+                  .toList()));
+    }
+    if (isStreamOnly && usual.self().holdsTiles()) {
+      values.put(
+          Setting.STREAM_ONLY_NODES.key(),
+          join(
+              Stream.concat(usual.get(Setting.STREAM_ONLY_NODES).stream(), Stream.of(id))
+                  .toList()));
+    }
+    Settings node = forNode(id, values);
     if (node.isOnThisMachine() && !ids().contains(node.nodeId())) {
       Ports.requireFree(node);
     }
@@ -127,8 +195,10 @@ public record ClusterFolder(Path dir) {
     if (!ids().contains(node.nodeId())) {
       equip(node, nodes());
     }
+    Map<String, String> members = node.values();
+    members.keySet().retainAll(OF_MEMBERS.stream().map(Setting::key).toList());
     for (Settings other : nodes()) {
-      other.with(Map.of(Setting.NODES.key(), join(node.get(Setting.NODES)))).write();
+      other.with(members).write();
     }
     describe();
   }
@@ -158,12 +228,20 @@ public record ClusterFolder(Path dir) {
 
   /** At least one, by id. */
   public List<Settings> nodes() throws IOException {
+    BadInput.require(
+        !Files.exists(unfinished()),
+        "the command that was setting up " + dir + " did not finish. Run it again.");
+    List<Settings> nodes = readNodes();
+    if (nodes.isEmpty()) {
+      throw new BadInput(dir + " holds no cluster. Make one with: skytile cluster up --dir " + dir);
+    }
+    return nodes;
+  }
+
+  private List<Settings> readNodes() throws IOException {
     List<Settings> nodes = new ArrayList<>();
     for (int id : ids()) {
       nodes.add(Settings.read(settingsFile(id)));
-    }
-    if (nodes.isEmpty()) {
-      throw new BadInput(dir + " holds no cluster. Make one with: skytile cluster up --dir " + dir);
     }
     return nodes;
   }
@@ -173,7 +251,7 @@ public record ClusterFolder(Path dir) {
     refuseMadeHere(changes);
     List<Settings> changed = new ArrayList<>();
     for (Settings node : nodes()) {
-      Settings next = node.with(changes);
+      Settings next = node.with(withoutFoundingWords(changes, node));
       for (Setting<?> fixed : Setting.FIXED) {
         if (!next.find(fixed).equals(node.find(fixed))) {
           throw new BadInput(
@@ -190,6 +268,16 @@ public record ClusterFolder(Path dir) {
       }
     }
     return changed;
+  }
+
+  /** A script may give the founders' zones and roles for ever, though nodes have been added. */
+  private static Map<String, String> withoutFoundingWords(
+      Map<String, String> changes, Settings node) {
+    Map<String, String> rest = new TreeMap<>(changes);
+    if (node.with(changes).founders().equals(node.founders())) {
+      OF_MEMBERS.stream().map(Setting::key).forEach(rest::remove);
+    }
+    return rest;
   }
 
   public Tokens tokens() {
@@ -256,8 +344,8 @@ public record ClusterFolder(Path dir) {
     }
   }
 
-  private static String join(List<Address> nodes) {
-    return nodes.stream().map(Address::toString).collect(Collectors.joining(","));
+  static String join(List<?> items) {
+    return items.stream().map(Object::toString).collect(Collectors.joining(","));
   }
 
   private List<Integer> ids() {

@@ -98,7 +98,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       return polling.poll(nodes, Health.READY, WAIT_FOR_THE_REST, left -> left == 0);
     } catch (IOException | InterruptedException | BadInput e) {
-      stop(started);
+      stop(started.stream().filter(LocalProcess::runsFromHere).toList());
       throw e;
     }
   }

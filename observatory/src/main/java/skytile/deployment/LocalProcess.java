@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import skytile.node.LockedFile;
 import skytile.world.BadInput;
@@ -21,6 +22,7 @@ import skytile.world.Unavailable;
 public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
   private static final Duration POLL = Duration.ofMillis(25);
   private static final Duration TIME_TO_DIE = Duration.ofSeconds(10);
+  private static final int PID_ATTEMPTS = 120;
   private static final int LOG_TAIL_BYTES = 3000;
 
   private final String name;
@@ -41,13 +43,46 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
     return logFile;
   }
 
-  /** Its JVM, if that runs. */
+  /** Its JVM, if that runs. It fails if that runs where this process cannot signal it. */
   public Optional<ProcessHandle> process() throws IOException {
     if (child != null && child.isAlive()) {
       return Optional.of(child.toHandle());
     }
-    String pid = LockedFile.isHeld(pidFile) ? Files.readString(pidFile).strip() : "";
-    return pid.isEmpty() ? Optional.empty() : ProcessHandle.of(Long.parseLong(pid));
+    // One that has just taken the file has yet to write its own id over the last one's.
+    for (int attempt = 0; attempt < PID_ATTEMPTS; attempt++) {
+      String pid = LockedFile.isHeld(pidFile) ? Files.readString(pidFile).strip() : "";
+      if (pid.isEmpty()) {
+        return Optional.empty();
+      }
+      Optional<ProcessHandle> found = ProcessHandle.of(Long.parseLong(pid));
+      if (found.isPresent() && mayHoldPidFile(pid)) {
+        return found;
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    throw new BadInput(
+        "%s runs, but not as the process here whose id is in %s. It may be in a container: run this command there."
+            .formatted(name, pidFile));
+  }
+
+  /** The files of a process that is dying, or is another user's, cannot be listed. */
+  private boolean mayHoldPidFile(String pid) throws IOException {
+    File[] open = new File("/proc/" + pid + "/fd").listFiles();
+    if (open == null || open.length == 0) {
+      return true;
+    }
+    String wanted = pidFile.toFile().getCanonicalPath();
+    for (File descriptor : open) {
+      if (descriptor.getCanonicalPath().equals(wanted)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the one that was started from here still runs, and not one that another started. */
+  boolean runsFromHere() {
+    return child != null && child.isAlive();
   }
 
   /** Adds these to the environment of each later start from here. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import skytile.node.DataFolder;
 import skytile.node.Ports;
 import skytile.node.Wiring;
 import skytile.node.settings.Address;
@@ -23,13 +24,19 @@ public final class LocalSetup {
   /**
    * Creates the folder, or holds the one that is there against these options. So a command that
    * sets a cluster up can be run again with the same words.
+   *
+   * @param awaitsLoad whether new nodes must not start before a load or a restore has filled them
    */
   public static void prepare(
-      Path dir, Optional<Integer> nodes, Optional<Integer> basePort, Map<String, String> settings)
+      Path dir,
+      Optional<Integer> nodes,
+      Optional<Integer> basePort,
+      Map<String, String> settings,
+      boolean awaitsLoad)
       throws IOException {
     ClusterFolder folder = new ClusterFolder(dir);
     if (!folder.exists()) {
-      create(dir, nodes.orElse(USUAL_NODES), basePort.orElse(USUAL_PORT), settings);
+      create(dir, nodes.orElse(USUAL_NODES), basePort.orElse(USUAL_PORT), settings, awaitsLoad);
       return;
     }
     Settings known = folder.nodes().getFirst();
@@ -37,7 +44,7 @@ public final class LocalSetup {
     if (!nodes.equals(Optional.of(known.founders().size()))) {
       refuseChange("--nodes", nodes, folder.nodes().size());
     }
-    refuseChange("--base-port", basePort, known.founders().getFirst().port());
+    refuseChange("--base-port", basePort, known.member(0).port());
     change(dir, settings);
   }
 
@@ -51,6 +58,12 @@ public final class LocalSetup {
 
   /** Writes a new cluster's folder, and starts nothing. */
   public static void create(Path dir, int nodes, int basePort, Map<String, String> settings)
+      throws IOException {
+    create(dir, nodes, basePort, settings, false);
+  }
+
+  private static void create(
+      Path dir, int nodes, int basePort, Map<String, String> settings, boolean awaitsLoad)
       throws IOException {
     if (nodes < 1 || nodes > Setting.MAX_NODES) {
       throw new BadInput("a cluster has 1 to %s nodes, not %s".formatted(Setting.MAX_NODES, nodes));
@@ -68,9 +81,12 @@ public final class LocalSetup {
     draft.forEach(Ports::requireFree);
     folder.create(draft);
     for (Settings node : draft) {
+      if (awaitsLoad) {
+        DataFolder.awaitLoad(node);
+      }
       Wiring.found(node);
     }
-    folder.describe();
+    folder.finishCreate();
   }
 
   /** Changes settings of the stopped cluster in a folder. Giving the same values again is fine. */

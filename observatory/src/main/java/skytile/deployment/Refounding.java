@@ -1,20 +1,20 @@
 package skytile.deployment;
 
-import static java.nio.file.FileVisitOption.FOLLOW_LINKS;
-
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import skytile.node.DataFolder;
 import skytile.node.Wiring;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.save.raft.LogState;
 import skytile.world.BadInput;
-import skytile.world.FolderDisk;
 
 /**
  * Founds a cluster again in the folder of one that has lost every log. It keeps its ports, tokens
@@ -24,15 +24,21 @@ import skytile.world.FolderDisk;
 public final class Refounding {
   private Refounding() {}
 
-  /** Whether these nodes, which are all of a folder's, run on this machine and have no log. */
+  /**
+   * Whether these nodes, which are all of a folder's, are on this machine and could not start as
+   * they are: none has a log that was used, and a first voter has none at all.
+   */
   public static boolean isNeeded(List<Settings> nodes) throws IOException {
+    Set<Integer> unfounded = new HashSet<>(Wiring.firstMap(nodes.getFirst()).voters());
     for (Settings node : nodes) {
-      if (!node.isOnThisMachine() || holdsFiles(DataFolder.logOf(node))) {
+      LogState log = LogState.of(DataFolder.logOf(node));
+      if (!node.isOnThisMachine() || log == LogState.USED) {
         return false;
+      } else if (log == LogState.FOUNDED) {
+        unfounded.remove(node.nodeId());
       }
     }
-    requireNoneRemoved(nodes);
-    return true;
+    return !unfounded.isEmpty();
   }
 
   /**
@@ -40,7 +46,7 @@ public final class Refounding {
    * that log for ever, so the cluster needs a new id first.
    */
   public static void requireNewCluster(Settings node) throws IOException {
-    if (!holdsFiles(DataFolder.logOf(node)) && Wiring.hasVotedHere(node)) {
+    if (LogState.of(DataFolder.logOf(node)) == LogState.UNFOUNDED && Wiring.hasVotedHere(node)) {
       throw new BadInput(
           "these settings are of a cluster that has run here, and a new one needs a new cluster-id."
               + " Run 'skytile cluster replan --dir PLAN', which keeps the certificates and tokens."
@@ -50,56 +56,50 @@ public final class Refounding {
   }
 
   /** Gives the nodes of a plan a new id, and returns their settings. It can be repeated. */
-  public static List<Settings> replan(List<Settings> nodes) throws IOException {
-    for (Settings node : nodes) {
+  public static List<Settings> replan(ClusterFolder plan) throws IOException {
+    for (Settings node : plan.nodes()) {
       BadInput.require(
-          !holdsFiles(DataFolder.logOf(node)),
+          LogState.of(DataFolder.logOf(node)) == LogState.UNFOUNDED,
           "node %s still has its log, in %s".formatted(node.nodeId(), DataFolder.logOf(node)));
     }
-    requireNoneRemoved(nodes);
-    Map<String, String> id = newId();
-    List<Settings> renewed = draft(nodes).stream().map(node -> node.with(id)).toList();
+    List<Settings> renewed = renewed(plan.nodes());
     for (Settings node : renewed) {
       node.write();
     }
+    plan.describe();
     return renewed;
   }
 
-  /** The settings with which the nodes will found it. Nothing is written yet. */
-  public static List<Settings> draft(List<Settings> nodes) {
-    Map<String, String> founders = Map.of(Setting.FOUNDERS.key(), String.valueOf(nodes.size()));
-    return nodes.stream().map(node -> node.with(founders)).toList();
-  }
-
   /** No log is written until every node has the new id, so this can be cut short and repeated. */
-  public static void run(List<Settings> draft) throws IOException {
-    Map<String, String> id = newId();
-    for (Settings node : draft) {
-      DataFolder.unlabel(node);
-      node.with(id).write();
+  public static List<Settings> run(ClusterFolder folder) throws IOException {
+    List<Settings> old = folder.nodes();
+    List<Settings> renewed = renewed(old);
+    for (int at = 0; at < old.size(); at++) {
+      DataFolder.unlabel(old.get(at));
+      renewed.get(at).write();
     }
-    for (Settings node : draft) {
-      Wiring.found(node.with(id));
+    for (Settings node : renewed) {
+      Wiring.found(node);
     }
+    folder.describe();
+    return renewed;
   }
 
-  private static Map<String, String> newId() {
-    return Map.of(Setting.CLUSTER_ID.key(), UUID.randomUUID().toString());
-  }
-
-  private static void requireNoneRemoved(List<Settings> nodes) {
-    BadInput.require(
-        nodes.size() == nodes.getFirst().members().size(),
-        "this cluster cannot be founded again in this folder, because nodes were removed from it."
-            + " Use a new folder.");
-  }
-
-  private static boolean holdsFiles(Path folder) throws IOException {
-    if (!FolderDisk.exists(folder)) {
-      return false;
+  /** Every node that is left is a founder, under its old id. The embedded broker keeps its port. */
+  private static List<Settings> renewed(List<Settings> nodes) {
+    int end = nodes.getLast().get(Setting.NODES).size();
+    List<Integer> removed = new ArrayList<>(IntStream.range(0, end).boxed().toList());
+    removed.removeAll(nodes.stream().map(Settings::nodeId).toList());
+    Map<String, String> changes = new HashMap<>();
+    changes.put(Setting.CLUSTER_ID.key(), UUID.randomUUID().toString());
+    changes.put(Setting.FOUNDERS.key(), String.valueOf(end));
+    if (!removed.isEmpty()) {
+      changes.put(Setting.REMOVED_NODES.key(), ClusterFolder.join(removed));
     }
-    try (Stream<Path> entries = Files.walk(folder, FOLLOW_LINKS)) {
-      return entries.anyMatch(entry -> !Files.isDirectory(entry));
+    Settings last = nodes.getLast();
+    if (last.embedsKafka() && last.get(Setting.FOUNDERS) < end) {
+      changes.put(Setting.KAFKA_PORT.key(), String.valueOf(last.brokerAddress().port()));
     }
+    return nodes.stream().map(node -> node.with(changes)).toList();
   }
 }

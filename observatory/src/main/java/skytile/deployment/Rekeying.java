@@ -7,6 +7,7 @@ import java.util.List;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.PrivateFiles;
+import skytile.cluster.security.Tokens;
 import skytile.node.settings.Settings;
 import skytile.world.BadInput;
 
@@ -26,7 +27,7 @@ public record Rekeying(ClusterFolder cluster) {
   public void trust() throws IOException {
     List<Settings> nodes = cluster.nodes();
     if (!isUnderWay()) {
-      copy(cluster.secrets(), cluster.secrets().resolve("previous"));
+      copy(cluster.secrets(), previous());
       Authority.create(next());
     }
     setTrusted(nodes, Authority.load(cluster.secrets()).pem() + Authority.load(next()).pem());
@@ -46,7 +47,11 @@ public record Rekeying(ClusterFolder cluster) {
   /** Ends all trust in the old authority. */
   public void retire() throws IOException {
     List<Settings> nodes = cluster.nodes();
-    BadInput.require(isUnderWay(), "there is only one authority, so there is none to retire");
+    if (!isUnderWay()) {
+      BadInput.require(
+          Files.exists(previous()), "there is only one authority, so there is none to retire");
+      return;
+    }
     Authority next = Authority.load(next());
     for (Settings node : nodes) {
       BadInput.require(
@@ -59,8 +64,11 @@ public record Rekeying(ClusterFolder cluster) {
     forgetNext();
   }
 
-  /** All the steps, with an authority that nobody has seen. */
+  /** All the steps, with an authority and tokens that nobody has seen: a node holds them all. */
   public void atOnce() throws IOException {
+    for (Tokens.Role role : Tokens.Role.values()) {
+      cluster.replaceTokens(role, List.of(Tokens.generate()));
+    }
     forgetNext();
     trust();
     certify();
@@ -106,6 +114,10 @@ public record Rekeying(ClusterFolder cluster) {
 
   private boolean isUnderWay() {
     return Files.exists(next().resolve("ca.pem"));
+  }
+
+  private Path previous() {
+    return cluster.secrets().resolve("previous");
   }
 
   private Path next() {

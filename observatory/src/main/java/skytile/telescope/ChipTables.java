@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import skytile.archive.ParquetExport;
 import skytile.telescope.FileReading.Source;
 
 /** Which chips of an exposure have a table, where its rows are divided into tables by chip. */
@@ -44,11 +45,13 @@ final class ChipTables {
     BitSet chips = new BitSet();
     for (int table : spooled.tables) {
       BitSet own = chipsOf(table);
+      boolean isOneExposure = exposuresInTable.getOrDefault(table, 0L) <= 1;
       boolean isByChip =
           own.cardinality() > 1
-              ? !own.intersects(chips) && exposuresInTable.getOrDefault(table, 0L) == 1
-              : !own.isEmpty() || reading.emptyTables.containsKey(table);
-      if (!isByChip) {
+              ? !own.intersects(chips) && isOneExposure
+              : (!own.isEmpty() || reading.emptyTables.containsKey(table))
+                  && (isOneExposure || reading.ofOneChip.get(table) || !own.intersects(chips));
+      if (!isByChip || ParquetExport.isShardFile(reading.sources.get(table).file())) {
         return Optional.empty(); // It is divided by something else, as an export is by place.
       }
       chips.or(own);

@@ -14,10 +14,12 @@ import java.util.stream.Stream;
 import skytile.cluster.security.PrivateFiles;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.save.raft.LogState;
 import skytile.save.register.RegisterStore;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
+import skytile.world.Invariants;
 
 /**
  * A node's or a mirror's data folder, locked while it is open. Its label is an empty file whose
@@ -28,6 +30,7 @@ public final class DataFolder implements AutoCloseable {
   static final int FORMAT = 3;
 
   private static final String LOG = "log";
+  private static final String SHARDS = "shards";
   private static final Pattern LABEL =
       Pattern.compile("skytile-format-(\\d{1,9})-cluster-([0-9a-f-]+)-node-(\\d+)");
 
@@ -54,7 +57,7 @@ public final class DataFolder implements AutoCloseable {
     DataFolder folder =
         new DataFolder(
             root,
-            root.resolve("shards").resolve(RegisterStore.FOLDER),
+            root.resolve(SHARDS).resolve(RegisterStore.FOLDER),
             settings.get(Setting.CLUSTER_ID),
             LockedFile.hold(root.resolve("lock"), root + " is in use by a running node"));
     try {
@@ -93,11 +96,16 @@ public final class DataFolder implements AutoCloseable {
 
   /**
    * Lets the folder of a stopped node pass to another cluster, whose mark must not reach the old
-   * files.
+   * files. A log that was never used is set aside with them.
    */
   public static void unlabel(Settings settings) throws IOException {
     try (DataFolder folder = open(settings)) {
       Disk disk = new FolderDisk(folder.root);
+      Invariants.check(LogState.of(folder.log()) != LogState.USED, "a log in use keeps its label");
+      Path aside = folder.root.resolve("set-aside-log-" + settings.get(Setting.CLUSTER_ID));
+      for (Path file : FolderDisk.filesUnder(folder.log())) {
+        Files.move(folder.log().resolve(file), Files.createDirectories(aside).resolve(file));
+      }
       if (FolderDisk.exists(folder.exposures())) {
         Files.move(
             folder.exposures(),
@@ -111,6 +119,10 @@ public final class DataFolder implements AutoCloseable {
 
   public static Path logOf(Settings settings) {
     return settings.path(Setting.DATA_DIR).resolve(LOG);
+  }
+
+  public static Path shardsOf(Settings settings) {
+    return settings.path(Setting.DATA_DIR).resolve(SHARDS);
   }
 
   /** The cluster's id, or the mirror's. Kafka knows the publisher by it. */
@@ -135,12 +147,19 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public Path shards() {
-    return root.resolve("shards");
+    return root.resolve(SHARDS);
   }
 
   /** Where a load or a restore writes, before that folder is renamed to {@link #shards}. */
   public Path loading() {
     return root.resolve("loading");
+  }
+
+  /** Keeps a stopped node from starting, until a load or a restore has filled it. */
+  public static void awaitLoad(Settings settings) throws IOException {
+    try (DataFolder folder = open(settings)) {
+      new FolderDisk(folder.loading());
+    }
   }
 
   void requireNoLoadUnderWay() throws IOException {

@@ -90,7 +90,11 @@ final class Node {
             Timeouts.HEARTBEAT,
             () -> services.ledger().map().map(ClusterMap::members).ifPresent(log::hearOf));
     new HttpServer(
-        settings.listenAt(self.port()), https, settings.tokens(), routes(), HttpLimits.DEFAULT);
+        settings.listenAt(self.port()),
+        https,
+        settings.tokens(),
+        routes(shards),
+        HttpLimits.DEFAULT);
     LOG.info("node {} listens on {}, for {}", self.id(), settings.listenHost(), settings.url());
     if (!Settings.isLoopback(settings.listenHost())) {
       KernelSettings.warnIfMissing();
@@ -108,10 +112,10 @@ final class Node {
         .join();
   }
 
-  private List<Route> routes() {
+  private List<Route> routes(Disk shards) {
     ClusterLedger ledger = services.ledger();
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
-    own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
+    own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib, shards));
     own.add(PointingRoute.of(services.pointings()::announce));
     own.add(
         RejoinRoute.of(

@@ -61,6 +61,7 @@ public final class NodeMain {
             LockedFile.holdPid(
                 pidFile(settings), "node " + settings.nodeId() + " is already running");
         DataFolder data = DataFolder.open(settings)) {
+      RunRecord.keep(settings);
       Node node = new Node(settings, data, NodeMain::halt);
       Runtime.getRuntime().addShutdownHook(new Thread(node::standDown, "stand-down"));
       new CountDownLatch(1).await();

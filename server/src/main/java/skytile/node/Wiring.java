@@ -20,6 +20,7 @@ import skytile.publish.stream.StreamLimits;
 import skytile.save.files.FileSettings;
 import skytile.save.ledger.Command;
 import skytile.save.raft.LogSettings;
+import skytile.save.raft.LogState;
 import skytile.save.raft.RatisLog;
 import skytile.serve.backup.BackupContents;
 import skytile.store.replica.TileSettings;
@@ -33,6 +34,9 @@ public final class Wiring {
 
   /** Writes the empty log that a new cluster starts from, unless there is a log already. */
   public static void found(Settings settings) throws IOException {
+    if (LogState.of(DataFolder.logOf(settings)) == LogState.USED) {
+      return;
+    }
     try (DataFolder data = DataFolder.open(settings)) {
       if (firstMap(settings).voters().contains(settings.nodeId())) {
         RatisLog.found(log(settings, data));
@@ -40,9 +44,10 @@ public final class Wiring {
     }
   }
 
-  /** Whether this machine remembers, since its boot, having voted in the node's cluster. */
+  /** Whether this machine remembers a voter of the node's cluster. */
   public static boolean hasVotedHere(Settings settings) throws IOException {
-    return RatisLog.isRemembered(log(settings, DataFolder.logOf(settings)));
+    return RunRecord.exists(settings)
+        || RatisLog.isRemembered(log(settings, DataFolder.logOf(settings)));
   }
 
   static LogSettings log(Settings settings, DataFolder data) {
@@ -50,8 +55,7 @@ public final class Wiring {
   }
 
   private static LogSettings log(Settings settings, Path folder) {
-    List<Member> voters =
-        firstMap(settings).voters().stream().map(settings.members()::get).toList();
+    List<Member> voters = firstMap(settings).voters().stream().map(settings::member).toList();
     return new LogSettings(
         settings.get(Setting.CLUSTER_ID),
         settings.self(),

@@ -3,6 +3,7 @@ package skytile.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,7 +14,6 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skytile.alert.Recipe;
 import skytile.archive.Backup;
 import skytile.archive.ParquetExport;
 import skytile.archive.Preload;
@@ -22,6 +22,7 @@ import skytile.client.Client;
 import skytile.cluster.Charter;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.serve.api.EarlierRelease;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
@@ -66,15 +67,11 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
 
   @Command(name = "restore", description = "Put a backup into a cluster before its first start.")
   static final class Restore extends BackupCommands {
-    private static final String OLDER_RECIPE =
-        "An earlier release decided this backup's exposures, and their alerts keep their bytes."
-            + " Any later exposure gets other alert bytes, under the same alert ids, if it is sent"
-            + " again.";
-
     @Mixin private NewNodesOptions options = new NewNodesOptions();
 
     @Override
     String run() throws IOException {
+      options.announce();
       try (Backup backup = new Backup(folder)) {
         SurveySnapshot snapshot = backup.snapshot();
         BackupContents contents = snapshot.contents();
@@ -86,13 +83,12 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
               "this backup needs a new cluster with %s=%s, since its objects were decided so"
                   .formatted(Setting.MATCH_RADIUS_ARCSEC.key(), radiusArcsec));
         }
-        if (contents
-            .base()
-            .filter(it -> it.last().exposure().recipe() < Recipe.CURRENT)
-            .isPresent()) {
-          err().println(OLDER_RECIPE);
-        }
+        Optional<EarlierRelease> earlier =
+            contents.base().flatMap(it -> EarlierRelease.of(it.last().exposure(), Instant.now()));
+        earlier.ifPresent(release -> err().println(release.warning()));
         try (Preload preload = Preload.begin(nodes)) {
+          preload.requireNoOther(contents);
+          earlier.ifPresent(release -> preload.disks().forEach(release::write));
           snapshot.copyRegister(preload.registers());
           if (contents.fits(charter)) {
             preload.targets().forEach(node -> snapshot.copy(node.shards(), node.store()));
@@ -108,7 +104,6 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
           }
           preload.commit(contents.withCharter(charter));
         }
-        options.foundIfWiped(nodes);
         return "Restored " + contents.describe() + ". " + options.nextStep();
       }
     }

@@ -9,7 +9,9 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import skytile.cluster.Member;
 import skytile.deployment.ClusterFolder;
+import skytile.deployment.FolderLock;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalNode;
 import skytile.deployment.LocalSetup;
@@ -46,9 +48,13 @@ final class ClusterCommand extends Subcommand {
           Optional<Integer> basePort,
       @Mixin SetOption settings)
       throws IOException, InterruptedException {
-    LocalSetup.prepare(folder.dir, nodes, basePort, settings.values);
-    LocalCluster cluster = folder.local();
-    Map<Integer, String> late = cluster.start();
+    LocalCluster cluster;
+    Map<Integer, String> late;
+    try (var _ = new FolderLock(folder.dir)) {
+      LocalSetup.prepare(folder.dir, nodes, basePort, settings.values, false);
+      cluster = folder.local();
+      late = cluster.start();
+    }
     for (LocalNode node : cluster.nodes()) {
       String why = late.get(node.settings().nodeId());
       say(node, why == null ? "is ready" : "is not ready yet: " + why);
@@ -102,7 +108,7 @@ final class ClusterCommand extends Subcommand {
     List<Settings> nodes =
         cluster.draft(hosts.stream().map(ClusterCommand::address).toList(), settings.values);
     cluster.create(nodes);
-    cluster.describe();
+    cluster.finishCreate();
     for (Settings node : nodes) {
       out().println("Copy " + node.file().getParent() + " to " + node.self().host());
     }
@@ -125,8 +131,16 @@ final class ClusterCommand extends Subcommand {
   void replan(@Mixin FolderOption folder) throws IOException {
     List<Settings> nodes = folder.get().nodes();
     out().println("The old cluster-id was " + nodes.getFirst().get(Setting.CLUSTER_ID));
-    for (Settings node : Refounding.replan(nodes)) {
-      out().println("Copy " + node.file() + " to " + node.self().host());
+    for (Settings node : Refounding.replan(folder.get())) {
+      Member self = node.self();
+      out()
+          .println(
+              "Copy %s to %s%s%s"
+                  .formatted(
+                      node.file(),
+                      self.host(),
+                      self.zone().isEmpty() ? "" : ", in zone " + self.zone(),
+                      self.holdsTiles() ? "" : ", which only serves clients"));
     }
     out()
         .println(

@@ -2,7 +2,6 @@ package skytile.cli;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +68,8 @@ final class ClusterOptions {
   /** The token from the options or the environment, never from the cluster's folder. */
   Optional<String> givenToken() {
     try {
-      return Optional.ofNullable(tokenFile == null ? token : Files.readString(tokenFile).strip());
+      return Optional.ofNullable(
+          tokenFile == null ? token : Tokens.in(tokenFile).stream().findFirst().orElse(""));
     } catch (IOException e) {
       throw new BadInput("cannot read the token file: " + e);
     }

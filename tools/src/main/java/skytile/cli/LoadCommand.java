@@ -61,6 +61,7 @@ final class LoadCommand extends Subcommand {
       @Mixin NewNodesOptions nodes,
       @Mixin IngestOptions options)
       throws IOException {
+    nodes.announce();
     IngestOutput output = new IngestOutput(out(), err());
     Ingest.offline(
         paths, options.intake(), output, exposures -> load(nodes, StarGrid.NONE, exposures));
@@ -83,6 +84,7 @@ final class LoadCommand extends Subcommand {
     }
     StarGrid grid = new StarGrid(stars.objects, stars.emptyExposures);
     SimulatedSurvey survey = options.survey();
+    nodes.announce();
     long last = (long) grid.exposures() + exposures;
     load(nodes, grid, after(grid, last, id -> survey.observe(id).exposure()));
   }
@@ -98,6 +100,7 @@ final class LoadCommand extends Subcommand {
     options.validate();
     StarGrid grid = new StarGrid(stars.objects, stars.emptyExposures);
     Bench.Past past = Bench.past(Case.named(name), options, grid.exposures(), grid.lastMjd());
+    nodes.announce();
     load(nodes, grid, after(grid, past.last(), past.exposure()));
     out().println("Then run 'bench' with these options and --after-exposure " + grid.exposures());
   }
@@ -120,7 +123,6 @@ final class LoadCommand extends Subcommand {
               .load(exposures, preload.targets(), preload.registers(), preload.scratch());
       preload.commit(loaded);
     }
-    options.foundIfWiped(nodes);
     out().println("Loaded through exposure " + loaded.through() + ". " + options.nextStep());
     out()
         .println(

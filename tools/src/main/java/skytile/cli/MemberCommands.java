@@ -52,7 +52,7 @@ abstract class MemberCommands extends Subcommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
       ClusterFolder cluster = folder.get();
-      Settings node = cluster.draftNode(address.map(ClusterCommand::address));
+      Settings node = cluster.draftNode(address.map(ClusterCommand::address), zone, streamOnly);
       Member member = node.self();
       try (Client admin = admin()) {
         post(
@@ -62,8 +62,8 @@ abstract class MemberCommands extends Subcommand implements Callable<Integer> {
                     member.id(),
                     URLEncoder.encode(member.host(), UTF_8),
                     member.port(),
-                    URLEncoder.encode(zone.orElse(member.zone()), UTF_8),
-                    streamOnly));
+                    URLEncoder.encode(member.zone(), UTF_8),
+                    !member.holdsTiles()));
       }
       cluster.add(node);
       if (node.isOnThisMachine()) {

@@ -9,7 +9,9 @@ import java.util.Optional;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import skytile.archive.Preload;
 import skytile.deployment.ClusterFolder;
+import skytile.deployment.FolderLock;
 import skytile.deployment.LocalSetup;
 import skytile.deployment.Refounding;
 import skytile.node.settings.Settings;
@@ -47,34 +49,41 @@ final class NewNodesOptions {
       description = "One node's settings, as 'cluster plan' wrote them, for that node alone.")
   private Optional<Path> settings = Optional.empty();
 
-  /** The nodes' settings. A cluster that is set up here gets the defaults, unless they are set. */
-  List<Settings> get(Map<String, String> defaults) throws IOException {
+  /**
+   * Keeps the nodes that are set up already from starting empty. It comes before the input is read,
+   * which may fail or be cut short.
+   */
+  void announce() throws IOException {
     if (dir.isPresent() == settings.isPresent()) {
       throw new BadInput(
           "give either --dir DIR for a whole cluster, or --settings FILE for a node");
     }
-    if (dir.isPresent()) {
-      Map<String, String> values =
-          new HashMap<>(new ClusterFolder(dir.get()).exists() ? Map.of() : defaults);
-      values.putAll(chosen.values);
-      LocalSetup.prepare(dir.get(), nodes, basePort, values);
-    } else if (nodes.isPresent() || basePort.isPresent() || !chosen.values.isEmpty()) {
-      throw new BadInput(
+    if (settings.isPresent()) {
+      BadInput.require(
+          nodes.isEmpty() && basePort.isEmpty() && chosen.values.isEmpty(),
           "this node is set up already, so leave out --nodes, --base-port and --set");
-    }
-    if (dir.isEmpty()) {
-      Settings node = Settings.read(settings.orElseThrow());
+      Settings node = Settings.read(settings.get());
       Refounding.requireNewCluster(node);
-      return List.of(node);
+      Preload.announce(List.of(node));
+    } else if (new ClusterFolder(dir.get()).exists()) {
+      Preload.announce(new ClusterFolder(dir.get()).nodes());
     }
-    List<Settings> all = new ClusterFolder(dir.get()).nodes();
-    return Refounding.isNeeded(all) ? Refounding.draft(all) : all;
   }
 
-  /** Follows a load or a restore of these nodes, whose cluster may have been wiped. */
-  void foundIfWiped(List<Settings> filled) throws IOException {
-    if (dir.isPresent() && Refounding.isNeeded(filled)) {
-      Refounding.run(filled);
+  /**
+   * The nodes' settings, after {@link #announce}. A cluster that is set up here gets the defaults,
+   * unless they are set. One that was wiped is founded again.
+   */
+  List<Settings> get(Map<String, String> defaults) throws IOException {
+    if (settings.isPresent()) {
+      return List.of(Settings.read(settings.get()));
+    }
+    ClusterFolder folder = new ClusterFolder(dir.orElseThrow());
+    try (var _ = new FolderLock(folder.dir())) {
+      Map<String, String> values = new HashMap<>(folder.exists() ? Map.of() : defaults);
+      values.putAll(chosen.values);
+      LocalSetup.prepare(folder.dir(), nodes, basePort, values, true);
+      return Refounding.isNeeded(folder.nodes()) ? Refounding.run(folder) : folder.nodes();
     }
   }
 

@@ -37,11 +37,13 @@ final class RekeyCommand extends Subcommand {
     out().println("Clients stop trusting the old authority with the new " + folder.get().ca());
   }
 
-  @Command(description = "After a leak: all three steps at once, for one restart of all nodes.")
+  @Command(
+      description =
+          "After a leak: new tokens, and all three steps at once, for one restart of all nodes.")
   void leaked(@Mixin FolderOption folder) throws IOException {
     new Rekeying(folder.get()).atOnce();
     out().println("Give clients that use --ca the new " + folder.get().ca());
     out().println("Give each node its node-N/secrets, then restart all of them together.");
-    out().println("A node holds both tokens too: replace them with 'token rotate' and 'retire'.");
+    out().println("Both tokens are new too. Give the telescope the one in cluster.json.");
   }
 }

@@ -6,17 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cli.Main;
 import skytile.client.AlertStream;
 import skytile.client.Client;
@@ -94,6 +98,52 @@ class ArchiveEndToEndTest {
         Client client = clientOf(again)) {
       assertThat(stream(client, 21)).isEqualTo(whole);
       assertThat(stream(client, 29)).isEqualTo(pastAnEmptyVisit);
+    }
+  }
+
+  /** Every row is of chip 0, so each shard's file looks like that chip's own. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anExportOfTablesWithoutChipsLoadsWithAllItsCoverage(int exposures) throws Exception {
+    Path files = Files.createDirectory(folder.resolve("files"));
+    StringBuilder rows = new StringBuilder("exposureId,mjd,band,ra,dec,flux,fluxErr\n");
+    StringBuilder chips =
+        new StringBuilder("exposureId,chip,limitFlux,ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4\n");
+    for (int id = 1; id <= exposures; id++) {
+      for (int chip = 0; chip < 4; chip++) {
+        chips.append("%s,%s,500,%2$s,0,%3$s,0,%3$s,1,%2$s,1\n".formatted(id, chip, chip + 1));
+        for (int star = 1; star < 9; star++) {
+          rows.append("%s,6100%1$s,r,%s.%s,0.%1$s,100,1\n".formatted(id, chip, star));
+        }
+      }
+    }
+    Files.writeString(files.resolve("all.csv"), rows);
+    Files.writeString(files.resolve("all-coverage.csv"), chips);
+    Path first = create("first", 1);
+    succeeds("load", "files", files, "--dir", first);
+    try (LocalCluster _ = start(first)) {
+      succeeds("export", folder.resolve("export"), "--dir", first);
+    }
+
+    Path again = create("again", 1);
+    succeeds(
+        "load",
+        "files",
+        folder.resolve("export/detections"),
+        folder.resolve("export/coverage"),
+        "--partial-coverage",
+        "--dir",
+        again);
+
+    try (LocalCluster _ = start(first);
+        LocalCluster _ = start(again);
+        Client one = clientOf(first);
+        Client other = clientOf(again)) {
+      succeeds("export", folder.resolve("second"), "--dir", again);
+      List<Path> tables = FolderDisk.filesUnder(folder.resolve("export/coverage"));
+      assertThat(folder.resolve("second/coverage").resolve(tables.getFirst()))
+          .hasSameBinaryContentAs(folder.resolve("export/coverage").resolve(tables.getFirst()));
+      assertThat(stream(other, exposures)).isEqualTo(stream(one, exposures));
     }
   }
 
@@ -222,6 +272,7 @@ class ArchiveEndToEndTest {
     // Of four nodes, the last is no voter, so it cannot be the one that founds the cluster.
     Path dir = create("mixed", 4);
     succeeds("load", "survey", "--exposures", 7, SAME_SURVEY, "--dir", dir);
+    PathUtils.deleteDirectory(dir.resolve("node-3/data/shards"));
     succeeds(
         "load",
         "survey",

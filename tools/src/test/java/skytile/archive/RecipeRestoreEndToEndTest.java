@@ -44,7 +44,8 @@ class RecipeRestoreEndToEndTest {
   @TempDir Path folder;
 
   @Test
-  void anExposureSentAgainAfterARestoreIsAnotherHistoryToReadersAndToShards() throws Exception {
+  void anExposureSentAgainAfterARestoreIsRefusedOrElseAnotherHistoryToReadersAndToShards()
+      throws Exception {
     Path whole = restore("backup-format-1-later");
     String firstThree;
     Ending old;
@@ -58,7 +59,13 @@ class RecipeRestoreEndToEndTest {
     Path again = restore("backup-format-1");
     try (LocalCluster _ = start(again);
         Client client = clientOf(again)) {
-      assertThat(((Outcome.Saved) client.save(FOURTH, PATIENCE)).repeat()).isFalse();
+      assertThat(client.save(FOURTH, PATIENCE))
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class,
+              refused -> assertThat(refused.message()).contains("other alert bytes", "jump=true"));
+      Upload meant = new Upload(4, 61_004, "r", Upload.CSV, FOURTH.body(), Map.of("jump", "true"));
+      assertThat(((Outcome.Saved) client.save(meant, PATIENCE)).repeat()).isFalse();
+      assertThat(((Outcome.Saved) client.save(FOURTH, PATIENCE)).repeat()).isTrue();
       assertThat(stream(client, 3)).isEqualTo(firstThree);
       Ending fresh = fourth(client);
       assertThat(fresh.alert.alertId()).isEqualTo(old.alert.alertId());

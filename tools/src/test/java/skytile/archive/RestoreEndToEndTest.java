@@ -47,7 +47,7 @@ import skytile.world.Folders;
  */
 class RestoreEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
-  private static final String SHA_256_OF_ALERTS =
+  static final String SHA_256_OF_ALERTS =
       "615550a907644c69c03f38b58449892304aae0c67adf03321a97b10ef5ea5286";
 
   @TempDir Path folder;
@@ -87,11 +87,13 @@ class RestoreEndToEndTest {
         succeeds("backup", folder.resolve("second"), "--dir", dir);
       }
     }
-    assertThat(fails("restore", folder.resolve("mixed"), "--dir", dir)).contains("never ended");
+    Path unused = folder.resolve("unused");
+    assertThat(fails("restore", folder.resolve("mixed"), "--dir", unused)).contains("never ended");
 
     Disk first = new FolderDisk(folder.resolve("first"));
     BackupContents.read(new FolderDisk(folder.resolve("second"))).orElseThrow().write(first);
-    assertThat(fails("restore", folder.resolve("first"), "--dir", dir)).contains("another backup");
+    assertThat(fails("restore", folder.resolve("first"), "--dir", unused))
+        .contains("another backup");
   }
 
   @Test
@@ -160,7 +162,9 @@ class RestoreEndToEndTest {
 
   private static void saveFourth(Client client, double ra) throws Exception {
     byte[] table = ("ra,dec,flux,fluxErr\n" + ra + ",0,100,10\n").getBytes(UTF_8);
-    assertThat(client.save(new Upload(4, 61_004, "r", Upload.CSV, table), PATIENCE))
+    assertThat(
+            client.save(
+                new Upload(4, 61_004, "r", Upload.CSV, table, Map.of("jump", "true")), PATIENCE))
         .isInstanceOf(Outcome.Saved.class);
   }
 

@@ -16,6 +16,8 @@ import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.cluster.security.Tokens;
+import skytile.cluster.security.Tokens.Role;
 import skytile.node.settings.Address;
 import skytile.node.settings.Settings;
 import skytile.world.TrustedCertificates;
@@ -46,6 +48,7 @@ class RekeyingTest {
   void plan() throws IOException {
     cluster = new ClusterFolder(dir);
     cluster.create(cluster.draft(List.of(Address.parse("sky0.example.org:7400")), Map.of()));
+    cluster.finishCreate();
     rekeying = new Rekeying(cluster);
   }
 
@@ -60,10 +63,13 @@ class RekeyingTest {
             rekeying::certify,
             rekeying::trust,
             rekeying::certify,
+            rekeying::retire,
             rekeying::retire)) {
       List<Started> running = started();
       step.run();
-      cluster.add(cluster.draftNode(Optional.of(new Address("n" + running.size(), 7400))));
+      cluster.add(
+          cluster.draftNode(
+              Optional.of(new Address("n" + running.size(), 7400)), Optional.empty(), false));
       running.addAll(started());
       assertThat(running).allMatch(node -> running.stream().allMatch(node::accepts));
     }
@@ -89,6 +95,17 @@ class RekeyingTest {
     Started now = started().getFirst();
     assertThat(now.accepts(now)).isTrue();
     assertThat(earlier).noneMatch(now::accepts);
+  }
+
+  @Test
+  void afterALeakNoEarlierTokenIsAccepted() throws IOException {
+    Tokens held = cluster.node(0).tokens();
+    List<String> leaked = List.of(held.current(Role.INGEST), held.current(Role.ADMIN));
+    rekeying.atOnce();
+    for (Role role : Role.values()) {
+      assertThat(leaked).noneMatch(token -> held.allows(role, "Bearer " + token));
+      assertThat(held.allows(role, "Bearer " + cluster.tokens().current(role))).isTrue();
+    }
   }
 
   private List<Started> started() throws IOException {

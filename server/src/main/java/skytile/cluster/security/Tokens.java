@@ -100,15 +100,20 @@ public final class Tokens {
   /** Every token that is accepted, the newest first. */
   public List<String> all(Role role) {
     try {
-      return Files.readString(file(role))
-          .replace("\uFEFF", "")
-          .lines()
-          .map(String::strip)
-          .filter(line -> !line.isEmpty())
-          .toList();
+      return in(file(role));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The tokens of a file in that form. */
+  public static List<String> in(Path file) throws IOException {
+    return Files.readString(file)
+        .replace("\uFEFF", "")
+        .lines()
+        .map(String::strip)
+        .filter(line -> !line.isEmpty())
+        .toList();
   }
 
   public void replace(Role role, List<String> tokens) throws IOException {

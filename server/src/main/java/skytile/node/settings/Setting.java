@@ -36,6 +36,8 @@ public record Setting<T>(
       list("nodes", null, "HOST:PORT addresses", Address::parse);
   public static final Setting<Integer> FOUNDERS = whole("founders", null, 1, MAX_NODES);
   public static final Setting<List<String>> ZONES = list("zones", "", "names", zone -> zone);
+  public static final Setting<List<Integer>> REMOVED_NODES =
+      list("removed-nodes", "", "node ids", Integer::parseInt);
   public static final Setting<List<Integer>> STREAM_ONLY_NODES =
       list("stream-only-nodes", "", "node ids", Integer::parseUnsignedInt);
 
@@ -64,6 +66,7 @@ public record Setting<T>(
       whole("scrub-mib-per-second", "16", 1, 1 << 16);
   public static final Setting<String> KAFKA =
       of("kafka", "", "'embedded', or HOST:PORT addresses of brokers", Setting::kafka);
+  public static final Setting<Integer> KAFKA_PORT = whole("kafka-port", null, 1, 65_535);
   public static final Setting<List<Topic>> KAFKA_TOPICS =
       of(
           "kafka-topics",

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import skytile.cluster.Charter;
 import skytile.cluster.Member;
@@ -21,6 +22,9 @@ import skytile.world.BadInput;
 
 /** One node's settings. An instance has been checked, key by key and as a whole. */
 public final class Settings {
+  /** Stands in a list of zones for a node that has none. */
+  public static final String NO_ZONE = "-";
+
   static final String EMBEDDED_KAFKA = "embedded";
 
   private static final int USUAL_REPLICAS = 3;
@@ -33,6 +37,9 @@ public final class Settings {
 
   private final Path file;
   private final Map<String, String> values;
+
+  /** So that a list of a thousand nodes is not parsed again for each of them. */
+  private final Map<String, Optional<?>> parsed = new ConcurrentHashMap<>();
 
   public Settings(Path file, Map<String, String> values) {
     this.file = file.toAbsolutePath().normalize();
@@ -68,9 +75,14 @@ public final class Settings {
     return file;
   }
 
+  @SuppressWarnings("unchecked") // A key goes with its setting's type.
   public <T> Optional<T> find(Setting<T> setting) {
-    return Optional.ofNullable(values.getOrDefault(setting.key(), setting.fallback()))
-        .map(setting::parse);
+    return (Optional<T>)
+        parsed.computeIfAbsent(
+            setting.key(),
+            key ->
+                Optional.ofNullable(values.getOrDefault(key, setting.fallback()))
+                    .map(setting::parse));
   }
 
   public <T> T get(Setting<T> setting) {
@@ -86,28 +98,34 @@ public final class Settings {
   }
 
   public Member self() {
-    return members().get(nodeId());
+    return member(nodeId());
+  }
+
+  /** Of any id that this file lists, even a removed node's. */
+  public Member member(int id) {
+    Address address = get(Setting.NODES).get(id);
+    List<String> zones = get(Setting.ZONES);
+    String zone = zones.isEmpty() ? NO_ZONE : zones.get(id % zones.size());
+    return new Member(
+        id,
+        address.host(),
+        address.port(),
+        zone.equals(NO_ZONE) ? "" : zone,
+        !get(Setting.STREAM_ONLY_NODES).contains(id));
   }
 
   /** The nodes that this file lists. Once a cluster runs, the map in its log overrides them. */
   public List<Member> members() {
-    List<Address> nodes = get(Setting.NODES);
-    List<String> zones = get(Setting.ZONES);
-    List<Integer> streamOnly = get(Setting.STREAM_ONLY_NODES);
-    return IntStream.range(0, nodes.size())
-        .mapToObj(
-            id ->
-                new Member(
-                    id,
-                    nodes.get(id).host(),
-                    nodes.get(id).port(),
-                    zones.isEmpty() ? "" : zones.get(id % zones.size()),
-                    !streamOnly.contains(id)))
+    List<Integer> removed = get(Setting.REMOVED_NODES);
+    return IntStream.range(0, get(Setting.NODES).size())
+        .filter(id -> !removed.contains(id))
+        .mapToObj(this::member)
         .toList();
   }
 
   public List<Member> founders() {
-    return members().subList(0, get(Setting.FOUNDERS));
+    int end = get(Setting.FOUNDERS);
+    return members().stream().filter(member -> member.id() < end).toList();
   }
 
   public Charter charter() {
@@ -180,9 +198,10 @@ public final class Settings {
         : find(Setting.KAFKA).filter(brokers -> !brokers.isBlank());
   }
 
-  /** Where clients find embedded Kafka: the last of the founders' ports. */
+  /** Where clients find embedded Kafka: by default, the last of the founders' ports. */
   public Address brokerAddress() {
-    return new Address(Address.LOOPBACK, founders().getLast().port() + Address.PORTS_APART - 1);
+    int usual = member(get(Setting.FOUNDERS) - 1).port() + Address.PORTS_APART - 1;
+    return new Address(Address.LOOPBACK, find(Setting.KAFKA_PORT).orElse(usual));
   }
 
   public boolean embedsKafka() {
@@ -214,6 +233,7 @@ public final class Settings {
     for (int id : get(Setting.STREAM_ONLY_NODES)) {
       require(id >= 0 && id < nodes.size(), "stream-only-nodes names " + id + listed);
     }
+    require(!get(Setting.REMOVED_NODES).contains(nodeId()), "removed-nodes names this node");
     Address own = nodes.get(nodeId());
     require(
         nodes.stream()

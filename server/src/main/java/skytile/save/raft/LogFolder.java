@@ -90,7 +90,7 @@ final class LogFolder {
   static final long MIN_FREE_BYTES = 32 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
-  private static final String OWNER = "voter";
+  static final String OWNER = "voter";
   private static final String SPARE_DESCENT = "descent";
   private static final String TERM_AND_VOTE = "raft-meta";
   private static final String NEXT_TERM_AND_VOTE = TERM_AND_VOTE + ".tmp";

@@ -68,6 +68,7 @@ final class IngestRoute {
   private final Saver saver;
   private final Finder finder;
   private final IntSupplier leastMemoryMib;
+  private final Supplier<Optional<EarlierRelease>> restored;
   private final BodyReader bodies =
       new BodyReader(MAX_BODY_BYTES, BUDGET_BYTES, MemoryShare.UPLOADS.statedBytes() / 3);
 
@@ -76,7 +77,12 @@ final class IngestRoute {
    *
    * @param leastMemoryMib of the nodes that must carry an exposure
    */
-  IngestRoute(Saver saver, Finder finder, IntSupplier leastMemoryMib) {
+  IngestRoute(
+      Saver saver,
+      Finder finder,
+      IntSupplier leastMemoryMib,
+      Supplier<Optional<EarlierRelease>> restored) {
+    this.restored = restored;
     this.leastMemoryMib = leastMemoryMib;
     this.saver = saver;
     this.finder = finder;
@@ -201,6 +207,14 @@ final class IngestRoute {
 
   private Response save(IngestParameters parameters, CheckedExposure checked) {
     Exposure exposure = toSave(parameters, checked);
+    boolean hasOtherCoverage = !exposure.coverage().equals(checked.version2Coverage());
+    Optional<String> objection =
+        restored
+            .get()
+            .flatMap(it -> it.objection(exposure, parameters.previous(), hasOtherCoverage));
+    if (objection.isPresent() && !parameters.jump() && !isSaved(exposure)) {
+      throw new HttpError(409, objection.get());
+    }
     return switch (Call.await(saver.save(exposure, parameters.previous(), parameters.jump()))) {
       case Admission.Saved _ -> receipt(201, exposure, checked);
       case Admission.AlreadySaved _ -> receipt(200, exposure, checked);

@@ -9,13 +9,19 @@ import skytile.publish.lookup.Lookups;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
 import skytile.serve.http.Route;
+import skytile.world.Disk;
 
 /** The routes of ingest, status, look-ups and the web page. */
 public final class PublicApi {
   private PublicApi() {}
 
-  public static Route ingest(ClusterLedger ledger, IntSupplier leastMemoryMib) {
-    return new IngestRoute(ledger::save, id -> ledger.exposures(id, 0, 1), leastMemoryMib).route();
+  public static Route ingest(ClusterLedger ledger, IntSupplier leastMemoryMib, Disk shards) {
+    return new IngestRoute(
+            ledger::save,
+            id -> ledger.exposures(id, 0, 1),
+            leastMemoryMib,
+            EarlierRelease.in(shards))
+        .route();
   }
 
   /** All but ingest, as a mirror serves them. */

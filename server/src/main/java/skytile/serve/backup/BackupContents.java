@@ -58,6 +58,11 @@ public record BackupContents(
     return register.isEmpty() ? lineage().exposureId() : register.getLast().id();
   }
 
+  /** Whether both are of one history, to the same exposure, as far as each has worked that out. */
+  public boolean isOfSameExposures(BackupContents other) {
+    return lineage().equals(other.lineage()) && register.equals(other.register);
+  }
+
   /** The position of its base. */
   public Lineage lineage() {
     return base.map(it -> Lineage.of(it.last())).orElse(Lineage.NONE);

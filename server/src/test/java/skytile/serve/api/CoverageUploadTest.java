@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +40,7 @@ class CoverageUploadTest {
 
   private volatile Exposure saved;
   private volatile List<ExposureRecord> register = List.of();
+  private volatile Optional<EarlierRelease> restored = Optional.empty();
   private ProbeServer server;
 
   @BeforeEach
@@ -50,7 +52,8 @@ class CoverageUploadTest {
               return CompletableFuture.completedFuture(new Admission.Saved());
             },
             _ -> CompletableFuture.completedFuture(register),
-            () -> 4096);
+            () -> 4096,
+            () -> restored);
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 
@@ -148,6 +151,18 @@ class CoverageUploadTest {
     // The outlines count before any is dropped.
     assertThat(chips(covered(SKIP, ROWS + "1,x,0,1,1\n", ONE + TWO))).containsExactly(2);
     assertThat(chips(covered(SKIP, ROWS, ONE.replace("900", "x") + TWO))).containsExactly(2);
+  }
+
+  @Test
+  void afterARestoreWhatVersion2WouldHaveReadOtherwiseNeedsJump() throws IOException {
+    Part both = part("coverage", HEADER + ONE + TWO);
+    restored = Optional.of(new EarlierRelease(0, 2, 99_999));
+    assertRefused(put("", part("1", ROWS), both), 409, "other alert bytes");
+    ContentHash meant = hash(put("&jump=true", part("1", ROWS), both));
+    assertThat(hash(put("", part("1", ROWS), part("2", NO_ROWS), both))).isNotEqualTo(meant);
+
+    restored = Optional.of(new EarlierRelease(0, 2, 15_000));
+    assertThat(hash(put("", part("1", ROWS), both))).isEqualTo(meant);
   }
 
   @Test

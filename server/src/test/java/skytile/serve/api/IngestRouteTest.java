@@ -7,6 +7,7 @@ import static skytile.serve.http.RawClient.assertRefused;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -52,7 +53,8 @@ class IngestRouteTest {
               return outcome;
             },
             _ -> CompletableFuture.completedFuture(List.of()),
-            () -> memoryMib);
+            () -> memoryMib,
+            Optional::empty);
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 

@@ -8,6 +8,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +67,8 @@ class MalformedRequestTest {
         new IngestRoute(
                 (_, _, _) -> CompletableFuture.completedFuture(new Admission.Saved()),
                 _ -> CompletableFuture.completedFuture(List.of()),
-                () -> 4096)
+                () -> 4096,
+                Optional::empty)
             .route();
     int places = 2 * CLIENTS;
     HttpLimits limits = new HttpLimits(1000, places, places, 1 << 20, SHORT, SHORT, SHORT);

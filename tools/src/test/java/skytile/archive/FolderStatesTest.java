@@ -1,0 +1,219 @@
+package skytile.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skytile.archive.ArchiveEndToEndTest.clientOf;
+import static skytile.archive.ArchiveEndToEndTest.fails;
+import static skytile.archive.ArchiveEndToEndTest.start;
+import static skytile.archive.ArchiveEndToEndTest.stream;
+import static skytile.archive.ArchiveEndToEndTest.succeeds;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import skytile.client.Client;
+import skytile.client.Endpoints;
+import skytile.cluster.Member;
+import skytile.cluster.security.Tokens;
+import skytile.deployment.ClusterFolder;
+import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalSetup;
+import skytile.node.Ports;
+import skytile.node.Wiring;
+import skytile.node.settings.Address;
+import skytile.node.settings.Setting;
+import skytile.node.settings.Settings;
+import skytile.save.raft.LogState;
+import skytile.serve.backup.BackupContents;
+import skytile.world.FolderDisk;
+import skytile.world.Folders;
+
+/** Loads and restores that are cut short, run twice, or given a folder in the wrong state. */
+@Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
+class FolderStatesTest {
+  private static final Map<String, String> SMALL =
+      Map.of("warm-up", "false", "shards", "2", "marks-dir", "marks", "memory-mib", "1024");
+
+  @TempDir Path root;
+  private Path dir;
+  private Path backup;
+
+  @BeforeEach
+  void unpack() throws IOException {
+    dir = root.resolve("cluster");
+    backup = Files.createDirectory(root.resolve("backup"));
+    Folders.unzip(getClass().getResourceAsStream("backup-format-1.zip"), backup);
+  }
+
+  @Test
+  void aLoadThatHasFinishedGivesWayOnlyToTheSameExposures() throws IOException {
+    create(2);
+    succeeds("load", "files", table(1), "--dir", dir);
+    Set<Path> before = files();
+
+    assertThat(fails("load", "files", table(2), "--dir", dir))
+        .contains("other exposures, through 1");
+    assertThat(fails("restore", backup, "--dir", dir)).contains("other exposures, through 1");
+    assertThat(files()).isEqualTo(before);
+    assertThat(dir.resolve("node-0/data/loading")).doesNotExist();
+
+    succeeds("load", "files", table(1), "--dir", dir);
+    assertThat(loadedThrough(1)).isOne();
+  }
+
+  @Test
+  void noNodeStartsAfterAnInputThatCouldNotBeRead() throws Exception {
+    create(1);
+    Path settings = dir.resolve("node-0/node.properties");
+    Path broken = Files.writeString(root.resolve("broken.csv"), "ra,dec\n1,x\n");
+    for (Object[] command :
+        List.of(
+            new Object[] {"restore", root.resolve("no-backup"), "--settings", settings},
+            new Object[] {"load", "files", broken, "--dir", dir})) {
+      fails(command);
+      assertThatThrownBy(() -> start(dir).close()).hasMessageContaining("did not finish");
+      PathUtils.deleteDirectory(dir.resolve("node-0/data/loading"));
+    }
+  }
+
+  @Test
+  void aClusterThatHasRunIsRefusedBeforeItsFirstFlushAndAfterAWipeAndAReboot() throws Exception {
+    create(1);
+    start(dir).close();
+    Path label = relabelledAsFormat2();
+    Set<Path> before = files();
+
+    assertThat(fails("restore", backup, "--dir", dir)).contains("a node that has run");
+    assertThat(fails("load", "files", table(1), "--dir", dir)).contains("a node that has run");
+    succeeds("cluster", "found", "--settings", dir.resolve("node-0/node.properties"));
+    assertThat(files()).isEqualTo(before).contains(dir.relativize(label));
+
+    PathUtils.deleteDirectory(dir.resolve("node-0/data"));
+    PathUtils.deleteDirectory(dir.resolve("node-0/marks"));
+    assertThat(fails("restore", backup, "--settings", dir.resolve("node-0/node.properties")))
+        .contains("cluster replan");
+  }
+
+  @Test
+  void aRestoreThatWasCutShortWhileItFoundedTheClusterIsFinishedByTheNext() throws Exception {
+    create(3);
+    PathUtils.deleteDirectory(dir.resolve("node-1/data/log"));
+    Files.delete(dir.resolve("node-2/data/log/voter"));
+
+    succeeds("restore", backup, "--dir", dir);
+
+    for (int node = 0; node < 3; node++) {
+      assertThat(LogState.of(dir.resolve("node-" + node + "/data/log")))
+          .isEqualTo(LogState.FOUNDED);
+      assertThat(loadedThrough(node)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aNewFolderThatWasCutShortStartsNothingAndIsWrittenAnew() throws IOException {
+    ClusterFolder folder = new ClusterFolder(dir);
+    int port = Ports.freeBase(1);
+    folder.create(folder.draft(List.of(new Address(Address.LOOPBACK, port)), SMALL));
+
+    assertThat(fails("cluster", "start-node", 0, "--dir", dir)).contains("did not finish");
+    succeeds("restore", backup, "--dir", dir, "--nodes", 1, "--base-port", port);
+    assertThat(loadedThrough(0)).isEqualTo(3);
+  }
+
+  @Test
+  void aRestoreKeepsTheMembersAsAddingAndRemovingLeftThem() throws Exception {
+    LocalSetup.create(dir, 1, Ports.freeBase(3), SMALL);
+    ClusterFolder folder = new ClusterFolder(dir);
+    add(folder, Optional.of("c"), false);
+    add(folder, Optional.empty(), true);
+    folder.remove(folder.node(0));
+    List<Member> members = folder.nodes().stream().map(Settings::self).toList();
+    String token = folder.tokens().current(Tokens.Role.INGEST);
+
+    succeeds("cluster", "replan", "--dir", dir);
+    for (Settings node : folder.nodes()) {
+      succeeds("restore", backup, "--settings", node.file());
+      succeeds("cluster", "found", "--settings", node.file());
+    }
+
+    assertThat(members).extracting(Member::id).containsExactly(1, 2);
+    assertThat(members).extracting(Member::zone).containsExactly("c", "");
+    assertThat(members).extracting(Member::holdsTiles).containsExactly(true, false);
+    assertThat(Wiring.firstMap(folder.node(2)).members()).isEqualTo(members);
+    try (LocalCluster cluster = start(dir);
+        Client client = clientOf(dir)) {
+      assertThat(cluster.ingestToken()).isEqualTo(token);
+      assertThat(stream(client, 3)).isEqualTo(RestoreEndToEndTest.SHA_256_OF_ALERTS);
+    }
+  }
+
+  @Test
+  void aRestoreLeavesTheEmbeddedBrokerOnItsPort() throws IOException {
+    LocalSetup.create(dir, 1, Ports.freeBase(2), Map.of("kafka", "embedded", "shards", "2"));
+    ClusterFolder folder = new ClusterFolder(dir);
+    Optional<String> brokers = folder.node(0).kafkaBrokers();
+    add(folder, Optional.empty(), false);
+    PathUtils.deleteDirectory(dir.resolve("node-0/data"));
+
+    succeeds("restore", backup, "--dir", dir);
+
+    assertThat(folder.node(1).get(Setting.FOUNDERS)).isEqualTo(2);
+    assertThat(folder.nodes()).allMatch(node -> node.kafkaBrokers().equals(brokers));
+  }
+
+  @Test
+  void aCopyOfAPlanUsesItsOwnAuthority() throws IOException {
+    succeeds("cluster", "plan", "sky0.example.org", "--dir", dir);
+    Path copy = Files.move(dir, root.resolve("copy"));
+
+    assertThat(Endpoints.ofDirectory(copy).ca()).contains(copy.resolve("secrets/ca.pem"));
+  }
+
+  private static void add(ClusterFolder folder, Optional<String> zone, boolean isStreamOnly)
+      throws IOException {
+    folder.add(folder.draftNode(Optional.empty(), zone, isStreamOnly));
+    folder.finishAdd();
+  }
+
+  private void create(int nodes) throws IOException {
+    LocalSetup.create(dir, nodes, Ports.freeBase(nodes), SMALL);
+  }
+
+  private Path table(int id) throws IOException {
+    return Files.writeString(
+        root.resolve("e" + id + ".csv"),
+        "exposureId,mjd,band,ra,dec,flux,fluxErr\n%s,6100%s,r,10,10,100,1\n".formatted(id, id));
+  }
+
+  private Path relabelledAsFormat2() throws IOException {
+    Path data = dir.resolve("node-0/data");
+    String label =
+        new FolderDisk(data)
+            .list().stream().filter(it -> it.startsWith("skytile-")).findAny().orElseThrow();
+    return Files.move(
+        data.resolve(label), data.resolve(label.replaceFirst("format-\\d+", "format-2")));
+  }
+
+  private long loadedThrough(int node) {
+    return BackupContents.read(new FolderDisk(dir.resolve("node-" + node + "/data/shards")))
+        .orElseThrow()
+        .through();
+  }
+
+  private Set<Path> files() throws IOException {
+    return new TreeSet<>(FolderDisk.filesUnder(dir));
+  }
+}
