@@ -4,6 +4,19 @@ Each entry records one design decision: the problem, the options with their numb
 the code as it was then, under the names of that time. [The manual](../docs/README.md) describes the product as it is. Where a later decision has replaced
 an entry's, its line here says so, and the entry stays for its reasons and numbers.
 
+[`bugs/`](bugs) has a file for each bug: who found it, its cause, its fix and its test.
+
+## Causes that bugs shared
+
+| entry | what it decided |
+| --- | --- |
+| [Telling two histories of the log apart](breaks-in-the-log.md) | Each `go-on`, and each start of a lone voter on its own word, is a break with an id. Raft's calls pass only between logs with the same breaks |
+| [A node is judged by its work](judged-by-work.md) | One rule makes a node that fails at a duty give way |
+| [What a stranger's bytes can turn into](what-strangers-can-cost.md) | Every public route and parser, with its bound and its test |
+| [Turns for streams](turns-for-streams.md) | Streams wait for memory that no cache can drop, and only stalled readers are cut |
+| [What a copied marker proves](copied-markers.md) | A marker that rsync brings counts only once rsync has been through its subfolder |
+| [A position that describes the topic](kafka-ends.md) | Kafka's position holds each partition's end, so that a loss on the brokers shows |
+
 ## The whole design
 
 | entry | what it decided |

@@ -25,6 +25,7 @@ import skytile.sky.Position;
 import skytile.sky.Quadrilateral;
 import skytile.sky.Vector;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 class CoverageIndexTest {
   private static final List<Cameras> PLACES =
@@ -377,6 +378,18 @@ class CoverageIndexTest {
 
   @Test
   void aStarThatEveryChipDetectsDoesNotReadItsOldVisitsForEachAlert() {
+    List<Integer> costs = readsForASteadyStarsAlerts();
+    assertThat(costs.getFirst()).isGreaterThan(400);
+    assertThat(costs.subList(1, 4)).allMatch(count -> count < 20);
+  }
+
+  @Test
+  @KnownBug("deep-field-costs-grow-with-visits")
+  void norForItsFirstAlertAfterAStart() {
+    assertThat(readsForASteadyStarsAlerts().getFirst()).isLessThan(200);
+  }
+
+  private List<Integer> readsForASteadyStarsAlerts() {
     SplittableRandom random = new SplittableRandom(1);
     Cameras sky = new Cameras(150, 2);
     CoverageIndex index = index(1 << 18);
@@ -399,8 +412,7 @@ class CoverageIndexTest {
       assertThat(last(limits, star, all[known], 61_000, Arrays.copyOf(all, known))).isNull();
       costs.add(reads);
     }
-    assertThat(costs.getFirst()).isGreaterThan(400);
-    assertThat(costs.subList(1, 4)).allMatch(count -> count < 20);
+    return costs;
   }
 
   /** Overlapping fields, late times and replays, for stars that nearly every chip detects. */

@@ -24,6 +24,7 @@ import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.wire.Checksum;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 import skytile.world.SimulatedDisk.Call;
 
@@ -92,6 +93,16 @@ class ShardHistoryTest {
     node.disk.restore(other);
     site.start(node);
     assertStopsWith("exposure 2 has 100 detections in the shards, and 70 in the register", other);
+  }
+
+  @Test
+  @KnownBug("format-1-shard-proved-by-counts")
+  void anUnstampedShardOfAnotherHistoryWithTheSameCountsIsFoundToo() {
+    SimulatedDisk other = unstamp(machineOfAnotherHistory(70, 1).disk.copy());
+    node.life.kill();
+    node.disk.restore(other);
+    site.start(node);
+    assertStopsWith("exposure", other);
   }
 
   /** Each node's own shards suffice, or with more nodes than replicas its peers' must help. */
@@ -213,10 +224,14 @@ class ShardHistoryTest {
 
   /** The same node in a like cluster, whose second exposure had 100 rows. */
   private Site.Machine machineOfAnotherHistory() {
+    return machineOfAnotherHistory(100, 0);
+  }
+
+  private Site.Machine machineOfAnotherHistory(int rows, float flux) {
     Site own = site;
     site = threeNodes();
     save(1, 50);
-    save(2, 100);
+    save(2, rows, flux);
     Site.Machine machine = site.machines.getLast();
     site.close();
     site = own;
@@ -237,7 +252,12 @@ class ShardHistoryTest {
 
   /** Saves rows along the equator, and waits until every replica has flushed them. */
   private void save(long id, int rows) {
+    save(id, rows, 0);
+  }
+
+  private void save(long id, int rows, float flux) {
     Exposure exposure = Exposure.blank(id, 61_000, Band.R, rows);
+    Arrays.fill(exposure.flux(), flux);
     Arrays.setAll(exposure.keys(), row -> row);
     Arrays.setAll(exposure.ra(), row -> row * 3.0 % 359.9);
     List<Admission> answers = new ArrayList<>();
