@@ -48,14 +48,14 @@ public final class ObjectIdReader {
     try {
       row.checkShape();
       long id = binding.integer(row, ID);
+      if (id < 0 || id >= Healpix.cellCount(Healpix.MAX_ORDER)) {
+        throw new BadInput(id + " cannot be an object's id");
+      }
       if (row.isReal(ID.slot)) {
         throw new BadInput(
             Row.quote(row.text(ID.slot))
                 + " is a floating-point number, and may have lost digits; save ids as integers or"
                 + " text");
-      }
-      if (id < 0 || id >= Healpix.cellCount(Healpix.MAX_ORDER)) {
-        throw new BadInput(id + " cannot be an object's id");
       }
       return id;
     } catch (BadInput e) {
