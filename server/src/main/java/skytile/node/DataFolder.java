@@ -59,7 +59,7 @@ public final class DataFolder implements AutoCloseable {
             root,
             root.resolve(SHARDS).resolve(RegisterStore.FOLDER),
             settings.get(Setting.CLUSTER_ID),
-            LockedFile.hold(root.resolve("lock"), root + " is in use by a running node"));
+            lock(root));
     try {
       folder.claim(settings.get(Setting.CLUSTER_ID).toString(), String.valueOf(settings.nodeId()));
       return folder;
@@ -115,6 +115,15 @@ public final class DataFolder implements AutoCloseable {
       disk.list().stream().filter(LABEL.asMatchPredicate()).forEach(disk::delete);
       disk.syncFolder();
     }
+  }
+
+  /** Refuses the folder of a node that runs, and leaves its label alone. */
+  static void requireStopped(Settings settings) throws IOException {
+    lock(settings.path(Setting.DATA_DIR)).close();
+  }
+
+  private static FileChannel lock(Path root) throws IOException {
+    return LockedFile.hold(root.resolve("lock"), root + " is in use by a running node");
   }
 
   public static Path logOf(Settings settings) {

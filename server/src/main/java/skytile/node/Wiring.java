@@ -35,6 +35,7 @@ public final class Wiring {
   /** Writes the empty log that a new cluster starts from, unless there is a log already. */
   public static void found(Settings settings) throws IOException {
     if (LogState.of(DataFolder.logOf(settings)) == LogState.USED) {
+      DataFolder.requireStopped(settings);
       return;
     }
     try (DataFolder data = DataFolder.open(settings)) {
