@@ -1,6 +1,7 @@
 """Asks whichever node answers."""
 
 import logging
+import os
 import random
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -33,8 +34,16 @@ class Nodes:
         self._turn = random.randrange(len(urls))
         self._trust = Trust(ca)
         self._silence = silence
-        self._pool = urllib3.PoolManager(retries=False, timeout=silence, maxsize=8)
+        self._pools: dict[int, urllib3.PoolManager] = {}
         self._watch = NodeWatch(self._candidates, self._is_fit)
+
+    @property
+    def _pool(self) -> urllib3.PoolManager:
+        """A forked process that shared a connection would read another's answers."""
+        if os.getpid() not in self._pools:
+            fresh = urllib3.PoolManager(retries=False, timeout=self._silence, maxsize=8)
+            self._pools = {os.getpid(): fresh}
+        return self._pools[os.getpid()]
 
     @property
     def current(self) -> str:

@@ -36,6 +36,7 @@ def read_in_parts(
     """
     files = files_of(selection)
     selection["watchlist"], selection["region"] = files.get("watchlist"), files.get("region")
+    selection["exclude"] = files.get("exclude")
     if position_folder is not None:
         Path(position_folder).mkdir(parents=True, exist_ok=True)
     if query_of(selection).keys().isdisjoint(STARTS):

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, closing
+from functools import partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
 from .errors import SkytileError
@@ -50,24 +51,39 @@ class _Subscription(Iterator[T]):
             found, query["fromMjd"] = self._file.found, self._file.from_mjd
         self._is_closed = False
 
-        def connect() -> Feed:
+        def connect(position: Position | None) -> Feed:
             return Feed(
                 nodes,
                 query,
                 files,
                 self._encoding,
-                position=found,
+                position=position,
                 connections=connections,
                 patience=patience,
                 outage=outage,
             )
 
         is_live = not found and all(query.get(name) is None for name in STARTS)
-        self._items = self._read(connect, is_live=is_live, autocommit=autocommit)
+        self._connect, self._autocommit = connect, autocommit
+        self._has_failed = False
+        self._items = self._read(partial(connect, found), is_live=is_live, autocommit=autocommit)
         next(self._items)  # connects, so that a mistake shows here and a live start is now
 
     def __next__(self) -> T:
-        return cast(T, next(self._items))
+        """After an exception it goes on from the last item that was handed out."""
+        try:
+            if self._has_failed:
+                self._items.close()
+                again = partial(self._connect, self._position)
+                self._items = self._read(again, is_live=False, autocommit=self._autocommit)
+                next(self._items)
+                self._has_failed = self._is_closed = False
+            return cast(T, next(self._items))
+        except StopIteration:
+            raise
+        except BaseException:
+            self._has_failed = True
+            raise
 
     @property
     def complete_through(self) -> int:
@@ -88,6 +104,7 @@ class _Subscription(Iterator[T]):
             self._file.sync()
 
     def close(self) -> None:
+        self._has_failed = False
         self._items.close()
 
     def __enter__(self) -> Self:

@@ -7,10 +7,14 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
 import skytile.table.Declaration.Aspect;
@@ -41,8 +45,9 @@ record CsvHeader(char separator, long line, List<Column> columns) {
   private static final int ENOUGH_NAMES = 2;
 
   /**
-   * Finds the first line that names enough wanted columns, or else the last comment that does, as
-   * NumPy writes it. Failing both, the likeliest line is returned for the caller to find wanting.
+   * Finds the first line that names enough wanted columns, or else the last comment above the rows
+   * that does, as NumPy writes it. Failing both, the likeliest line is returned for the caller to
+   * find wanting.
    */
   static CsvHeader find(MemorySegment bytes, ToIntFunction<List<Column>> wantedNames) {
     MemorySegment start = bytes.asSlice(0, Math.min(bytes.byteSize(), MAX_OFFSET_BYTES));
@@ -56,7 +61,7 @@ record CsvHeader(char separator, long line, List<Column> columns) {
           }
           CsvHeader candidate = of(separator, record);
           if (!record.isComment() && wantedNames.applyAsInt(candidate.columns) >= ENOUGH_NAMES) {
-            return candidate.withRule(start);
+            return candidate.belowNoRow(rowLines(others)).withRule(start);
           }
           (record.isComment() ? comments : others).add(candidate);
         }
@@ -74,14 +79,49 @@ record CsvHeader(char separator, long line, List<Column> columns) {
           "this is a SExtractor ASCII_HEAD catalog, which is not read; set CATALOG_TYPE to FITS_1.0"
               + " or FITS_LDAC");
     }
-    return comments.stream()
-        .filter(comment -> wantedNames.applyAsInt(comment.columns) >= ENOUGH_NAMES)
+    NavigableMap<Integer, Long> rows = rowLines(others);
+    List<CsvHeader> naming =
+        comments.stream().filter(it -> wantedNames.applyAsInt(it.columns) >= ENOUGH_NAMES).toList();
+    return naming.stream()
+        .filter(comment -> comment.line < comment.firstRow(rows))
         .max(Comparator.comparingLong(CsvHeader::line))
+        .or(() -> naming.stream().findFirst().map(comment -> comment.belowNoRow(rows)))
         .or(
             () ->
                 others.stream()
                     .max(Comparator.comparingInt(h -> wantedNames.applyAsInt(h.columns))))
         .orElseThrow(() -> new BadInput("there is no header line that names the columns"));
+  }
+
+  /** For each count of values, the first line that has so many, half of them numbers. */
+  private static NavigableMap<Integer, Long> rowLines(List<CsvHeader> lines) {
+    NavigableMap<Integer, Long> first = new TreeMap<>();
+    for (CsvHeader each : lines) {
+      String text = each.columns.stream().map(Column::title).collect(Collectors.joining(" "));
+      String[] values = StringUtils.split(text, ",;\t| ");
+      long numbers = Arrays.stream(values).filter(CsvHeader::isNumber).count();
+      if (numbers >= ENOUGH_NAMES && 2 * numbers >= values.length) {
+        first.merge(values.length, each.line, Math::min);
+      }
+    }
+    return first;
+  }
+
+  static boolean isNumber(String value) {
+    return NUMBER.matcher(value).matches();
+  }
+
+  private long firstRow(NavigableMap<Integer, Long> rows) {
+    return rows.tailMap(columns.size()).values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** What lies above a header is passed over as a title, so it may hold no row. */
+  private CsvHeader belowNoRow(NavigableMap<Integer, Long> rows) {
+    BadInput.require(
+        line < firstRow(rows),
+        "line %s looks like a row, but the header is on line %s; put the header first"
+            .formatted(firstRow(rows), line));
+    return this;
   }
 
   /** Takes in a line of dashes below the names, and the units that VizieR puts between the two. */

@@ -120,8 +120,10 @@ final class CsvTable implements Table {
           CsvHeader.dialect(header.separator())
               .skipEmptyLines(false)
               .build(rows, new SegmentStream(piece))) {
+        rows.requireWhole();
         visitor.accept(read);
       }
+      rows.requireWhole();
     } catch (CsvParseException e) {
       throw FormatErrors.of("CSV", e.getCause() instanceof CsvParseException cause ? cause : e);
     }

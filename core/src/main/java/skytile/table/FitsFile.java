@@ -1,16 +1,21 @@
 package skytile.table;
 
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import skytile.table.Table.Parameter;
 import skytile.world.BadInput;
 import uk.ac.starlink.fits.FitsHeader;
@@ -24,6 +29,7 @@ final class FitsFile {
   /** What a byte of a header can take as parsed cards. */
   private static final int HEADER_COST = 16;
 
+  private static final Pattern LONG_KEY = Pattern.compile("HIERARCH [ -<>-~]++=");
   private static final String COMMENT = "COMMENT ";
 
   /** STIL tells of its routine work on standard error. A logger's level lasts while it is held. */
@@ -48,21 +54,28 @@ final class FitsFile {
         boolean isPrimary = headerStart == 0;
         // The standard lets other records follow the last unit.
         if (!isPrimary && FileFormat.start(bytes.asSlice(in.position()), 8).matches("[\0 ]+")) {
+          BadInput.require(
+              in.available() == FitsUtil.BLOCK_LENG
+                  || FileFormat.start(bytes.asSlice(in.position()), 1).equals(" "),
+              "the FITS file has blocks of zeros where an extension could be, so it may be"
+                  + " damaged");
           in.skip(FitsUtil.BLOCK_LENG);
           continue;
         }
         FitsHeader header = FitsUtil.readHeader(charged(in, budget));
         long start = in.position();
+        MemorySegment cards = bytes.asSlice(headerStart, start - headerStart);
+        header = withLongKeys(header, cards);
         long size = header.getDataByteCount();
         if (in.skip(size) != size) {
           throw new EOFException();
         }
+        FitsSums.check(header, cards, bytes.asSlice(start, size));
         if (isPrimary) {
           primary = keywords(header);
         } else if (Objects.toString(header.getValue("XTENSION")).matches("(BIN)?TABLE")) {
           budget.spend(ReadBudget.TABLE_BYTES);
-          AstropyHeader astropy =
-              astropyHeader(bytes.asSlice(headerStart, start - headerStart), budget);
+          AstropyHeader astropy = astropyHeader(cards, budget);
           tables.add(new FitsTable(header, astropy, bytes.asSlice(start, size), primary, budget));
         }
       }
@@ -70,6 +83,23 @@ final class FitsFile {
       throw FormatErrors.of("FITS", e);
     }
     return tables;
+  }
+
+  /** STIL passes over a long key with small letters, which is how Astropy writes its meta. */
+  private static FitsHeader withLongKeys(FitsHeader header, MemorySegment cards)
+      throws IOException {
+    String text = FileFormat.start(cards, Math.toIntExact(cards.byteSize()));
+    StringBuilder capitals = new StringBuilder(text);
+    for (int at = 0; at < text.length(); at += FitsUtil.CARD_LENG) {
+      Matcher key = LONG_KEY.matcher(text).region(at, at + FitsUtil.CARD_LENG);
+      if (key.lookingAt()) {
+        capitals.replace(at, key.end(), key.group().toUpperCase(Locale.ROOT));
+      }
+    }
+    return text.contentEquals(capitals)
+        ? header
+        : FitsUtil.readHeader(
+            new ByteArrayInputStream(capitals.toString().getBytes(StandardCharsets.ISO_8859_1)));
   }
 
   static List<Parameter> keywords(FitsHeader header) {

@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import skytile.world.BadInput;
+import skytile.world.Gzip;
 
 /** Opens a file of any size as tables. */
 public final class TableFile {
@@ -75,6 +76,7 @@ public final class TableFile {
         return;
       }
       List<Table> all = FileFormat.open(bytes, mapping, ReadBudget.unlimited());
+      FileFormat.requireNoneUnread(all, mapping);
       for (Table table :
           FileFormat.orFirst(
               all,
@@ -91,7 +93,7 @@ public final class TableFile {
       throws IOException {
     Path unpacked = Files.createTempFile("skytile-", ".table");
     try {
-      try (InputStream in = new GZIPInputStream(new SegmentStream(bytes), 1 << 16);
+      try (InputStream in = Gzip.unpacking(new SegmentStream(bytes));
           OutputStream out = Files.newOutputStream(unpacked)) {
         in.transferTo(out);
       } catch (ZipException | EOFException e) {

@@ -112,9 +112,17 @@ public record StreamRange(
     CompletableFuture<List<ExposureRecord>> first =
         ledger.exposures(least, bounds.fromMjd().orElse(0.0), bounds.untilMjd(), 1);
     CompletableFuture<Long> until = until(bounds, ledger, watermarks, least);
-    return first.thenCompose(
-        found -> {
-          long byTime = firstId(found).orElse(Math.max(least, watermarks.lastSaved() + 1));
+    // An empty range starts before the later times, or its reader's position would pass them.
+    CompletableFuture<List<ExposureRecord>> notEarlier =
+        first.thenCompose(
+            found ->
+                found.isEmpty() && bounds.fromMjd().isPresent()
+                    ? ledger.exposures(least, bounds.fromMjd().get(), 1)
+                    : first);
+    return notEarlier.thenCompose(
+        next -> {
+          List<ExposureRecord> found = first.join();
+          long byTime = firstId(next).orElse(Math.max(least, watermarks.lastSaved() + 1));
           long from = bounds.fromMjd().isPresent() ? byTime : least;
           long begun = Math.max(from - 1, bounds.after().map(Ids::exposureOf).orElse(0L));
           return until.thenCombine(

@@ -1,0 +1,133 @@
+package skytile.table;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.Random;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.world.BadInput;
+
+/** A reader gives every row that was written, or refuses the file. */
+class WholeOrRefusedTest {
+  @Test
+  void joinedFilesUnderOneCommentedHeaderKeepAllTheirRows() {
+    assertThat(ras("# ra dec\n1 2\n3 4\n# ra dec\n5 6\n# ra dec\n")).containsExactly(1.0, 3.0, 5.0);
+    assertRefused("# ra dec\n1 2\n# dec ra\n5 6\n", "another way");
+    assertRefused("1,2\nra,dec\n3,4\n", "line 1 looks like a row");
+    assertRefused("1 2\n# ra dec\n3 4\n", "line 1 looks like a row");
+  }
+
+  @Test
+  void noRunOfZerosIsPassedOver() {
+    Random random = new Random(1);
+    StringBuilder table = new StringBuilder("ra,dec,note\n");
+    random.doubles(300, 1, 80).forEach(at -> table.append(at + "," + at + ",\"a\"\n# b\n"));
+    for (int trial = 0; trial < 300; trial++) {
+      byte[] bytes = table.toString().getBytes(ISO_8859_1);
+      int from = random.nextInt(20, bytes.length);
+      Arrays.fill(bytes, from, Math.min(bytes.length, from + random.nextInt(1, 500)), (byte) 0);
+      assertThatThrownBy(() -> ras(bytes)).isInstanceOf(BadInput.class);
+    }
+  }
+
+  @Test
+  void strayQuotesSwallowNoRowButANoteMayHaveTwoLines() {
+    assertRefused("ra\tdec\tnote\n1\t2\t\"\n3\t4\t\"\n", "further rows");
+    assertThat(ras("ra,dec,note\n1,2,\"seen\ntwice, in May\"\n3,4,\n")).containsExactly(1.0, 3.0);
+  }
+
+  @Test
+  void aTableWhosePositionsHaveOtherNamesIsNotLeftOut() {
+    String table =
+        "<TABLE><FIELD name='%s' datatype='double'/><FIELD name='%s' datatype='double'/>"
+            + "<DATA><TABLEDATA><TR><TD>1</TD><TD>2</TD></TR></TABLEDATA></DATA></TABLE>";
+    String first = "<VOTABLE><RESOURCE>" + table.formatted("ra", "dec");
+    String end = "</RESOURCE></VOTABLE>";
+    assertRefused(first + table.formatted("RAB1950", "DEB1950") + end, "table 2");
+    assertThat(ras(first + table.formatted("rate", "depth") + end)).containsExactly(1.0);
+  }
+
+  @Test
+  void aGzipFileThatIsCutInALaterMembersHeaderIsRefused(@TempDir Path dir) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream member = new GZIPOutputStream(packed)) {
+      member.write("ra,dec\n1,2\n".getBytes(ISO_8859_1));
+    }
+    packed.write(packed.toByteArray(), 0, 5);
+    Path file = Files.write(dir.resolve("cut.csv.gz"), packed.toByteArray());
+    assertThatThrownBy(() -> TableFile.read(file, Mapping.NONE, (_, _) -> {}))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining("gzip");
+  }
+
+  @Test
+  void aFitsFileIsHeldAgainstItsSums() {
+    ByteBuffer row = ByteBuffer.allocate(16).putDouble(1).putDouble(2);
+    long sum = (long) row.getInt(0) + row.getInt(8);
+    assertThat(ras(fits("DATASUM = '" + sum + "'"))).containsExactly(1.0);
+    assertRefused(fits("DATASUM = '" + (sum + 1) + "'"), "DATASUM");
+    assertRefused(fits("CHECKSUM= 'hcHjjc9ghcEghc9g'"), "CHECKSUM");
+    assertRefused(fits("") + "\0".repeat(2 * 2880), "zeros");
+  }
+
+  @Test
+  void aLongFitsKeyMayHaveSmallLetters() {
+    byte[] file = fits("HIERARCH exposureId = 501").getBytes(ISO_8859_1);
+    Table table = FitsFile.tables(MemorySegment.ofArray(file), ReadBudget.unlimited()).getFirst();
+    assertThat(table.metadata().toString()).contains("EXPOSUREID", "501");
+  }
+
+  /** Of one row, with one more card. */
+  private static String fits(String card) {
+    byte[] data = ByteBuffer.allocate(2880).putDouble(1).putDouble(2).array();
+    return header("SIMPLE  = T", "BITPIX  = 8", "NAXIS   = 0")
+        + header(
+            "XTENSION= 'BINTABLE'",
+            "BITPIX  = 8",
+            "NAXIS   = 2",
+            "NAXIS1  = 16",
+            "NAXIS2  = 1",
+            "PCOUNT  = 0",
+            "GCOUNT  = 1",
+            "TFIELDS = 2",
+            "TTYPE1  = 'ra'",
+            "TFORM1  = 'D'",
+            "TTYPE2  = 'dec'",
+            "TFORM2  = 'D'",
+            card)
+        + new String(data, ISO_8859_1);
+  }
+
+  private static String header(String... cards) {
+    StringBuilder all = new StringBuilder();
+    Arrays.stream(cards).forEach(card -> all.append("%-80s".formatted(card)));
+    return "%-2880s".formatted(all + "END");
+  }
+
+  private static void assertRefused(String file, String why) {
+    assertThatThrownBy(() -> ras(file)).isInstanceOf(BadInput.class).hasMessageContaining(why);
+  }
+
+  private static List<Double> ras(String file) {
+    return ras(file.getBytes(ISO_8859_1));
+  }
+
+  private static List<Double> ras(byte[] file) {
+    List<Double> ras = new ArrayList<>();
+    WatchlistReader.read(file, OptionalDouble.of(1), false, 1000, (ra, _, _, _) -> ras.add(ra));
+    return ras;
+  }
+}
