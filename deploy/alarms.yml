@@ -11,9 +11,12 @@ groups:
           summary: A saved exposure has waited {{ $value | humanizeDuration }}, of the 60 s promised.
 
       - alert: SkytilePromiseBroken
+        # Each minute's rise. A restore lowers the totals, which increase() would count anew from 0.
         expr: >
-          max(increase(skytile_survey_late_alerts_total[1h]))
-          > 0.01 * max(increase(skytile_survey_alerts_total[1h]))
+          max(sum_over_time(clamp_min(skytile_survey_late_alerts_total
+            - last_over_time(skytile_survey_late_alerts_total[1h] offset 1m), 0)[1h:1m]))
+          > 0.01 * max(sum_over_time(clamp_min(skytile_survey_alerts_total
+            - last_over_time(skytile_survey_alerts_total[1h] offset 1m), 0)[1h:1m]))
         labels: {severity: page}
         annotations:
           summary: Over 1% of the last hour's alerts took more than 60 s.

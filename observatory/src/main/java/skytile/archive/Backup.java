@@ -27,6 +27,7 @@ import skytile.store.shard.Store;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
+import skytile.world.ReadOnlyDisk;
 
 /**
  * A backup's folder: every shard and the register, in a node's own formats, and their {@link
@@ -44,7 +45,7 @@ public final class Backup implements AutoCloseable {
     if (!Files.isDirectory(folder)) {
       throw new BadInput(folder + " is not a folder");
     }
-    Disk disk = new FolderDisk(folder);
+    Disk disk = new ReadOnlyDisk(new FolderDisk(folder));
     store = new SegmentStore(disk);
     BackupContents found =
         BackupContents.read(disk)
@@ -68,7 +69,7 @@ public final class Backup implements AutoCloseable {
     RegisterStore store =
         Optional.of(pages)
             .filter(Files::isDirectory)
-            .map(it -> RegisterStore.open(new FolderDisk(it)))
+            .map(it -> RegisterStore.open(new ReadOnlyDisk(new FolderDisk(it))))
             .filter(it -> it.end().equals(end))
             .orElseThrow(
                 () -> new CorruptData(pages + " is missing, damaged, or another backup's"));

@@ -27,8 +27,10 @@ public final class NodeMain {
   /** The system property that says that there is room to take all of the node's memory at once. */
   public static final String CLAIM_MEMORY = "skytile.claim-memory";
 
+  /** The exit status of a refusal that only a person can mend. */
+  public static final int EXIT_BAD_SETTINGS = 78;
+
   private static final int EXIT_BUG = 70;
-  private static final int EXIT_BAD_SETTINGS = 78;
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
 

@@ -77,7 +77,10 @@ public final class Main {
     System.exit(loss.isPresent() ? 1 : status);
   }
 
-  /** Exits with 2 for a mistake in the arguments, and 1 for any other failure. */
+  /**
+   * Exits with 2 for a mistake in the arguments, and for any other failure as the command says, or
+   * with 1.
+   */
   public static CommandLine commandLine() {
     return commandLine(COMMANDS);
   }
@@ -104,7 +107,7 @@ public final class Main {
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
               command.getErr().println("skytile: " + plainMessage(failure));
-              return 1;
+              return command.getCommandSpec().exitCodeOnExecutionException();
             });
   }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import skytile.cli.CommandRun;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.cluster.Member;
@@ -30,6 +31,7 @@ import skytile.cluster.security.Tokens;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalSetup;
+import skytile.node.DiskFaults;
 import skytile.node.Ports;
 import skytile.node.Wiring;
 import skytile.node.settings.Address;
@@ -72,6 +74,23 @@ class FolderStatesTest {
 
     succeeds("load", "files", table(1), "--dir", dir);
     assertThat(loadedThrough(1)).isOne();
+  }
+
+  /** Such as squashfs, whose folders refuse a sync. */
+  @Test
+  void aBackupIsRestoredFromAReadOnlyImage() throws Exception {
+    create(1);
+    DiskFaults faults = new DiskFaults(root);
+    faults.fail("backup*", DiskFaults.Errno.EIO, 1, DiskFaults.Call.SYNC, DiskFaults.Call.WRITE);
+    ProcessBuilder command =
+        CommandRun.process("restore", backup.toString(), "--dir", dir.toString());
+    command.environment().putAll(faults.environment());
+
+    Process restore = command.redirectErrorStream(true).start();
+
+    String output = restore.inputReader().readAllAsString();
+    assertThat(restore.waitFor()).as(output).isZero();
+    assertThat(loadedThrough(0)).isPositive();
   }
 
   @Test

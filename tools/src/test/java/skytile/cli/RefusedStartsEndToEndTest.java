@@ -107,4 +107,17 @@ class RefusedStartsEndToEndTest {
   private CommandRun onNode(String settings, String command, String argument) {
     return CommandRun.of(command, argument, "--settings", dir.resolve(settings).toString());
   }
+
+  @Test
+  void settingsThatAreRefusedEndTheNodeWithTheStatusThatNeedsAPerson() throws Exception {
+    Path misspelt = Files.writeString(dir.resolve("node.properties"), "memory-mb=1024\n");
+    for (Path file : List.of(misspelt, dir.resolve("absent.properties"))) {
+      Process node =
+          CommandRun.process("node", "--settings", file.toString())
+              .redirectErrorStream(true)
+              .start();
+      assertThat(node.inputReader().readAllAsString()).contains("skytile: ");
+      assertThat(node.waitFor()).isEqualTo(78);
+    }
+  }
 }

@@ -71,7 +71,7 @@ public final class DiskFaults {
   private final ByteBuffer control;
 
   /** Builds the library, in the cluster's folder. */
-  DiskFaults(Path cluster) throws IOException, InterruptedException {
+  public DiskFaults(Path cluster) throws IOException, InterruptedException {
     this.cluster = cluster.toRealPath();
     this.folder = this.cluster.resolve("disk-faults");
     Files.createDirectories(folder.resolve("unsynced"));
@@ -91,7 +91,7 @@ public final class DiskFaults {
     }
   }
 
-  Map<String, String> environment() {
+  public Map<String, String> environment() {
     return Map.of(
         "LD_PRELOAD",
         folder.resolve("faults.so").toString(),

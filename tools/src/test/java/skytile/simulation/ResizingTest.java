@@ -2,6 +2,7 @@ package skytile.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Member;
@@ -83,6 +84,23 @@ class ResizingTest {
       assertThat(drain(drill, 3)).isEqualTo(true);
       drill.rest(60);
       assertThat(drill.ask(node -> node.ledger().dropMember(3))).isEqualTo(true);
+    }
+  }
+
+  @Test
+  void aNodeThatLosesItsLastShardWhileExposuresComeDeletesThemAndStillStreams() {
+    try (Drill drill = new Drill(4, it -> it.first.charter().replicas() <= 3)) {
+      Machine emptied = drill.followers.getLast();
+      drill.save(1);
+      assertThat(drain(drill, emptied.member.id())).isEqualTo(true);
+      for (int id = 2; id < 300; id++) {
+        drill.save(id);
+        drill.site.timeline.rest(Duration.ofMillis(200));
+      }
+      assertThat(drill.map().shardsOf(emptied.member.id())).isEmpty();
+
+      assertThat(emptied.services.shards().reports()).isEmpty();
+      emptied.services.ledger().requireFitToStream(Long.MAX_VALUE);
     }
   }
 

@@ -23,6 +23,26 @@ tests:
     alert_rule_test:
       - {eval_time: 4m, alertname: SkytilePromiseBroken, exp_alerts: []}
 
+  - name: a restore lowers the totals, and then alerts are late
+    interval: 1m
+    input_series:
+      - {series: skytile_survey_alerts_total, values: 900000 901000 stale 800000 801000 802000}
+      - {series: skytile_survey_late_alerts_total, values: 0 0 stale 0 1000 2000}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SkytilePromiseBroken
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Over 1% of the last hour's alerts took more than 60 s.}
+
+  - name: a restore lowers the totals, and nothing is late
+    interval: 1m
+    input_series:
+      - {series: skytile_survey_alerts_total, values: 900000 901000 stale 800000 801000}
+      - {series: skytile_survey_late_alerts_total, values: 90000 90000 stale 80000 80000}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SkytilePromiseBroken, exp_alerts: []}
+
   - name: the disks have free bytes, and take no files
     interval: 1m
     input_series:

@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.OptionalLong;
@@ -86,7 +88,22 @@ public final class ChunkedBody implements StreamConnection {
   /** Ends cleanly, after all that was written. */
   @Override
   public void end() {
-    inOrder(() -> flush("0\r\n\r\n").addListener(ChannelFutureListener.CLOSE), () -> {});
+    inOrder(() -> flush("0\r\n\r\n").addListener(_ -> leaveToReader()), () -> {});
+  }
+
+  /**
+   * The kernel resets a closed socket whose reader stalls for a minute or two, with the end unsent.
+   * So only its output is shut, and the reader closes it.
+   */
+  private void leaveToReader() {
+    closed.complete(null);
+    SslHandler tls = socket.pipeline().get(SslHandler.class);
+    (tls == null ? socket.newSucceededFuture() : tls.closeOutbound())
+        .addListener(
+            _ ->
+                ((DuplexChannel) socket.channel())
+                    .shutdownOutput()
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
   }
 
   /** Closes without the last chunk, so that the client sees a cut. Queued writes are dropped. */
@@ -95,7 +112,7 @@ public final class ChunkedBody implements StreamConnection {
     caller.evict();
   }
 
-  /** Completes when the connection has closed, for whatever reason. */
+  /** Completes when the socket has taken the end, or the connection has closed for any reason. */
   @Override
   public CompletableFuture<Void> closed() {
     return closed;
@@ -111,7 +128,10 @@ public final class ChunkedBody implements StreamConnection {
 
   private void inOrder(Runnable ifOpen, Runnable ifClosed) {
     try {
-      socket.executor().execute(() -> (socket.channel().isActive() ? ifOpen : ifClosed).run());
+      socket
+          .executor()
+          .execute(
+              () -> (socket.channel().isActive() && !closed.isDone() ? ifOpen : ifClosed).run());
     } catch (RejectedExecutionException serverStopped) {
       ifClosed.run();
     }

@@ -160,8 +160,14 @@ final class Exchange implements Dispatcher.Client {
       }
       case Response.Streamed streamed -> {
         moveTo(streamed.isLive() ? server.loops().live : server.loops().queries).join();
-        HttpConnection.onLoop(context, () -> sendHead(streamed, done));
+        HttpConnection.onLoop(context, () -> sendHead(streamed));
         ChunkedBody chunks = new ChunkedBody(belowCodec, caller, streamed.length());
+        Futures.whenDone(
+            chunks.closed(),
+            () -> {
+              connection.markIdle();
+              done.run();
+            });
         try {
           streamed.source().accept(chunks);
         } catch (RuntimeException failure) {
@@ -247,8 +253,7 @@ final class Exchange implements Dispatcher.Client {
             });
   }
 
-  private void sendHead(Response.Streamed streamed, Runnable done) {
-    context.channel().closeFuture().addListener(_ -> done.run());
+  private void sendHead(Response.Streamed streamed) {
     discardBody();
     keepsAlive = false;
     if (!request.protocolVersion().equals(HTTP_1_1)) {

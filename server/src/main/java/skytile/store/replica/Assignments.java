@@ -56,6 +56,12 @@ final class Assignments {
       assigned = map.shardsOf(self);
       store.expect(assigned);
       openMissing();
+      List<Replica> back =
+          shards.all().stream().filter(it -> it.isLeaving && assigned.contains(it.shard)).toList();
+      back.forEach(replica -> replica.isLeaving = false);
+      if (!back.isEmpty()) {
+        shards.changed();
+      }
     }
   }
 
@@ -127,15 +133,19 @@ final class Assignments {
           sweeping = false;
           if (followed.equals(Optional.of(fresh))) {
             shards.all().stream()
-                .filter(
-                    replica ->
-                        !assigned.contains(replica.shard)
-                            && replica.isAtRest()
-                            && !repairs.isCopying(replica))
-                .forEach(this::delete);
+                .filter(replica -> !assigned.contains(replica.shard))
+                .forEach(this::retire);
           }
         },
         _ -> sweeping = false);
+  }
+
+  private void retire(Replica replica) {
+    replica.isLeaving = true;
+    replica.fallBehind();
+    if (replica.isAtRest() && !repairs.isCopying(replica)) {
+      delete(replica);
+    }
   }
 
   private void delete(Replica replica) {

@@ -69,7 +69,7 @@ final class Follower {
     for (Replica replica : shards.all()) {
       front = Math.max(front, replica.applied());
       if (replica.applied() < decided.last()) {
-        if (replica.is(Activity.IDLE) && !replica.is(Condition.STRANDED)) {
+        if (replica.is(Activity.IDLE) && !replica.is(Condition.STRANDED) && !replica.isLeaving) {
           behind.add(replica);
         }
       } else if (replica.provedStore().isPresent() && replica.is(Condition.CATCHING_UP)) {

@@ -65,6 +65,9 @@ final class Replica {
   private volatile Optional<Open> open = Optional.empty();
   private long syncedWhileDropping;
 
+  /** A quorum has said that its shard has moved away. It appends no more, so it comes to rest. */
+  boolean isLeaving;
+
   Replica(int shard, LongSupplier registerSynced) {
     this.registerSynced = registerSynced;
     this.shard = shard;

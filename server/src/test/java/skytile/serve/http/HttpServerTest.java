@@ -2,6 +2,7 @@ package skytile.serve.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static skytile.serve.http.RawClient.assertRefused;
 
 import io.netty.buffer.ByteBuf;
@@ -234,6 +235,28 @@ class HttpServerTest {
         finish.run();
         assertThat(client.rest()).isEqualTo("3\r\nabc\r\n" + (clean ? "0\r\n\r\n" : ""));
       }
+    }
+  }
+
+  /** The kernel soon resets a socket that is closed while its reader takes nothing. */
+  @Test
+  void aStreamThatHasEndedHoldsNothingButItsSocketUntilItsReaderCloses() throws Exception {
+    try (RawClient client = new RawClient(server.port)) {
+      client.head("GET /stream").answer();
+      ChunkedBody body = server.streams.take();
+      body.end();
+      body.closed().get();
+      assertThat(client.rest()).isEqualTo("0\r\n\r\n");
+
+      assertThatNoException()
+          .as("writing to the socket, which a closed one answers with a reset")
+          .isThrownBy(
+              () -> {
+                for (int i = 0; i < 20; i++) {
+                  client.write("\r\n");
+                  Thread.sleep(5);
+                }
+              });
     }
   }
 
