@@ -3,16 +3,19 @@ package skytile.decide;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
+import skytile.association.SearchArea;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.limit.BulkWork;
+import skytile.store.replica.AnchorService.Patches;
 import skytile.store.replica.AnchorService.Propose;
 import skytile.world.World;
 
@@ -23,6 +26,9 @@ final class Proposals {
 
   private final World world;
   private final ReplicaCalls replicas;
+
+  /** The shards of the last request for objects that failed, until they answer again. */
+  private volatile List<Integer> unanswered = List.of();
 
   Proposals(World world, ReplicaCalls replicas) {
     this.world = world;
@@ -93,15 +99,29 @@ final class Proposals {
             charter,
             batch,
             world.workers(),
-            (patches, limit) ->
-                replicas
-                    .ask(
-                        List.copyOf(patches.keySet()),
-                        shards ->
-                            new Propose(asOf, shards.stream().map(patches::get).toList(), limit))
-                    .thenApply(ByShard::join),
+            (patches, limit) -> propose(List.copyOf(patches.keySet()), patches::get, asOf, limit),
             NearbyObjects.Room.ofProcess(batch.detections()))
         .read()
         .thenCombineAsync(added, batch::decide, world.workers());
+  }
+
+  /**
+   * Asks the shards that last failed to answer for no objects at all. A decision holds memory that
+   * uploads need while it waits for them, and this does not.
+   */
+  CompletableFuture<?> probe(long asOf) {
+    List<Integer> shards = unanswered;
+    unanswered = List.of();
+    return shards.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : propose(shards, shard -> new Patches(shard, SearchArea.of()), asOf, 1);
+  }
+
+  private CompletableFuture<List<KnownObjects>> propose(
+      List<Integer> shards, Function<Integer, Patches> patches, long asOf, int limit) {
+    return replicas
+        .ask(shards, some -> new Propose(asOf, some.stream().map(patches).toList(), limit))
+        .whenComplete((_, failure) -> unanswered = failure == null ? List.of() : shards)
+        .thenApply(ByShard::join);
   }
 }

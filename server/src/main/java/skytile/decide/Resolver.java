@@ -216,14 +216,28 @@ public final class Resolver {
           lastSeconds = (world.loop().nanoTime() - startNanos) / 1e9;
           resume(isRecorded(batch));
         },
-        failure -> {
-          if (failure instanceof Unavailable) {
-            LOG.warn("exposures past {} wait: {}", batch.after(), failure.getMessage());
-          } else {
-            LOG.error("resolving past exposure {} failed", batch.after(), failure);
-          }
-          world.loop().schedule(PAUSE_AFTER_FAILURE, () -> resume(false));
-        });
+        failure -> failed(batch, failure));
+  }
+
+  private void failed(Batch batch, Throwable failure) {
+    if (failure instanceof Unavailable) {
+      LOG.warn("exposures past {} wait: {}", batch.after(), failure.getMessage());
+    } else {
+      LOG.error("resolving past exposure {} failed", batch.after(), failure);
+    }
+    world.loop().schedule(PAUSE_AFTER_FAILURE, () -> resumeOnceTilesAnswer(batch));
+  }
+
+  private void resumeOnceTilesAnswer(Batch batch) {
+    if (stateMachine.leads() && comesNext(batch)) {
+      Futures.listen(
+          world.loop(),
+          proposals.probe(batch.after()),
+          _ -> resume(false),
+          failure -> failed(batch, failure));
+    } else {
+      resume(false);
+    }
   }
 
   /** The command may have been void, and another leader's decisions, by another recipe, logged. */

@@ -3,11 +3,15 @@ package skytile.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.ClusterMap;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.save.ledger.Admission;
 import skytile.world.Unavailable;
 
 /** No replica of some shard reports to the leader, though the log has its majority. */
@@ -99,6 +103,43 @@ class DeadShardTest {
     site.timeline.rest(Duration.ofSeconds(10));
 
     assertThat(site.log.leader().orElseThrow()).isNotEqualTo(leader);
+  }
+
+  /** A decision holds memory that uploads need for as long as it asks for objects. */
+  @Test
+  void aDecisionIsNotTriedAgainUntilTheyAnswer() {
+    try (Drill drill =
+        new Drill(6, it -> it.deadAfter.toMinutes() > 1 && shardOfNonVoters(it).isPresent())) {
+      List<Integer> dead = shardOfNonVoters(drill.site).orElseThrow();
+      List<Site.Machine> machines = drill.site.machines;
+      drill.client =
+          machines.stream().filter(it -> !dead.contains(it.member.id())).findFirst().orElseThrow();
+      drill.save(1);
+      dead.forEach(node -> machines.get(node).life.kill());
+      drill.rest(10);
+      Exposure allSky = Exposure.blank(2, 61_000, Band.R, 3000);
+      for (int row = 0; row < allSky.size(); row++) {
+        allSky.keys()[row] = row;
+        allSky.ra()[row] = row * 137.5 % 360;
+        allSky.dec()[row] = -80 + 160.0 * row / allSky.size();
+      }
+      assertThat(drill.ask(node -> node.ledger().save(allSky, 1, false)))
+          .isEqualTo(new Admission.Saved());
+      drill.rest(80);
+      List<Integer> asked = new ArrayList<>();
+      drill.site.links.onCall =
+          (_, request) -> {
+            if (Links.isNamed(request, "Propose")) {
+              asked.add(request.length);
+            }
+          };
+
+      drill.rest(80);
+      assertThat(asked).as("the requests' sizes").isNotEmpty().allMatch(bytes -> bytes < 500);
+
+      dead.forEach(node -> drill.site.start(machines.get(node)));
+      assertThat(drill.publishesWithin(2, 30)).isTrue();
+    }
   }
 
   private int leaderWithoutTheShard() {
