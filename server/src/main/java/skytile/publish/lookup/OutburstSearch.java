@@ -25,6 +25,10 @@ public final class OutburstSearch {
   public static final int MAX_NIGHTS = 180;
 
   private static final long TURN_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A turn that took longer was mostly waiting, as for a replica, and that needs no rest. */
+  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final int STEP_EXPOSURES = 100;
   private static final int STEP_ALERTS = 200_000;
 
@@ -112,7 +116,7 @@ public final class OutburstSearch {
 
   private synchronized void endTurn(long startNanos) {
     long nowNanos = nanoTime.getAsLong();
-    restEndsNanos = nowNanos + (nowNanos - startNanos);
+    restEndsNanos = nowNanos + Math.min(nowNanos - startNanos, LONGEST_REST_NANOS);
     isSearching = false;
   }
 

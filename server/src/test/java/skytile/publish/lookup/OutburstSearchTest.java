@@ -32,6 +32,7 @@ class OutburstSearchTest {
     final OutburstSearch search = new OutburstSearch(this, () -> this.nowNanos);
     long nowNanos;
     boolean fails;
+    long blockedNanos;
 
     Survey(long seed) {
       random = new Random(seed);
@@ -63,7 +64,7 @@ class OutburstSearchTest {
 
     @Override
     public List<Candidate> rank(Selection.Bounds bounds) {
-      nowNanos += STEP_NANOS;
+      nowNanos += STEP_NANOS + blockedNanos;
       if (fails) {
         throw new Unavailable("no replica");
       }
@@ -130,6 +131,20 @@ class OutburstSearchTest {
         new ExposureRecord(last.id() + 5, last.mjd(), Band.R, 0, HASH, last.footprint(), 2);
     survey.saved.add(next);
     assertThat(survey.search.search(next, 180).searchedNights()).isEqualTo(179);
+  }
+
+  @Test
+  void aTurnThatWasBlockedForMinutesIsFollowedByAShortRest() {
+    Survey survey = new Survey(1);
+    survey.add(200);
+    ExposureRecord last = survey.saved.getLast();
+    survey.blockedNanos = 300_000_000_000L;
+    survey.search.search(last, 7);
+    int read = survey.read.size();
+
+    survey.nowNanos += 5_000_000_000L;
+    survey.search.search(last, 7);
+    assertThat(survey.read).hasSizeGreaterThan(read);
   }
 
   @Test

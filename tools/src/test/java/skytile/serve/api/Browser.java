@@ -72,6 +72,14 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
     return driver.executeScript(script, arguments);
   }
 
+  /** A position as the search reads it, or its refusal. */
+  String parsed(String text) {
+    String script =
+        "return import('./web/coordinates.js').then(c =>"
+            + " c.inDegrees(c.parsePosition(arguments[0]))).catch(error => error.message)";
+    return (String) run(script, text);
+  }
+
   /** The console's warnings and errors since the last call. */
   List<String> complaints() {
     return driver.manage().logs().get(LogType.BROWSER).getAll().stream()

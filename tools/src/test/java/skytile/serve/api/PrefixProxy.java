@@ -22,15 +22,17 @@ import java.util.function.UnaryOperator;
 final class PrefixProxy implements AutoCloseable {
   private static final String PREFIX = "/sky";
 
-  private final URI node;
+  private final URI usualNode;
   private final HttpServer server;
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Map<String, UnaryOperator<String>> edits = new ConcurrentHashMap<>();
+  private volatile URI node;
   private volatile boolean isCut;
 
   PrefixProxy(URI node) throws IOException {
     this.node = node;
+    usualNode = node;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(PREFIX + "/", this::pass);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -50,7 +52,12 @@ final class PrefixProxy implements AutoCloseable {
     isCut = true;
   }
 
+  void turnTo(URI other) {
+    node = other;
+  }
+
   void reset() {
+    node = usualNode;
     edits.clear();
     isCut = false;
   }

@@ -237,9 +237,9 @@ class WebPageTest {
             "185.392542° +55.574472°",
             "185.392542,55.574472");
     assertThat(north)
-        .allSatisfy(text -> assertThat(parsed(text)).isEqualTo("185.392542° +55.574472°"));
+        .allSatisfy(text -> assertThat(browser.parsed(text)).isEqualTo("185.392542° +55.574472°"));
     assertThat(List.of("00:00:36 -00:30:00", "0.15 −0.5", "J000036.0–003000", "0 0 36 − 0 30"))
-        .allSatisfy(text -> assertThat(parsed(text)).isEqualTo("0.150000° −0.500000°"));
+        .allSatisfy(text -> assertThat(browser.parsed(text)).isEqualTo("0.150000° −0.500000°"));
     assertThat(
             List.of(
                 "",
@@ -258,14 +258,8 @@ class WebPageTest {
                 "12:21:34.21 +55:34:28.1 (B1950)",
                 "1e2 5",
                 "1.2.3"))
-        .allSatisfy(text -> assertThat(parsed(text)).contains("neither an id nor a position"));
-  }
-
-  private static String parsed(String text) {
-    String script =
-        "return import('./web/coordinates.js').then(c =>"
-            + " c.inDegrees(c.parsePosition(arguments[0]))).catch(error => error.message)";
-    return (String) browser.run(script, text);
+        .allSatisfy(
+            text -> assertThat(browser.parsed(text)).contains("neither an id nor a position"));
   }
 
   @Test

@@ -1,17 +1,34 @@
 const PATIENCE_MS = 20_000;
 
+const JAVA_CLASS = /\b(?:[a-z]\w*\.)+(?:\w+\$)*([A-Z]\w*?)(?:Exception|Error)\b/g;
+
+/** A node may pass on a library's failure under its class's name, which this turns into words. */
+export const inWords = (cause) =>
+  cause.replace(JAVA_CLASS, (_, name) => name.replace(/(?<=[a-z])(?=[A-Z])/g, " ").toLowerCase());
+
 /** A refusal by the node. A 503 from the status route still has the cluster's health in its body. */
 export class Refusal extends Error {
   constructor(status, body) {
-    super(body.error);
+    super(status >= 500 ? inWords(`${body.error}`) : body.error);
     this.status = status;
     this.body = body;
   }
 }
 
+/** These are the browser's own, for an answer that did not come, or broke off. */
+const isLost = (error) =>
+  [TypeError, DOMException, SyntaxError].some((kind) => error instanceof kind);
+
 /** Whether asking again may help: the node was down, slow, or not ready. */
-export const isPassing = (error) =>
-  error.status >= 500 || error instanceof TypeError || error instanceof DOMException;
+export const isPassing = (error) => error.status >= 500 || isLost(error);
+
+/** What to tell the reader of a failure. */
+export function messageOf(error) {
+  if (error.name === "TimeoutError") {
+    return "This node did not answer in time.";
+  }
+  return isLost(error) ? "No whole answer came from this node." : error.message;
+}
 
 /** A path is relative to the page, which a proxy may serve under a prefix. */
 async function request(path, query, accept, { signal, ...init } = {}) {
@@ -46,10 +63,11 @@ export async function lightCurves(objectIds, signal) {
   const [names, ...rows] = d3.csvParseRows(await response.text());
   const detections = rows.map((row) => {
     const cell = (name) => row[names.indexOf(name)];
-    const [exposureId, mjd, flux] = ["exposureId", "mjd", "flux"].map((name) =>
+    const [exposureId, mjd, flux, fluxErr] = ["exposureId", "mjd", "flux", "fluxErr"].map((name) =>
       Number.parseFloat(cell(name)),
     );
-    return { objectId: cell("objectId"), band: cell("band"), exposureId, mjd, flux };
+    const [objectId, detectionId, band] = ["objectId", "detectionId", "band"].map(cell);
+    return { objectId, detectionId, band, exposureId, mjd, flux, fluxErr };
   });
   return d3.group(
     d3.sort(detections, (d) => d.mjd),

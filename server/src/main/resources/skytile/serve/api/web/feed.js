@@ -2,7 +2,7 @@
 // has 400,000 alerts, so it reads one at a time, the newest first, and only until its table is full.
 
 import { go, linkWith } from "./address.js";
-import { firstAlerts } from "./api.js";
+import { firstAlerts, messageOf } from "./api.js";
 import { inDegrees } from "./coordinates.js";
 import { byId, fillTable, isInUse, minor, patch, showMessage, spare } from "./dom.js";
 import { allExposures } from "./exposures.js";
@@ -109,7 +109,7 @@ async function refresh() {
     }
   } catch (error) {
     own.refused = error.status === 400;
-    message = error.message;
+    message = messageOf(error);
   }
   own.busy = false;
   if (own === search) {

@@ -1,6 +1,6 @@
 // Watches the node that served the page, whichever view is open.
 
-import { getJson } from "./api.js";
+import { getJson, inWords } from "./api.js";
 import { byId, fillTable, html, patch } from "./dom.js";
 import { number } from "./format.js";
 
@@ -9,8 +9,17 @@ const KINDS = { healthy: "good", degraded: "fair", unavailable: "bad" };
 
 let lastHeard = null;
 
+/** The addresses of the nodes that were not reachable when this one last had a majority. */
+let away = [];
+
 /** A mirror describes itself as a cluster of one node, which does not vote. */
-const isMirror = ({ nodes }) => nodes.length === 1 && !nodes[0].voter;
+export const isMirror = ({ nodes }) => nodes.length === 1 && !nodes[0].voter;
+
+/** Such a mirror lists only what it has, though the cluster has saved more. */
+const isBehind = (status) => isMirror(status) && !status.nodes[0].reachable;
+
+/** Whether every exposure that is waiting can be seen from here. */
+export const seesAll = (status) => Boolean(status) && !status.error && !isBehind(status);
 
 function roleOf(node, status) {
   if (isMirror(status)) {
@@ -39,18 +48,33 @@ function verdict(status) {
   if (status.problems?.length > 0) {
     return ["in trouble", "bad"];
   }
+  if (isBehind(status)) {
+    return ["behind", "bad"];
+  }
   const whole = status.tiles.degraded === 0 && status.nodes.every((node) => node.reachable);
   return whole ? ["healthy", "good"] : ["degraded", "fair"];
 }
 
-/** Links to the same view on the other nodes, those that were reachable first. */
+/** Links to the same view on the other nodes. One without a majority may be the one that is cut off. */
 function otherNodes() {
-  const others = d3
-    .sort(lastHeard?.nodes ?? [], (node) => !node.reachable)
-    .filter((node) => node.address !== location.host && lastHeard.nodes.length > 1)
+  const others = (lastHeard?.nodes.length > 1 ? lastHeard.nodes : [])
+    .filter(({ address }) => address !== location.host && !away.includes(address))
     .slice(0, 4)
     .map(({ address }) => html("a", { href: `//${address}/${location.hash}` }, address));
-  return others.length > 0 ? [" Try ", ...others] : [];
+  const advice = lastHeard?.error
+    ? " These may be down too, or only cut off from this node:"
+    : " Try ";
+  return others.length > 0 ? [advice, ...others] : [];
+}
+
+function troubleOf(status) {
+  if (status.error) {
+    return `What you see may be out of date: ${status.error}.`;
+  }
+  const behind = isBehind(status)
+    ? [`What you see is not all: ${status.nodes[0].waitingFor}.`]
+    : [];
+  return [...behind, ...(status.problems ?? [])].join(" ");
 }
 
 /** What the page shows is stale unless the node can speak for the cluster. */
@@ -115,10 +139,10 @@ export async function checkHealth(pass) {
     return;
   }
   lastHeard = { ...status, time: new Date() };
-  const trouble = status.error
-    ? `What you see may be out of date: ${status.error}.`
-    : (status.problems ?? []).join(" ");
-  showVerdict(...verdict(status), trouble, Boolean(status.error));
+  if (!status.error) {
+    away = status.nodes.filter((node) => !node.reachable).map((node) => node.address);
+  }
+  showVerdict(...verdict(status), inWords(troubleOf(status)), Boolean(status.error));
   showCluster(status, true);
   pass(status);
 }

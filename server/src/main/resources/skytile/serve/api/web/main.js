@@ -1,7 +1,7 @@
 // A view is opened for each address. One that follows the survey is also refreshed with each status.
 
 import { address, go, linkTo, linkWith } from "./address.js";
-import { isPassing } from "./api.js";
+import { isPassing, messageOf } from "./api.js";
 import { byId, showMessage } from "./dom.js";
 import { checkHealth } from "./health.js";
 import { nearView } from "./near.js";
@@ -9,6 +9,7 @@ import { nightView, showFigures } from "./night.js";
 import { objectView } from "./object.js";
 import { outburstsView } from "./outbursts.js";
 import { changeEntry, returnTo } from "./place.js";
+import { checkSurvey } from "./survey.js";
 
 const POLL_MS = 1000;
 const VIEWS = new Map(
@@ -30,7 +31,7 @@ async function run(own, task) {
   try {
     await task(own.stop.signal);
   } catch (error) {
-    message = error.message;
+    message = messageOf(error);
   }
   own.busy = false;
   if (own === visit) {
@@ -44,6 +45,7 @@ function open(own, isAgain) {
   return run(own, async (signal) => {
     try {
       await own.view.open(address(), isAgain, signal);
+      own.isOpen = true;
     } catch (error) {
       own.mustReopen = isPassing(error);
       throw error;
@@ -53,12 +55,12 @@ function open(own, isAgain) {
 
 function refresh() {
   showFigures(status);
-  if (!status || visit.busy) {
+  if (!status || visit.busy || document.hidden) {
     return;
   }
   if (visit.mustReopen) {
     open(visit, true);
-  } else if (!status.error && visit.view.refresh) {
+  } else if (!status.error && visit.isOpen && visit.view.refresh) {
     run(visit, (signal) => visit.view.refresh(status, signal));
   }
 }
@@ -73,7 +75,7 @@ async function navigate(event) {
     visit?.view.close?.();
     scrollTo(0, 0);
   }
-  const own = { view, stop: new AbortController(), busy: false, mustReopen: false };
+  const own = { view, stop: new AbortController(), busy: false, isOpen: false, mustReopen: false };
   visit = own;
   for (const each of VIEWS.keys()) {
     byId(each).hidden = each !== name;
@@ -89,13 +91,15 @@ async function navigate(event) {
   refresh();
 }
 
+/** A hidden tab asks for the status too, so that its title can warn. */
 async function poll() {
-  if (!document.hidden) {
-    await checkHealth((heard) => {
-      status = heard;
-      refresh();
-    });
-  }
+  await checkHealth((heard) => {
+    status = heard;
+    if (status && !document.hidden) {
+      checkSurvey(status);
+    }
+    refresh();
+  });
   setTimeout(poll, POLL_MS);
 }
 
@@ -114,5 +118,6 @@ addEventListener("change", ({ target }) => {
   }
 });
 addEventListener("hashchange", navigate);
+document.addEventListener("visibilitychange", refresh);
 navigate();
 poll();

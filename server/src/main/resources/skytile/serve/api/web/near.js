@@ -4,6 +4,7 @@ import { byId, fillTable, html, minor, patch } from "./dom.js";
 import { band, count, magnitude, number, objectLink } from "./format.js";
 import { smallLightCurve } from "./lightcurve.js";
 import { nightDateOf } from "./time.js";
+import { lastPrimary } from "./twins.js";
 
 const USUAL_ARCSEC = 60;
 const LISTED = 100;
@@ -16,7 +17,7 @@ const COLUMNS = {
   "First, last night": minor((o) =>
     [o.curve[0], o.curve.at(-1)].map((d) => html("div", {}, nightDateOf(d.mjd))),
   ),
-  "Last mag": minor((o) => [band(o.curve.at(-1).band), " ", magnitude(o.curve.at(-1).flux)]),
+  "Last mag": minor((o) => [band(o.last.band), " ", magnitude(o.last.flux)]),
   "Light curve": minor((o) => smallLightCurve(o.curve)),
 };
 
@@ -62,9 +63,12 @@ export const nearView = {
     patch(
       byId("near-note"),
       `${count(all.length, "object")} within ${radius}″`,
-      html("small", {}, order),
+      html("small", {}, `${order}, as of ${new Date().toLocaleString()}`),
     );
-    const rows = nearest.map((object) => ({ ...object, curve: curves.get(object.objectId) }));
+    const rows = nearest.map((object) => {
+      const curve = curves.get(object.objectId);
+      return { ...object, curve, last: lastPrimary(curve) };
+    });
     fillTable(byId("found"), COLUMNS, rows, (object) => ({ "data-key": object.objectId }));
   },
 };

@@ -1,52 +1,67 @@
 import { address, go, linkWith } from "./address.js";
-import { getJson } from "./api.js";
+import { getJson, messageOf } from "./api.js";
 import { byId, figures, html, patch, showMessage } from "./dom.js";
-import { allExposures, nearestNight, timesOf } from "./exposures.js";
+import { allExposures, lastExposures, latestNight, nearestNight, timesOf } from "./exposures.js";
 import { feedExposures, startFeed } from "./feed.js";
 import { count, number, seconds } from "./format.js";
+import { isMirror, seesAll } from "./health.js";
 import { isLate, showPromise, waitOf, waitText } from "./promise.js";
 import { showSky } from "./sky.js";
-import { clockOf, dateOf, mjdOf, nightOf } from "./time.js";
+import { clockOf, dateOf, mjdOf, nightOf, parseNight } from "./time.js";
 import { showWaits } from "./waits.js";
 
 const RECENT_EXPOSURES = 2000;
 
+/** Some waits never come, so the longer the list that lacks them, the less often it is read again. */
+const PAUSE_MS_EACH = 10;
+
+/** A list that has trailed the status for so long supports no verdict. */
+const TRAILING_MS = 5000;
+
+/** The marks are those of the status that the exposures were read under, and null until then. */
 const NOTHING = { choice: null, marks: null, night: null, latest: null, exposures: [] };
 let shown = NOTHING;
+let levelAt = 0;
 
-/** A published exposure never changes, so only those after the last such one are fetched. */
-async function load({ date, span }, { lastSaved, lastPublished }) {
-  const choice = `${date} ${span}`;
-  const marks = `${lastSaved} ${lastPublished}`;
-  if (lastSaved === 0 || (choice === shown.choice && marks === shown.marks)) {
+const choiceOf = ({ date, span }) => `${date} ${span}`;
+const progressOf = ({ lastSaved, lastPublished }) => `${lastSaved} ${lastPublished}`;
+
+/** Waits come in order, and on a mirror after their exposures. Up to the last one, nothing changes. */
+const settled = (exposures) =>
+  exposures.slice(0, exposures.findLastIndex((e) => e.published && e.waitSeconds !== null) + 1);
+
+async function readAfter(kept, night, lastSaved) {
+  const from = (kept.at(-1)?.exposureId ?? 0) + 1;
+  if (night !== null) {
+    return allExposures({ from, ...timesOf(night, night) });
+  }
+  return kept.length > 0 ? allExposures({ from }) : lastExposures(RECENT_EXPOSURES, lastSaved);
+}
+
+async function load({ date, span }, status) {
+  const { lastSaved, lastPublished } = status;
+  const marks = progressOf(status);
+  if (lastSaved === 0 || (marks === shown.marks && performance.now() < shown.dueAt)) {
     return shown;
   }
-  const latest = nightOf((await getJson(`v1/exposures/${lastSaved}`)).mjd);
-  const chosen = date ? Math.floor(mjdOf(date)) : latest;
-  if (Number.isNaN(chosen)) {
-    throw new Error(`“${date}” is not a date such as 2027-01-05`);
-  }
-  const night = span ? null : chosen;
-  const known = night === shown.night ? shown.exposures : [];
-  const kept = known.filter((exposure) => exposure.published);
-  const from = Math.max(
-    (kept.at(-1)?.exposureId ?? 0) + 1,
-    span ? lastSaved - RECENT_EXPOSURES + 1 : 1,
-  );
-  const added = (await allExposures({ from, ...(span ? {} : timesOf(night, night)) })).map(
-    (exposure) => ({
-      ...exposure,
-      published: exposure.exposureId <= lastPublished,
-      waitedSeconds: null,
-    }),
-  );
+  const lastNight = nightOf((await getJson(`v1/exposures/${lastSaved}`)).mjd);
+  const latest = await latestNight(Math.max(lastNight, shown.latest));
+  const night = span ? null : date ? parseNight(date) : latest;
+  const kept = night === shown.night ? settled(shown.exposures) : [];
+  const added = (await readAfter(kept, night, lastSaved)).map((exposure) => ({
+    ...exposure,
+    published: exposure.exposureId <= lastPublished,
+    waitedSeconds: null,
+  }));
   // The oldest that waits may be of another night, and ids have gaps.
   const waiting = added.some((exposure) => !exposure.published)
     ? (await getJson("v1/exposures", { from: lastPublished + 1, limit: 1 })).exposures
     : [];
   const oldest = added.find((exposure) => exposure.exposureId === waiting[0]?.exposureId);
   const exposures = [...kept, ...added].slice(span ? -RECENT_EXPOSURES : 0);
-  return { choice, marks, night, latest, exposures, oldest };
+  const awaited = exposures.slice(settled(exposures).length).filter((e) => e.published).length;
+  const dueAt = awaited > 0 ? performance.now() + PAUSE_MS_EACH * awaited : Infinity;
+  return { ...shown, marks, night, latest, exposures, oldest, dueAt };
 }
 
 function showTitle({ night, latest, exposures }) {
@@ -70,9 +85,9 @@ function showTitle({ night, latest, exposures }) {
   }
 }
 
-/** Without a majority, a node knows only what it last heard, and an exposure may be waiting. */
+/** A node without a majority, or a mirror that is behind, knows only what it last heard. */
 function marksOf(status) {
-  if (status && !status.error) {
+  if (seesAll(status)) {
     return {
       "Last saved": [`${status.lastSaved}`, `published: ${status.lastPublished}`],
       Backlog: number(status.backlog),
@@ -86,7 +101,10 @@ function marksOf(status) {
 
 export function showFigures(status) {
   const { exposures } = shown;
-  const isUnread = shown === NOTHING && status?.lastSaved !== 0;
+  const isUnread = shown.marks === null && status?.lastSaved !== 0;
+  if (status && progressOf(status) === shown.marks) {
+    levelAt = performance.now();
+  }
   const slowest = d3.greatest(exposures, (exposure) => waitOf(exposure) ?? Number.NaN);
   const worst = (e) => [
     html("span", { class: isLate(e) ? "bad" : "" }, `${e.exposureId}`),
@@ -101,7 +119,8 @@ export function showFigures(status) {
     ...marksOf(status),
   };
   patch(byId("figures"), figures(values));
-  showPromise(exposures, status, isUnread);
+  const isTrailing = shown.marks !== null && performance.now() - levelAt > TRAILING_MS;
+  showPromise(exposures, status, { isUnread, isLost: shown.isRefused || isTrailing });
 }
 
 async function step(direction) {
@@ -111,21 +130,33 @@ async function step(direction) {
       go(linkWith({ date: night === shown.latest ? "" : dateOf(night), span: "" }));
     }
   } catch (error) {
-    showMessage(byId("failure"), error.message);
+    showMessage(byId("failure"), messageOf(error));
   }
 }
 
 export const nightView = {
-  open: ({ options }, isAgain) => startFeed(options, isAgain),
+  /** Nothing of the last choice stays under the new address. */
+  open({ options }, isAgain) {
+    startFeed(options, isAgain);
+    if (choiceOf(options) !== shown.choice) {
+      shown = { ...NOTHING, latest: shown.latest, isRefused: true };
+      patch(byId("night-title"), "The night");
+      showSky([]);
+      showWaits([], "");
+      const night = options.span ? null : options.date ? parseNight(options.date) : shown.latest;
+      shown = { ...shown, choice: choiceOf(options), night, isRefused: false };
+    }
+  },
 
   async refresh(status, signal) {
     const { options } = address();
     const loaded = await load(options, status);
     signal.throwIfAborted();
-    if (loaded.oldest) {
+    // A mirror does not know when the cluster acknowledged an exposure.
+    if (loaded.oldest && !isMirror(status)) {
       loaded.oldest.waitedSeconds = status.oldestWaitSeconds;
     }
-    if (loaded !== shown || shown === NOTHING) {
+    if (loaded !== shown || shown.marks === null) {
       shown = loaded;
       showSky(shown.exposures);
       showWaits(shown.exposures);

@@ -5,7 +5,8 @@ import { inDegrees, inSexagesimal } from "./coordinates.js";
 import { byId, figures, fillTable, html, minor, patch, spare } from "./dom.js";
 import { BANDS, band, count, magErrOf, magnitude, magOf, number } from "./format.js";
 import { drawLightCurve, spanOf } from "./lightcurve.js";
-import { momentOf, nightDateOf } from "./time.js";
+import { FIRST_MJD, LAST_MJD, momentOf, nightDateOf } from "./time.js";
+import { firstPrimary, lastPrimary } from "./twins.js";
 
 const LISTED = 2000;
 const NOT_FOUND = 404;
@@ -18,6 +19,8 @@ const ZOOMS = {
   later: [0.5, 1.5],
   all: [],
 };
+
+const withinTimes = (mjd) => Math.max(FIRST_MJD, Math.min(LAST_MJD, mjd));
 
 const isLimit = (point) => "limitFlux" in point;
 
@@ -85,7 +88,6 @@ function showSummary({ objectId, detections, limits, ...anchor }, latest) {
       `↓ ${name}`,
     );
   const neighbours = html("a", { href: linkTo("near", inDegrees(anchor)) }, "Neighbours");
-  patch(byId("object-title"), `Object ${objectId}`);
   patch(
     byId("object-links"),
     neighbours,
@@ -98,8 +100,8 @@ function showSummary({ objectId, detections, limits, ...anchor }, latest) {
   const values = {
     "Position (ICRS)": [inSexagesimal(anchor), inDegrees(anchor)],
     Detections: [number(detections.length), `and ${count(limits.length, "upper limit")}`],
-    "First night": seen(detections[0]),
-    "Last night": seen(detections.at(-1)),
+    "First night": seen(firstPrimary(detections)),
+    "Last night": seen(lastPrimary(detections)),
     "Latest scores": [`outburst ${number(latest.outburst, 2)}`, `real ${number(latest.score, 2)}`],
   };
   patch(byId("summary"), figures(values));
@@ -120,18 +122,19 @@ function showCurve({ detections, limits }, { hide = "", scale, from, until }) {
     );
   patch(byId("bands"), BANDS.filter((letter) => present.has(letter)).map(button));
   const wanted = (points) => points.filter((point) => !hide.includes(point.band));
+  const times = [from, until].map(withinTimes);
   const curve = {
     detections: wanted(detections),
     limits: wanted(limits),
     scale: scale === "mag" ? "mag" : "flux",
-    times: Number(from) < Number(until) ? [Number(from), Number(until)] : null,
+    times: times[0] < times[1] ? times : null,
     zoom: ([first, last]) =>
       (first || from) && go(linkWith({ from: first?.toFixed(5), until: last?.toFixed(5) })),
   };
   byId("zoom").onclick = ({ target }) => {
     const [first, last] = spanOf(curve);
     if (ZOOMS[target.value]) {
-      curve.zoom(ZOOMS[target.value].map(d3.interpolateNumber(first, last)));
+      curve.zoom(ZOOMS[target.value].map(d3.interpolateNumber(first, last)).map(withinTimes));
     }
   };
   chart(byId("curve"), (picture, width) => drawLightCurve(picture, width, curve));
@@ -143,36 +146,86 @@ function showPoints({ detections, limits }, alert) {
   patch(byId("points-note"), note);
   fillTable(byId("points"), POINT_COLUMNS, points.slice(0, LISTED), (point) => ({
     "data-key": point.detectionId ?? `limit ${point.exposureId}`,
-    class: point.detectionId === alert.alertId ? "chosen" : isLimit(point) ? "quiet" : "",
+    class:
+      point.detectionId === alert?.alertId && !isLimit(point)
+        ? "chosen"
+        : isLimit(point)
+          ? "quiet"
+          : "",
   }));
-  const whole = html("a", { href: `v1/alerts/${alert.alertId}` }, alert.alertId);
-  patch(byId("alert-title"), `Alert of ${momentOf(alert.detection.mjd)}`, html("small", {}, whole));
+}
+
+function showAlert(alert, wantedId) {
+  const whole = (id) => html("small", {}, html("a", { href: `v1/alerts/${id}` }, id));
+  patch(
+    byId("alert-title"),
+    alert
+      ? [`Alert of ${momentOf(alert.detection.mjd)}`, whole(alert.alertId)]
+      : `This object has no alert ${wantedId}`,
+  );
   const columns = { Field: ([name]) => name, Value: ([, value]) => value };
-  fillTable(byId("scores"), columns, Object.entries(scoresOf(alert)), ([name]) => ({
+  fillTable(byId("scores"), columns, Object.entries(alert ? scoresOf(alert) : {}), ([name]) => ({
     "data-key": name,
   }));
 }
 
+const has = ({ detections }, alertId) => detections.some((d) => d.detectionId === alertId);
+const sizeOf = ({ detections, limits }) => detections.length + limits.length;
+
+/** An alert never changes, so those in hand are not asked for. */
+const alertOf = (id, signal) =>
+  [shown.latest, shown.alert].find((alert) => alert?.alertId === id) ??
+  getJson(`v1/alerts/${encodeURIComponent(id)}`, {}, signal);
+
+async function load(id, signal) {
+  const { detections, limits = [], ...rest } = await fetchObject(id, signal);
+  const object = { ...rest, limits, detections: d3.sort(detections, (d) => d.mjd) };
+  const latest = await alertOf(lastPrimary(object.detections).detectionId, signal);
+  return { id, object, latest };
+}
+
+async function choose(loaded, { alert: wanted }, signal) {
+  const id = wanted || loaded.latest.alertId;
+  const isLatest = id === loaded.latest.alertId;
+  const alert = isLatest
+    ? loaded.latest
+    : has(loaded.object, id)
+      ? await alertOf(id, signal)
+      : null;
+  signal.throwIfAborted();
+  shown = { ...loaded, alert };
+  const age = html("small", {}, `up to exposure ${loaded.object.asOf}`);
+  patch(byId("object-title"), `Object ${loaded.object.objectId} `, age);
+}
+
+function show(options) {
+  const { object, latest, alert } = shown;
+  byId("object").hidden = false;
+  showSummary(object, latest);
+  showCurve(object, options);
+  showPoints(object, alert);
+  showAlert(alert, options.alert);
+}
+
 export const objectView = {
   async open({ subject, options }, isAgain, signal) {
-    const fetchAlert = (id) => getJson(`v1/alerts/${encodeURIComponent(id)}`, {}, signal);
-    if (isAgain || shown.id !== subject) {
-      byId("object").hidden = true;
-      const { detections, limits = [], ...rest } = await fetchObject(subject, signal);
-      const object = { ...rest, limits, detections: d3.sort(detections, (d) => d.mjd) };
-      const latest = await fetchAlert(object.detections.at(-1).detectionId);
-      shown = { id: subject, object, latest, alert: latest };
+    const isInHand =
+      !isAgain && shown.id === subject && (!options.alert || has(shown.object, options.alert));
+    byId("object").hidden = !isInHand;
+    await choose(isInHand ? shown : await load(subject, signal), options, signal);
+    show(options);
+  },
+
+  /** Most exposures are of other fields, and drawing again would end a drag for nothing. */
+  async refresh(status, signal) {
+    const { id, object } = shown;
+    if (status.lastPublished > object.asOf) {
+      const { options } = address();
+      await choose(await load(id, signal), options, signal);
+      if (sizeOf(shown.object) !== sizeOf(object)) {
+        show(options);
+      }
     }
-    const { object, latest } = shown;
-    const chosen =
-      object.detections.find((d) => d.detectionId === options.alert)?.detectionId ?? latest.alertId;
-    if (chosen !== shown.alert.alertId) {
-      shown.alert = await fetchAlert(chosen);
-    }
-    byId("object").hidden = false;
-    showSummary(object, latest);
-    showCurve(object, options);
-    showPoints(object, shown.alert);
   },
 
   close() {

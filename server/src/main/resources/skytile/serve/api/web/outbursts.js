@@ -7,6 +7,7 @@ import { byId, fillTable, html, isInUse, minor, patch, spare } from "./dom.js";
 import { band, count, magnitude, number, objectLink } from "./format.js";
 import { smallLightCurve } from "./lightcurve.js";
 import { nightDateOf } from "./time.js";
+import { lastPrimary } from "./twins.js";
 
 const USUAL_NIGHTS = 7;
 const WORTH_FOLLOWING = 0.5;
@@ -23,9 +24,9 @@ const COLUMNS = {
     html("small", {}, nightLink(c)),
   ],
   Detections: minor((c) => number(c.curve.length)),
-  "Last night": minor((c) => nightDateOf(c.curve.at(-1).mjd)),
-  "Last flux (nJy)": spare((c) => number(c.curve.at(-1).flux)),
-  "Last mag": minor((c) => [band(c.curve.at(-1).band), " ", magnitude(c.curve.at(-1).flux)]),
+  "Last night": minor((c) => nightDateOf(c.last.mjd)),
+  "Last flux (nJy)": spare((c) => number(c.last.flux)),
+  "Last mag": minor((c) => [band(c.last.band), " ", magnitude(c.last.flux)]),
   "Light curve": (c) => smallLightCurve(c.curve),
 };
 
@@ -41,10 +42,10 @@ async function withCurves(candidates, asOf, signal) {
   const lacking = candidates.map((c) => c.objectId).filter((id) => !known.has(id));
   const curves = new Map([...known, ...(await lightCurves(lacking, signal))]);
   kept = { asOf, curves };
-  return candidates.map((c) => ({
-    ...c,
-    curve: curves.get(c.objectId).filter((d) => d.exposureId <= asOf),
-  }));
+  return candidates.map((c) => {
+    const curve = curves.get(c.objectId).filter((d) => d.exposureId <= asOf);
+    return { ...c, curve, last: lastPrimary(curve) };
+  });
 }
 
 export const outburstsView = {
@@ -64,6 +65,8 @@ export const outburstsView = {
     }
     const { asOf, searchedNights, candidates } = await getJson("v1/outbursts", { nights }, signal);
     const rows = await withCurves(candidates, asOf, signal);
+    // The nights end with this exposure's, which is an old one if it was back-dated.
+    const last = asOf > 0 && (await getJson(`v1/exposures/${asOf}`, {}, signal));
     signal.throwIfAborted();
     if (isInUse(byId("candidates"))) {
       patch(byId("outbursts-note"), "paused until you click elsewhere");
@@ -72,7 +75,7 @@ export const outburstsView = {
     fillTable(byId("candidates"), COLUMNS, rows, (c) => ({ "data-key": c.objectId }));
     const isFinished = searchedNights === nights;
     const progress = isFinished
-      ? `in ${count(nights, "night")}, up to exposure ${asOf}`
+      ? `in ${count(nights, "night")}, up to exposure ${asOf}${last ? ` of the night of ${nightDateOf(last.mjd)}` : ""}`
       : `so far; searched ${searchedNights} of ${count(nights, "night")}`;
     patch(byId("outbursts-note"), `${count(rows.length, "candidate")} ${progress}`);
     finishedAt = isFinished ? asOf : null;

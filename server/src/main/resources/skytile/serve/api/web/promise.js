@@ -2,6 +2,7 @@
 
 import { byId, html, patch } from "./dom.js";
 import { count, number, seconds } from "./format.js";
+import { seesAll } from "./health.js";
 
 export const PROMISE_SECONDS = 60;
 const LATE_SHARE = 0.01;
@@ -21,9 +22,20 @@ export function waitText(exposure) {
 
 const alertsOf = (exposures) => d3.sum(exposures, (exposure) => exposure.alerts);
 
-function verdict(exposures, status, isUnread) {
-  const isStale = !status || Boolean(status.error);
-  const isOverdue = status?.oldestWaitSeconds > PROMISE_SECONDS;
+/**
+ * Whether the status's oldest wait is of one of these exposures. That is the oldest unpublished one,
+ * or with none, the last, whose alerts are still being built.
+ */
+function holdsOldestWait(exposures, { lastSaved, lastPublished }) {
+  return exposures.some((e) =>
+    lastPublished < lastSaved ? e.waitedSeconds !== null : e.exposureId === lastPublished,
+  );
+}
+
+function verdict(exposures, status, { isUnread, isLost }) {
+  const isStale = !seesAll(status);
+  const isOverdue =
+    status?.oldestWaitSeconds > PROMISE_SECONDS && holdsOldestWait(exposures, status);
   const late = exposures.filter(isLate);
   const [published, waiting] = [true, false].map((is) =>
     exposures.filter((exposure) => exposure.published === is),
@@ -51,6 +63,9 @@ function verdict(exposures, status, isUnread) {
       : "Exposures may be waiting, unseen from here.";
     return ["Promise not known", "quiet", [fact]];
   }
+  if (isLost) {
+    return ["Promise not known", "quiet", ["The exposures have not been read."]];
+  }
   if (isOverdue) {
     return ["✕ Alerts are late", "bad", facts];
   }
@@ -65,8 +80,8 @@ function verdict(exposures, status, isUnread) {
     : ["✓ Promise kept", late.length > 0 ? "fair" : "good", facts];
 }
 
-export function showPromise(exposures, status, isUnread) {
-  const [headline, kind, facts] = verdict(exposures, status, isUnread);
+export function showPromise(exposures, status, reading) {
+  const [headline, kind, facts] = verdict(exposures, status, reading);
   byId("promise").className = `narrow ${kind}`;
   patch(
     byId("promise"),

@@ -21,12 +21,12 @@ const COLUMNS = {
 
 const describe = (e) => `Exposure ${e.exposureId}: ${count(e.alerts, "alert")}, ${waitText(e)}`;
 
-function draw(picture, width, exposures) {
+function draw(picture, width, exposures, ifNone) {
   picture
     .attr("height", HEIGHT)
     .attr("aria-label", "Each exposure's wait, and its count of alerts");
   if (exposures.length === 0) {
-    addLabel(picture, width / 2, HEIGHT / 2, "No exposure has been saved", "middle");
+    addLabel(picture, width / 2, HEIGHT / 2, ifNone, "middle");
     return;
   }
   const right = width - RIGHT;
@@ -72,8 +72,8 @@ function draw(picture, width, exposures) {
 }
 
 /** The table has the late exposures first, and then the newest. */
-export function showWaits(exposures) {
-  chart(byId("waits"), (picture, width) => draw(picture, width, exposures));
+export function showWaits(exposures, ifNone = "No exposure has been saved") {
+  chart(byId("waits"), (picture, width) => draw(picture, width, exposures, ifNone));
   const listed = d3
     .sort(
       exposures,

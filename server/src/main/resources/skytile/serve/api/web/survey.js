@@ -1,0 +1,48 @@
+// Every view keeps what it has read, since a survey's past never changes. But another cluster may
+// take this one's address, with the same ids. So one exposure is remembered, and read again.
+
+import { getJson } from "./api.js";
+
+const NOT_FOUND = 404;
+
+let witness = null;
+let isChecking = false;
+
+const contentOf = ({ mjd, band, alerts, footprint }) =>
+  JSON.stringify([mjd, band, alerts, footprint]);
+
+/** Only its wait tells an exposure that was sent to both clusters. */
+const isSame = (old, fresh) =>
+  fresh !== null &&
+  contentOf(old) === contentOf(fresh) &&
+  (old.waitSeconds === null || fresh.waitSeconds === null || old.waitSeconds === fresh.waitSeconds);
+
+const exposureOrNull = (id) =>
+  getJson(`v1/exposures/${id}`).catch((error) =>
+    error.status === NOT_FOUND ? null : Promise.reject(error),
+  );
+
+/** The next witness is read first, so that no change can fall between the two. */
+async function isReplaced(id) {
+  const next = id > 0 ? await exposureOrNull(id) : null;
+  if (witness) {
+    const fresh = witness.exposureId === id ? next : await exposureOrNull(witness.exposureId);
+    if (!isSame(witness, fresh)) {
+      return true;
+    }
+  }
+  witness = next ?? witness;
+  return false;
+}
+
+/** Loads the page anew if the survey is another. The address keeps the reader's choices. */
+export async function checkSurvey({ lastSaved, lastPublished }) {
+  if (!isChecking) {
+    isChecking = true;
+    // After a failure, the next status brings another try.
+    if (await isReplaced(lastPublished || lastSaved).catch(() => false)) {
+      location.reload();
+    }
+    isChecking = false;
+  }
+}

@@ -1,0 +1,24 @@
+// An object may have several detections in one exposure. The primary one speaks for them all.
+
+const SOURCE_BITS = 28n;
+
+const exposureOf = ({ detectionId }) => BigInt(detectionId) >> SOURCE_BITS;
+
+/** From the 32-bit values, as the node has it, so that both find the same ties. */
+function strength({ flux, fluxErr }) {
+  const ratio = Math.abs(Math.fround(flux)) / Math.fround(fluxErr);
+  return Number.isFinite(ratio) ? ratio : 0;
+}
+
+/** Twins come by rising id, and the first of equals wins. */
+function primaryBeside(detections, one) {
+  const exposure = exposureOf(one);
+  return d3.greatest(
+    detections.filter((d) => exposureOf(d) === exposure),
+    strength,
+  );
+}
+
+/** Each takes an object's detections in order of time. */
+export const firstPrimary = (detections) => primaryBeside(detections, detections[0]);
+export const lastPrimary = (detections) => primaryBeside(detections, detections.at(-1));
