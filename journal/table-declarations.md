@@ -15,7 +15,7 @@ each one that bears on a field. Files, uploads and watchlists all bind through i
 | --- | --- | --- |
 | frames | refuse all but ICRS and FK5 at J2000 | converting FK4 needs an epoch that files seldom give |
 | time scales | convert UTC, TT and GPS | ThreeTen-Extra keeps the leap seconds; three dates, one in a day with a leap second, agree with Astropy to 2e-11 d |
-| no `TIMESYS` | TAI | FITS says UTC, but the manual always said TAI, and saved exposures must compare equal when sent again |
+| no `TIMESYS` | TAI | FITS says UTC, but the manual always said TAI, and saved exposures must compare equal when sent again. `MJD-AVG` is [now refused](bugs/fits-time-without-timesys.md) without it |
 | units | a table of spellings, with a factor | the IVOA's parser (Unity 1.1) did not resolve from Maven Central, and STIL has none |
 | a unit on `flux` alone | the error takes it | no survey gives an error in another unit. The reverse, and radians on one coordinate, are refused |
 | primary header | after the path | a path that gave the id or band before still does |

@@ -4,6 +4,8 @@
 
 **Cause.** Only a file with no readable table was refused.
 
-**Fix.** A table that is not read refuses the file if a name or a UCD suggests an RA. Positions under a name with no such hint are still passed over.
+**Fix.** `TableChoice` refuses the file if a table that is not read has rows, and a name, UCD or frame that suggests a position. Positions with no such hint are still passed over: refusing every other table would refuse SExtractor's LDAC and VizieR's notes.
 
-**Test.** `WholeOrRefusedTest`.
+**Wrong guesses.** The first attempt knew only names that begin with `ra`, took `RA1` in a watchlist for coverage, and checked nothing if the only table read was of coverage.
+
+**Test.** `WholeOrRefusedTest` and `MeaningTest`.

@@ -71,7 +71,7 @@ final class AstropyHeader {
   }
 
   List<Parameter> parameters() {
-    return parameters;
+    return Parameter.ofOneHeader(parameters);
   }
 
   boolean lists(Column column) {
@@ -100,12 +100,28 @@ final class AstropyHeader {
     entries(map)
         .forEach(
             (key, value) -> {
-              if (value instanceof ScalarNode text) {
-                parameters.add(Parameter.of(key, text.getValue()));
-              } else if (key.equals("__serialized_columns__")) {
+              if (key.equals("__serialized_columns__")) {
                 entries(value).values().forEach(object -> readObject(object, Column.titled("")));
+              } else if (key.equals("keywords") && visited.add(value)) {
+                // These are the keywords of a table that was read from IPAC.
+                entries(value)
+                    .forEach((name, each) -> readParameter(name, entries(each).get("value")));
+              } else {
+                readParameter(key, value);
               }
             });
+  }
+
+  private void readParameter(String key, @Nullable Node value) {
+    if (value instanceof ScalarNode text) {
+      parameters.add(Parameter.of(key, text.getValue()));
+    } else if (ColumnNames.key(key).equals("equinox")) {
+      parameters.add(Parameter.of(key, equinox(value)));
+    } else if (Field.MJD.isCalled(key) && entries(value).containsKey("jd1")) {
+      double mjd = part(value, "jd1") - Conversion.MJD_ORIGIN + part(value, "jd2");
+      Column time = Column.titled(key).with(Aspect.TIME_SCALE, text(value, "scale"));
+      parameters.add(new Parameter(time, List.of(Double.toString(mjd))));
+    }
   }
 
   /**
@@ -155,12 +171,15 @@ final class AstropyHeader {
 
   /** Astropy writes an equinox as a Time, whose two numbers add up to a Julian date. */
   private String equinox(@Nullable Node time) {
-    try {
-      double date = Double.parseDouble(text(time, "jd1")) + Double.parseDouble(text(time, "jd2"));
-      return "J" + (float) (2000 + (date - 2_451_545) / 365.25);
-    } catch (NumberFormatException e) {
+    double date = part(time, "jd1") + part(time, "jd2");
+    if (Double.isNaN(date)) {
       return time == null ? "" : "not readable";
     }
+    return "J" + (float) (2000 + (date - 2_451_545) / 365.25);
+  }
+
+  private double part(@Nullable Node time, String key) {
+    return Conversion.number(text(time, key));
   }
 
   private void declare(String column, Column facts) {

@@ -133,7 +133,7 @@ public final class Binding {
         throw ColumnNames.missing(table.columns(), field.label(), "");
       }
     }
-    return binding.withPairedUnits();
+    return binding.withPairs().withPairedUnits();
   }
 
   /**
@@ -157,7 +157,7 @@ public final class Binding {
         binding.bindConstant(field, Optional.ofNullable(pathValues.get(field)));
       }
     }
-    return binding.withPairedUnits();
+    return binding.withPairs().withPairedUnits();
   }
 
   /** From the scale of the table's times to TAI. */
@@ -217,11 +217,20 @@ public final class Binding {
       return;
     }
     constants.put(field, found.get().value());
+    // A keyword of the file's header is in that header's scale, whatever the table's own is.
+    List<Declaration> around =
+        metadata.own().contains(found.get())
+            ? tableWide
+            : Declarations.tableWide(
+                new Table.Metadata(
+                    /* own= */ metadata.shared(),
+                    /* shared= */ metadata.own(),
+                    metadata.declarations()));
     // A table's origin of time is for its columns. A keyword such as MJD-AVG is a date as it is.
     convert(
         field,
         found.get().column(),
-        tableWide.stream().filter(each -> each.aspect() != Aspect.TIME_ORIGIN).toList());
+        around.stream().filter(each -> each.aspect() != Aspect.TIME_ORIGIN).toList());
   }
 
   private static boolean isMiddle(Parameter time) {
@@ -232,6 +241,12 @@ public final class Binding {
     Map<String, Parameter> byTitle = new LinkedHashMap<>();
     parameters.forEach(each -> byTitle.putIfAbsent(each.column().title(), each));
     List<Parameter> distinct = List.copyOf(byTitle.values());
+    List<Parameter> named =
+        distinct.stream().filter(each -> field.isCalled(each.column().name())).toList();
+    // Two names for one value leave no doubt, unless it is a time, whose name may give its scale.
+    if (field != Field.MJD && named.stream().map(Parameter::values).distinct().count() == 1) {
+      return Optional.of(named.getFirst());
+    }
     int found = ColumnNames.find(distinct.stream().map(Parameter::column).toList(), field);
     return found == Row.ABSENT ? Optional.empty() : Optional.of(distinct.get(found));
   }
@@ -253,6 +268,7 @@ public final class Binding {
     for (Column column : columns) {
       String name = column.name();
       if (KNOWN_NAMES.contains(ColumnNames.key(ColumnNames.lastPart(name)))
+          || ColumnNames.isViziers(name)
           || (!name.isEmpty()
               && mapping.columns().values().stream().anyMatch(name::equalsIgnoreCase))) {
         known++;
@@ -281,6 +297,17 @@ public final class Binding {
       declared.assume(mapping.units().get(field.quantity()));
     }
     conversions[field.slot] = new Conversion(field, declared);
+  }
+
+  private Binding withPairs() {
+    ColumnPairs pairs = new ColumnPairs(table.columns(), mapping);
+    if (has(Field.RA) && has(Field.DEC)) {
+      pairs.checkPosition(columns[Field.RA.slot], columns[Field.DEC.slot]);
+    }
+    if (has(Field.FLUX) && has(Field.FLUX_ERR)) {
+      pairs.checkFlux(columns[Field.FLUX.slot], columns[Field.FLUX_ERR.slot]);
+    }
+    return this;
   }
 
   /**
@@ -334,6 +361,11 @@ public final class Binding {
 
   public boolean isConstant(Field field) {
     return constants.containsKey(field);
+  }
+
+  /** Whether a keyword or a parameter gives the field. */
+  public boolean isFromHeader(Field field) {
+    return isConstant(field) && sources.containsKey(field);
   }
 
   /** Whether the table says which exposure it is even if it has no rows. */

@@ -1,6 +1,8 @@
 package skytile.table;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -11,7 +13,17 @@ import skytile.world.BadInput;
 final class ColumnNames {
   private static final int MAX_SHOWN = 20;
 
+  /** VizieR gives one source's position under several of these names. The first is read. */
+  private static final Map<String, List<String>> VIZIER =
+      Map.of(
+          "ra", List.of("_RAJ2000", "RA_ICRS", "RAJ2000", "RAdeg", "_RA", "_RA.icrs"),
+          "dec", List.of("_DEJ2000", "DE_ICRS", "DEJ2000", "DEdeg", "_DE", "_DE.icrs"));
+
   private ColumnNames() {}
+
+  static boolean isViziers(String name) {
+    return VIZIER.values().stream().anyMatch(names -> names.contains(name));
+  }
 
   /** The column with this very title, or else another spelling of it; or {@link Row#ABSENT}. */
   static int find(List<Column> columns, String name) {
@@ -40,21 +52,34 @@ final class ColumnNames {
   }
 
   private static int find(List<Column> columns, Field field, UnaryOperator<String> part) {
-    // VizieR repeats a catalog's RAJ2000 and DEJ2000 in degrees, under names that start with _.
-    String computed = field == Field.RA ? "_RAJ2000" : field == Field.DEC ? "_DEJ2000" : "";
-    List<String> names =
-        computed.isEmpty()
-            ? List.of()
-            : columns.stream().map(column -> part.apply(column.name())).toList();
-    if (names.contains(computed)
-        && names.contains(computed.substring(1))
-        && byKey(columns, field.label(), List.of(field.label()), part) == Row.ABSENT) {
-      return names.indexOf(computed);
+    int viziers =
+        VIZIER.containsKey(field.label()) ? findViziers(columns, field, part) : Row.ABSENT;
+    if (viziers != Row.ABSENT) {
+      return viziers;
     }
     // A plain MJD is often an exposure's start, so a name that says "middle" goes before it.
     int middle =
         field == Field.MJD ? byKey(columns, field.label(), field.aliasKeys(), part) : Row.ABSENT;
     return middle == Row.ABSENT ? find(columns, field.label(), field.aliasKeys(), part) : middle;
+  }
+
+  private static int findViziers(List<Column> columns, Field field, UnaryOperator<String> part) {
+    List<String> order = Objects.requireNonNull(VIZIER.get(field.label()));
+    List<String> names = columns.stream().map(column -> part.apply(column.name())).toList();
+    List<String> others =
+        names.stream().filter(name -> field.isCalled(name) && !order.contains(name)).toList();
+    // _RAJ2000 repeats a catalog's RAJ2000 in degrees, and the two go before any other alias.
+    String computed = order.getFirst();
+    boolean isFirst =
+        others.isEmpty()
+            || (names.contains(computed)
+                && names.contains(computed.substring(1))
+                && others.stream().noneMatch(name -> key(name).equals(field.label())));
+    return order.stream()
+        .filter(name -> isFirst && names.contains(name))
+        .findFirst()
+        .map(name -> only(columns, field.label(), each -> part.apply(each.name()).equals(name)))
+        .orElse(Row.ABSENT);
   }
 
   private static int find(

@@ -16,7 +16,7 @@ final class Conversion {
   /** For a value that is in the survey's terms already. */
   static final Conversion NONE = new Conversion();
 
-  private static final double MJD_ORIGIN = 2_400_000.5;
+  static final double MJD_ORIGIN = 2_400_000.5;
   private static final double EXACT_IN_FLOAT32 = 0x1p24;
   private static final Pattern ICRS = Pattern.compile("ICRS|ICRF");
   private static final Pattern FK5 =
@@ -127,6 +127,11 @@ final class Conversion {
       throw declared.refuse(
           "is a 32-bit float, in which an mjd moves in steps of 5.6 minutes; write it in 64 bits");
     }
+    if (declared.all(Aspect.TIME_SCALE).isEmpty() && !declared.all(Aspect.FITS_TIME).isEmpty()) {
+      throw declared.refuse(
+          "has no TIMESYS, and so is in UTC by the FITS standard, but in TAI by the survey's"
+              + " custom; add TIMESYS, or say which with --unit mjd=UTC or --unit mjd=TAI");
+    }
     timeScale =
         declared.agreed(
             Aspect.TIME_SCALE,
@@ -170,7 +175,7 @@ final class Conversion {
   }
 
   /** NaN for text that is no number. VOTable allows hexadecimal integers. */
-  private static double number(String text) {
+  static double number(String text) {
     try {
       return text.startsWith("0x") ? (double) Long.decode(text) : Double.parseDouble(text);
     } catch (NumberFormatException notANumber) {

@@ -34,7 +34,11 @@ public final class CoverageReader {
   static CoverageRows read(String part, MemorySegment bytes, ReadBudget budget) {
     List<Table> all = FileFormat.open(FileFormat.unpacked(bytes, budget), Mapping.NONE, budget);
     CoverageRows rows = new CoverageRows();
-    for (Table table : FileFormat.orFirst(all, each -> isCoverage(each, Mapping.NONE))) {
+    for (Table table :
+        TableChoice.of(
+            all,
+            each -> isCoverage(each, Mapping.NONE),
+            each -> Binding.hasPositions(each, Mapping.NONE))) {
       Binding binding = Binding.ofCoverage(table);
       CoverageReader reader = new CoverageReader(binding);
       table.scan(binding.newRow(), row -> reader.add(part, row, rows));

@@ -14,6 +14,8 @@ public record Declaration(Aspect aspect, String value) {
     FRAME,
     EQUINOX,
     TIME_SCALE,
+    /** Marks a time that the FITS standard defines, and takes for UTC if no scale is given. */
+    FITS_TIME,
     /** The Julian date that times count from, or MJD-origin or JD-origin. */
     TIME_ORIGIN,
     /** Where the clock is, such as the barycentre. */

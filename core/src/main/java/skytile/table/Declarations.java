@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -23,7 +24,10 @@ import skytile.world.BadInput;
  */
 final class Declarations {
   private static final Pattern EQUINOX = Pattern.compile("[JB]?(1[89]|20)[0-9]{2}(\\.[0-9]*)?");
-  private static final Pattern FRAME = Pattern.compile("(EQ_)?(ICRS|FK[45]|GALACTIC|ECLIPTIC).*");
+  private static final Pattern FRAME =
+      Pattern.compile(
+          "(EQ_)?(ICRS|FK[45]|(SUPER)?GALACT(IC|OCENTRIC)).*|.*ECLIPTIC.*|CIRS|TETE|TEME|[GH]CRS|ITRS"
+              + "|PRECESSEDGEOCENTRIC|HADEC|ALTAZ|GAPPT|APPARENT|B19[05]0");
   private static final Pattern SCALE = Pattern.compile("TAI|UTC?|UT1|TT|TDB|TC[BG]|GPS");
 
   private static final int MAX_WORDS = 4;
@@ -74,9 +78,14 @@ final class Declarations {
     Set<String> seen = new HashSet<>();
     for (Parameter parameter : metadata.parameters()) {
       String key = ColumnNames.key(parameter.column().name());
-      Declaration declared = ofKeyword(key, parameter.value());
-      if (declared != null && !parameter.value().isEmpty() && seen.add(key)) {
-        all.add(declared);
+      List<Declaration> declared =
+          parameter.values().stream()
+              .filter(value -> !value.isEmpty())
+              .map(value -> ofKeyword(key, value))
+              .filter(Objects::nonNull)
+              .toList();
+      if (!declared.isEmpty() && seen.add(key)) {
+        all.addAll(declared);
       }
     }
     return all;

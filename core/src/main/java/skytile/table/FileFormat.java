@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import skytile.world.BadInput;
 import skytile.world.Gzip;
@@ -27,10 +26,6 @@ enum FileFormat {
   TEXT("");
 
   static final int MAGIC_BYTES = 64;
-
-  private static final Pattern RA_NAME =
-      Pattern.compile("(?i)_?ra([^a-z].*|[bj]\\d.*|(mean|stack|deg).*)?");
-  private static final Pattern RA_UCD = Pattern.compile("(?i)pos[._]eq[._]ra");
 
   private final Pattern magic;
 
@@ -91,40 +86,5 @@ enum FileFormat {
         };
     BadInput.require(!tables.isEmpty(), "the file holds no table");
     return tables;
-  }
-
-  static List<Table> withPositions(List<Table> all, Mapping mapping) {
-    requireNoneUnread(all, mapping);
-    return orFirst(all, table -> Binding.hasPositions(table, mapping));
-  }
-
-  /** Refuses a file in which one table would be read, and another with positions passed over. */
-  static void requireNoneUnread(List<Table> all, Mapping mapping) {
-    if (all.stream().noneMatch(table -> Binding.hasPositions(table, mapping))) {
-      return;
-    }
-    for (int at = 0; at < all.size(); at++) {
-      Table table = all.get(at);
-      if (!Binding.hasPositions(table, mapping) && !CoverageReader.isCoverage(table, mapping)) {
-        for (Table.Column column : table.columns()) {
-          if (mayBeRa(column)) {
-            throw new BadInput(
-                "table %s seems to have positions in %s, which is not read; name its columns ra and dec, or remove it"
-                    .formatted(at + 1, Row.quote(column.title())));
-          }
-        }
-      }
-    }
-  }
-
-  private static boolean mayBeRa(Table.Column column) {
-    return RA_NAME.matcher(column.name()).matches()
-        || column.declarations().stream().anyMatch(it -> RA_UCD.matcher(it.value()).lookingAt());
-  }
-
-  /** The tables of a kind, or else the first, for the caller to find wanting. */
-  static List<Table> orFirst(List<Table> all, Predicate<Table> kind) {
-    List<Table> wanted = all.stream().filter(kind).toList();
-    return wanted.isEmpty() ? List.of(all.getFirst()) : wanted;
   }
 }

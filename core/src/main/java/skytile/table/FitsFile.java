@@ -9,13 +9,17 @@ import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import skytile.table.Declaration.Aspect;
+import skytile.table.Table.Column;
 import skytile.table.Table.Parameter;
 import skytile.world.BadInput;
 import uk.ac.starlink.fits.FitsHeader;
@@ -47,16 +51,19 @@ final class FitsFile {
     }
     List<Table> tables = new ArrayList<>();
     List<Parameter> primary = List.of();
+    long promised = 0;
+    long extensions = 0;
     SegmentStream in = new SegmentStream(bytes);
     try {
       while (in.available() > 0) {
         long headerStart = in.position();
-        boolean isPrimary = headerStart == 0;
+        String first = FileFormat.start(bytes.asSlice(headerStart), 8);
         // The standard lets other records follow the last unit.
-        if (!isPrimary && FileFormat.start(bytes.asSlice(in.position()), 8).matches("[\0 ]+")) {
+        if (headerStart > 0 && first.matches("[\0 ]+")) {
           BadInput.require(
               in.available() == FitsUtil.BLOCK_LENG
-                  || FileFormat.start(bytes.asSlice(in.position()), 1).equals(" "),
+                  || first.isBlank()
+                  || (promised > 0 && extensions == promised),
               "the FITS file has blocks of zeros where an extension could be, so it may be"
                   + " damaged");
           in.skip(FitsUtil.BLOCK_LENG);
@@ -71,9 +78,16 @@ final class FitsFile {
           throw new EOFException();
         }
         FitsSums.check(header, cards, bytes.asSlice(start, size));
-        if (isPrimary) {
+        // Files that are joined each begin with a primary header.
+        if (headerStart == 0 || first.equals("SIMPLE  ")) {
+          requireAll(promised, extensions);
+          promised = Objects.requireNonNullElse(header.getLongValue("NEXTEND"), 0L);
+          extensions = 0;
           primary = keywords(header);
-        } else if (Objects.toString(header.getValue("XTENSION")).matches("(BIN)?TABLE")) {
+          continue;
+        }
+        extensions++;
+        if (Objects.toString(header.getValue("XTENSION")).matches("(BIN)?TABLE")) {
           budget.spend(ReadBudget.TABLE_BYTES);
           AstropyHeader astropy = astropyHeader(cards, budget);
           tables.add(new FitsTable(header, astropy, bytes.asSlice(start, size), primary, budget));
@@ -82,7 +96,15 @@ final class FitsFile {
     } catch (IOException | RuntimeException e) {
       throw FormatErrors.of("FITS", e);
     }
+    requireAll(promised, extensions);
     return tables;
+  }
+
+  private static void requireAll(long promised, long extensions) {
+    BadInput.require(
+        extensions >= promised,
+        "the FITS file is cut short: its NEXTEND counts %s extensions, and it has %s. If it is whole, correct or remove NEXTEND"
+            .formatted(promised, extensions));
   }
 
   /** STIL passes over a long key with small letters, which is how Astropy writes its meta. */
@@ -103,15 +125,21 @@ final class FitsFile {
   }
 
   static List<Parameter> keywords(FitsHeader header) {
-    List<Parameter> keywords = new ArrayList<>();
-    Arrays.stream(header.getCards())
-        .map(ParsedCard::getKey)
-        .filter(key -> key != null && header.getValue(key) != null)
-        .distinct()
-        .forEach(
-            key ->
-                keywords.add(
-                    Parameter.of(key.replaceFirst("^HIERARCH ", ""), header.getStringValue(key))));
+    List<Parameter> cards = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
+    for (ParsedCard<?> card : Arrays.asList(header.getCards()).reversed()) {
+      String key = card.getKey();
+      if (key != null && card.getValue() != null) {
+        // STIL answers for a key's last card, with the cards that continue it.
+        String whole = seen.add(key) ? header.getStringValue(key) : null;
+        String value = Objects.requireNonNullElse(whole, card.getValue().toString());
+        Column column =
+            Column.titled(key.replaceFirst("^HIERARCH ", ""))
+                .with(Aspect.FITS_TIME, key.equals("MJD-AVG") ? key : null);
+        cards.add(new Parameter(column, List.of(value.strip())));
+      }
+    }
+    List<Parameter> keywords = new ArrayList<>(Parameter.ofOneHeader(cards.reversed()));
     // This is the equinox's older name.
     if (header.getValue("EPOCH") != null) {
       keywords.add(Parameter.of("EQUINOX", header.getStringValue("EPOCH")));

@@ -27,7 +27,8 @@ final class FitsSums {
           "the FITS file is damaged: a unit's data fail its DATASUM");
       BadInput.require(
           !hasWhole || sum(sum, cards) == ALL_ONES,
-          "the FITS file is damaged, or was edited without a new sum: a unit fails its CHECKSUM");
+          "the FITS file is damaged, or was edited without a new sum: a unit fails its CHECKSUM. If"
+              + " it was edited, renew its sums, as fitscheck --force --write does");
     }
   }
 

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,6 +40,12 @@ final class FitsTable implements Table {
       Pattern.compile(
           "XTENSION|NAXIS[12]|TFIELDS|THEAP|XT_(ICOL|NCOL)"
               + "|(HIERARCH )?(XT )?T(TYPE|FORM|UNIT|UCD|NULL|SCAL|ZERO|BCOL)[0-9]+");
+  private static final Pattern OF_COLUMNS =
+      Pattern.compile(LAYOUT.pattern() + "|(TCTYP|TCUNI|RADE|EQUI|TRPOS)[0-9]+");
+
+  /** A disk loses no less than a sector. */
+  private static final int SECTOR_BYTES = 512;
+
   private static final Pattern FORM = Pattern.compile(" *([0-9]{0,9})([A-Z])([0-9]{0,9}).*");
   private static final long MIN_WIDTH_ALLOWED = 1 << 20;
   private static final Map<Class<?>, String> TYPES =
@@ -61,6 +69,11 @@ final class FitsTable implements Table {
     this.header = header;
     this.data = data;
     isAscii = "TABLE".equals(header.getValue("XTENSION"));
+    List<Parameter> keywords = FitsFile.keywords(header);
+    // STIL would take the last of two cards that disagree.
+    keywords.stream()
+        .filter(each -> OF_COLUMNS.matcher(each.column().title()).matches())
+        .forEach(Parameter::value);
     FitsHeader layout = checkedLayout(header, data.byteSize(), budget);
     InputFactory input = InputFactory.createByteStoreFactory(new Store(data));
     cells =
@@ -74,10 +87,17 @@ final class FitsTable implements Table {
     columns = astropy.describe(plain);
     metadata =
         new Metadata(
-            Stream.concat(FitsFile.keywords(header).stream(), astropy.parameters().stream())
-                .toList(),
-            primary,
+            Stream.concat(keywords.stream(), astropy.parameters().stream()).toList(),
+            Stream.concat(primary.stream(), lostEquinox(header).stream()).toList(),
             List.of());
+  }
+
+  /** Of the table that Astropy makes of a SkyCoord, FITS gets the frame but not the equinox. */
+  private static Optional<Parameter> lostEquinox(FitsHeader header) {
+    return header.getValue("HIERARCH REPRESENTATION_TYPE") != null
+            && "fk5".equals(header.getValue("FRAME"))
+        ? Optional.of(Parameter.of("EQUINOX", "left out by Astropy"))
+        : Optional.empty();
   }
 
   private static FitsHeader checkedLayout(FitsHeader header, long dataBytes, ReadBudget budget)
@@ -133,6 +153,7 @@ final class FitsTable implements Table {
         .with(Aspect.FRAME, header.getValue("RADE" + number))
         .with(Aspect.EQUINOX, header.getValue("EQUI" + number))
         .with(Aspect.TIME_SCALE, isTime ? axis : null)
+        .with(Aspect.FITS_TIME, "TIME".equals(axis) ? axis : null)
         .with(Aspect.TIME_PLACE, header.getValue("TRPOS" + number))
         .with(
             Aspect.UNSUPPORTED,
@@ -160,6 +181,7 @@ final class FitsTable implements Table {
   private void scanRows(Row row, Consumer<Row> visitor) {
     int[] wanted = row.wantedColumns();
     try (RowSequence rows = cells.getRowSequence()) {
+      requireNoZeroedRows();
       for (long number = 0; rows.next(); number++) {
         for (int column : wanted) {
           Object cell = rows.getCell(column);
@@ -174,6 +196,25 @@ final class FitsTable implements Table {
       throw e;
     } catch (IOException | RuntimeException e) {
       throw FormatErrors.of("FITS", e);
+    }
+  }
+
+  /** Without sums, only this tells a page that was never written from sources at ra 0, dec 0. */
+  private void requireNoZeroedRows() throws IOException {
+    long width = header.getRequiredLongValue("NAXIS1");
+    long end = width * header.getRequiredLongValue("NAXIS2");
+    long zeros = 0;
+    for (long at = 0; at < end; at += width) {
+      long filled = at;
+      while (filled < at + width && data.get(ValueLayout.JAVA_BYTE, filled) == 0) {
+        filled++;
+      }
+      zeros = filled == at + width ? zeros + width : 0;
+      if (zeros >= SECTOR_BYTES) {
+        throw new BadInput(
+            "the FITS file is damaged: its table holds only zeros in rows %s to %s"
+                .formatted((at - zeros) / width + 2, at / width + 1));
+      }
     }
   }
 

@@ -91,7 +91,7 @@ final class IpacTable implements Table {
 
   @Override
   public Metadata metadata() {
-    return Metadata.of(keywords);
+    return Metadata.of(Parameter.ofOneHeader(keywords));
   }
 
   @Override

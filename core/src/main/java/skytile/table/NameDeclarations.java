@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.table.Declaration.Aspect;
@@ -20,22 +21,32 @@ final class NameDeclarations {
 
   private static final Pattern AT_THE_SUN = Pattern.compile("[bh]m?jd.*|bary.*|helio.*");
   private static final Pattern ANGLE =
-      Pattern.compile("(?:ra|dec?|radius)?(deg|degrees|rad|radians|hours|arcmin|arcsec|mas)");
-  private static final Pattern OLD_EQUINOX = Pattern.compile(".*(b19[05]0)");
-  private static final Pattern FLUX_UNIT = Pattern.compile(".*jy|nmgy|nanomagg(y|ies)|mag");
-  private static final Map<String, String> FLUX_SPELLINGS =
-      Map.of("njy", "nJy", "ujy", "uJy", "microjy", "uJy", "mjy", "mJy", "jy", "Jy");
+      Pattern.compile(
+          "(?:ra|dec?|radius)?(deg|degrees?|rad|radians?|h|hrs?|hours?|hourangle|arc(?:min|sec)s?|mas)");
+  private static final Pattern OLD_EQUINOX =
+      Pattern.compile("(?:.*?(?=[bj]1[89])|ra|dec?|)([bj]?1[89][0-9]{2})");
+  private static final Pattern OTHER_FRAME =
+      Pattern.compile("(?:ra|dec?)?(fk4|cirs|tete|gcrs|app|apparent)");
+
+  /** As in psfmag and magerr, but not in image, maggy or magnified. */
+  private static final Pattern MAGNITUDE = Pattern.compile(".*(mag)(?!g|e(?!rr)|i[cn]|ne|nif).*");
+
+  private static final Pattern OTHER_FLUX_UNIT =
+      Pattern.compile("(?:flux(?:err)?)?(nmgy|(?:nano)?magg(?:y|ies)|adu|counts|cts)");
+
+  /** What stands before the unit must be known, or it could be a prefix such as milli. */
+  private static final Pattern JANSKY =
+      Pattern.compile("(?:d|e|err|sig|sigma|.*flux(?:err)?|psf)?([num]?|micro)(?:jy|jansky).*");
+
+  private static final Map<String, String> JANSKYS =
+      Map.of("n", "nJy", "u", "uJy", "micro", "uJy", "m", "mJy", "", "Jy");
 
   private NameDeclarations() {}
 
   static List<Declaration> of(Field field, String columnName) {
     String name = ColumnNames.lastPart(columnName);
-    name = name.substring(0, Math.min(name.length(), Row.MAX_TEXT_BYTES));
-    boolean isFlux = field.quantity() == Field.FLUX || field == Field.FLUX_ERR;
-    // The capital in mJy begins no word.
-    String spaced = isFlux ? name : CAMEL_HUMP.matcher(name).replaceAll(" ");
     List<Declaration> all = new ArrayList<>();
-    for (String word : BETWEEN_WORDS.split(spaced.toLowerCase(Locale.ROOT), -1)) {
+    for (String word : words(name)) {
       switch (field.quantity()) {
         case MJD -> {
           add(all, Aspect.TIME_SCALE, SCALE.matcher(word));
@@ -48,16 +59,43 @@ final class NameDeclarations {
         case RA, DEC, RADIUS -> {
           add(all, Aspect.UNIT, ANGLE.matcher(word));
           add(all, Aspect.EQUINOX, OLD_EQUINOX.matcher(word));
+          add(all, Aspect.FRAME, OTHER_FRAME.matcher(word));
         }
         case FLUX, FLUX_ERR -> {
-          if (FLUX_UNIT.matcher(word).matches()) {
-            all.add(new Declaration(Aspect.UNIT, FLUX_SPELLINGS.getOrDefault(word, word)));
-          }
+          add(all, Aspect.UNIT, MAGNITUDE.matcher(word));
+          add(all, Aspect.UNIT, OTHER_FLUX_UNIT.matcher(word));
         }
         default -> {}
       }
     }
+    if (field.quantity() == Field.FLUX || field == Field.FLUX_ERR) {
+      // The capital in mJy begins no word.
+      for (String word : BETWEEN_WORDS.split(shortened(name), -1)) {
+        janskys(word).ifPresent(unit -> all.add(new Declaration(Aspect.UNIT, unit)));
+      }
+    }
     return all;
+  }
+
+  /** In lower case. */
+  static List<String> words(String name) {
+    String spaced = CAMEL_HUMP.matcher(shortened(name)).replaceAll(" ");
+    return List.of(BETWEEN_WORDS.split(spaced.toLowerCase(Locale.ROOT), -1));
+  }
+
+  private static String shortened(String name) {
+    return name.substring(0, Math.min(name.length(), Row.MAX_TEXT_BYTES));
+  }
+
+  private static Optional<String> janskys(String word) {
+    String lower = word.toLowerCase(Locale.ROOT).replaceAll("[\u00b5\u03bc]", "u");
+    Matcher known = JANSKY.matcher(lower);
+    if (word.contains("MJy")) {
+      return Optional.of("MJy");
+    } else if (known.matches()) {
+      return Optional.ofNullable(JANSKYS.get(known.group(1)));
+    }
+    return lower.contains("jy") || lower.contains("jansky") ? Optional.of(lower) : Optional.empty();
   }
 
   private static void add(List<Declaration> all, Aspect aspect, Matcher word) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -53,6 +54,9 @@ final class ParquetTable implements Table {
 
   /** The leaf of each column. */
   private final int[] leafOf;
+
+  /** The last column, which has no leaf. */
+  private final Optional<PandasIndex> index;
 
   private final List<Column> columns;
   private final Metadata metadata;
@@ -103,7 +107,10 @@ final class ParquetTable implements Table {
     Table described = voTable(notes.getOrDefault("IVOA.VOTable-Parquet.content", ""), budget);
     List<Column> plain =
         IntStream.of(leafOf).mapToObj(leaves::get).map(ParquetCells::column).toList();
-    columns = describe(arrow.describe(astropy.describe(plain)), described.columns());
+    List<Column> stored = describe(arrow.describe(astropy.describe(plain)), described.columns());
+    long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
+    index = PandasIndex.of(notes.getOrDefault("pandas", ""), stored, rows);
+    columns = Stream.concat(stored.stream(), index.map(PandasIndex::column).stream()).toList();
     metadata =
         new Metadata(
             Stream.concat(astropy.parameters().stream(), described.metadata().own().stream())
@@ -192,7 +199,9 @@ final class ParquetTable implements Table {
   }
 
   private void scanRowGroups(Row row, Consumer<Row> visitor) {
-    int[] wanted = row.wantedColumns();
+    int[] wanted = IntStream.of(row.wantedColumns()).filter(at -> at < leafOf.length).toArray();
+    int indexSlot = row.slotOf(leafOf.length);
+    long number = 0;
     try {
       for (RowGroup group : rowGroups) {
         ColumnReader[] cursors = new ColumnReader[wanted.length];
@@ -203,6 +212,9 @@ final class ParquetTable implements Table {
           for (int at = 0; at < cursors.length; at++) {
             ParquetCells.set(row, row.slotOf(wanted[at]), cursors[at]);
             cursors[at].consume();
+          }
+          if (indexSlot != Row.ABSENT) {
+            row.setInteger(indexSlot, index.orElseThrow().at(number++));
           }
           visitor.accept(row.complete(null));
         }

@@ -1,13 +1,16 @@
 package skytile.table;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skytile.table.Declaration.Aspect;
+import skytile.world.BadInput;
 
 /** Named columns and their rows, in any format. A fault in the format is a {@code BadInput}. */
 public interface Table {
@@ -56,17 +59,54 @@ public interface Table {
     }
   }
 
-  /** A value for the whole table, such as a FITS keyword. */
-  record Parameter(Column column, String value) {
+  /**
+   * A value for the whole table, such as a FITS keyword.
+   *
+   * @param values several if one header gives it more than once
+   */
+  record Parameter(Column column, List<String> values) {
     static Parameter of(String name, String value) {
-      return new Parameter(Column.titled(name), value.strip());
+      return new Parameter(Column.titled(name), List.of(value.strip()));
+    }
+
+    /** Makes one of each name that a header repeats. */
+    static List<Parameter> ofOneHeader(List<Parameter> all) {
+      Map<String, Parameter> byKey = new LinkedHashMap<>();
+      for (Parameter each : all) {
+        byKey
+            .computeIfAbsent(
+                ColumnNames.key(each.column.title()),
+                _ -> new Parameter(each.column, new ArrayList<>()))
+            .values
+            .addAll(each.values);
+      }
+      return List.copyOf(byKey.values());
+    }
+
+    /** The one value that is given, however often. A blank says nothing beside another. */
+    String value() {
+      String first = values.stream().filter(value -> !value.isEmpty()).findFirst().orElse("");
+      for (String other : values) {
+        if (!other.isEmpty() && !isSame(first, other)) {
+          throw new BadInput(
+              "%s is given twice, as %s and as %s; remove the one that is wrong"
+                  .formatted(Row.quote(column.title()), Row.quote(first), Row.quote(other)));
+        }
+      }
+      return first;
+    }
+
+    private static boolean isSame(String one, String other) {
+      // Long ids may differ in digits that a double does not hold.
+      return one.equals(other)
+          || ((one + other).contains(".") && Conversion.number(one) == Conversion.number(other));
     }
   }
 
   /**
    * What a file says of a whole table.
    *
-   * @param own the table's parameters. Of two with one title, the first counts.
+   * @param own the table's parameters. Of two with one title, the first is the nearer, and counts.
    * @param shared those of the file around it, such as the primary header's keywords
    * @param declarations what holds for each column that does not say otherwise
    */

@@ -76,13 +76,12 @@ public final class TableFile {
         return;
       }
       List<Table> all = FileFormat.open(bytes, mapping, ReadBudget.unlimited());
-      FileFormat.requireNoneUnread(all, mapping);
       for (Table table :
-          FileFormat.orFirst(
+          TableChoice.of(
               all,
               each ->
-                  Binding.hasPositions(each, mapping)
-                      || CoverageReader.isCoverage(each, mapping))) {
+                  Binding.hasPositions(each, mapping) || CoverageReader.isCoverage(each, mapping),
+              _ -> false)) {
         reader.accept(all.size() == 1 ? name : name + "#" + (all.indexOf(table) + 1), table);
       }
     }

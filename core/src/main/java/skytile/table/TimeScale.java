@@ -5,7 +5,7 @@ import org.threeten.extra.scale.UtcRules;
 import skytile.world.BadInput;
 
 /** The time scales that differ from TAI by a known number of seconds. */
-enum TimeScale {
+public enum TimeScale {
   TAI,
   UTC,
   TT,
@@ -14,7 +14,7 @@ enum TimeScale {
   private static final double SECONDS_PER_DAY = 86_400;
 
   /** Before 1972, UTC's seconds were not TAI's. */
-  private static final long FIRST_LEAP_SECOND_ERA_MJD = 41_317;
+  public static final long FIRST_LEAP_SECOND_ERA_MJD = 41_317;
 
   /** By the names of FITS, VOTable and Astropy; null for any other scale. */
   static @Nullable TimeScale named(String name) {
@@ -28,7 +28,7 @@ enum TimeScale {
     };
   }
 
-  double toTai(double mjd) {
+  public double toTai(double mjd) {
     return switch (this) {
       case TAI -> mjd;
       case UTC -> mjd + taiMinusUtc(mjd) / SECONDS_PER_DAY;

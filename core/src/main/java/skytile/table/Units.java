@@ -18,7 +18,7 @@ final class Units {
               1.0,
               "rad radian radians",
               Math.toDegrees(1),
-              "h hr hour hours hourangle hms h:m:s hh:mm:ss",
+              "h hr hrs hour hours hourangle hms h:m:s hh:mm:ss",
               HOUR,
               "arcmin arcmins arcminute arcminutes ' ′",
               1 / 60.0,

@@ -1,7 +1,9 @@
 package skytile.table;
 
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,9 @@ final class VoTableFile {
   private final Map<String, VoElement> byId = new HashMap<>();
   private final List<Declaration> unattached = new ArrayList<>();
   private final List<Table> tables = new ArrayList<>();
+
+  /** The parameters of each element around the table that is being added, nearest first. */
+  private final Deque<List<VoElement>> around = new ArrayDeque<>();
 
   private VoTableFile(MemorySegment bytes, ReadBudget budget) {
     this.budget = budget;
@@ -75,12 +80,32 @@ final class VoTableFile {
   }
 
   private void addTables(VoElement parent) {
+    around.push(parametersOf(parent).filter(each -> !each.attribute("value").isEmpty()).toList());
     for (VoElement child : parent.children()) {
       if (child.tag().equals("TABLE")) {
         addTable(child, parent);
       }
       addTables(child);
     }
+    around.pop();
+  }
+
+  private static Stream<VoElement> parametersOf(VoElement parent) {
+    return Stream.concat(
+        parent.children("PARAM"), parent.children("GROUP").flatMap(VoTableFile::parametersOf));
+  }
+
+  /** The parameters at each level, the nearest first. */
+  private List<Parameter> parameters(Stream<List<VoElement>> levels) {
+    return levels
+        .map(
+            level ->
+                level.stream()
+                    .filter(each -> each.tag().equals("PARAM") || each.tag().equals("INFO"))
+                    .map(each -> new Parameter(column(each), List.of(each.attribute("value"))))
+                    .toList())
+        .flatMap(level -> Parameter.ofOneHeader(level).stream())
+        .toList();
   }
 
   private void addTable(VoElement table, VoElement resource) {
@@ -88,17 +113,12 @@ final class VoTableFile {
     // A table that refers to another has no fields of its own.
     VoElement model = table.children("FIELD").findAny().isPresent() ? table : referent(table);
     List<VoElement> fields = model.children("FIELD").toList();
-    List<Parameter> parameters =
-        Stream.of(table.all(), model.all(), resource.children())
-            .flatMap(List::stream)
-            .filter(element -> element.tag().equals("PARAM") || element.tag().equals("INFO"))
-            .map(element -> new Parameter(column(element), element.attribute("value")))
-            .toList();
+    List<Parameter> own = parameters(Stream.of(table.all(), model.all(), resource.children()));
     int ordinal = tables.size();
     tables.add(
         new Table.Assembled(
             fields.stream().map(this::column).toList(),
-            new Metadata(parameters, List.of(), unattached),
+            new Metadata(own, parameters(around.stream()), unattached),
             List.of((row, visitor) -> rows.scan(ordinal, fields, row, visitor))));
   }
 

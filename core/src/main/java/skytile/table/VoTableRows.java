@@ -92,7 +92,9 @@ final class VoTableRows {
   }
 
   private static void set(Row row, int slot, String datatype, String cell) {
-    if (cell.startsWith("0x") && cell.matches("0x[0-9a-fA-F]{1,15}")) {
+    if (cell.startsWith("0x")
+        && cell.matches("0x[0-9a-fA-F]{1,15}")
+        && (slot != Field.NAME.slot || datatype.matches("unsignedByte|short|int|long"))) {
       row.setInteger(slot, Long.decode(cell));
     } else if (datatype.equals("boolean")) {
       row.parse(slot, String.valueOf(cell.matches("(?i)t|true|1")));

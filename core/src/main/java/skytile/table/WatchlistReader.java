@@ -36,7 +36,10 @@ public final class WatchlistReader {
     ReadBudget budget = ReadBudget.ofPublicTable(maxRows);
     MemorySegment bytes = FileFormat.unpacked(MemorySegment.ofArray(file), budget);
     for (Table table :
-        FileFormat.withPositions(FileFormat.open(bytes, Mapping.NONE, budget), Mapping.NONE)) {
+        TableChoice.of(
+            FileFormat.open(bytes, Mapping.NONE, budget),
+            each -> Binding.hasPositions(each, Mapping.NONE),
+            each -> ColumnNames.find(each.columns(), Field.LIMIT_FLUX) != Row.ABSENT)) {
       Binding binding = Binding.ofColumns(table, withNames ? Field.OF_NAMED_CONE : Field.OF_CONE);
       if (!binding.has(Field.RADIUS) && defaultRadiusArcsec.isEmpty()) {
         throw ColumnNames.missing(

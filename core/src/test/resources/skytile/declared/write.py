@@ -4,6 +4,7 @@ import datetime
 
 import astropy.units as u
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 from astropy.coordinates import SkyCoord
@@ -48,10 +49,9 @@ save("int16-flags.fits.gz", Table(columns(flags=np.array([-32768], "i2"))))
 save("float32-mjd.fits.gz", Table(columns(mjd=np.array([61409.25], "f4"))))
 save("masked.tbl", Table(columns(flux=MaskedColumn([5.0], mask=[True]))), format="ascii.ipac")
 with_keywords("fk4.fits.gz", columns(), RADESYS="FK4", EQUINOX=1950.0)
-with_keywords("two-times.fits.gz", columns("mjd"), {"MJD-AVG": 61409.25}, MJD=61409.2)
-with_keywords(
-    "primary.fits.gz", columns("mjd band"), {"MJD-AVG": 61409.25, "FILTER": "r", "CCDNUM": 17}
-)
+MIDDLE = {"MJD-AVG": 61409.25, "TIMESYS": "TAI"}
+with_keywords("two-times.fits.gz", columns("mjd"), MIDDLE, MJD=61409.2)
+with_keywords("primary.fits.gz", columns("mjd band"), {**MIDDLE, "FILTER": "r", "CCDNUM": 17})
 with_keywords("mjd-obs.fits.gz", columns("mjd"), MJD_OBS=61409.25)
 with_keywords("mjdref.fits.gz", columns(), MJDREF=15020.0)
 text = [
@@ -90,3 +90,7 @@ table = Table(
 save("cones.fits", table)
 save("cones.vot", table, format="votable", tabledata_format="binary2")
 save("cones.tbl", table, format="ascii.ipac")
+
+indexed = pa.Table.from_pandas(pd.DataFrame(ROW, pd.RangeIndex(101, 107, 2, name="source")))
+pq.write_table(indexed, "range-index.parquet", row_group_size=2, write_statistics=False)
+pq.write_table(indexed.slice(1), "stale-index.parquet", write_statistics=False)

@@ -74,8 +74,7 @@ final class Deliveries {
   }
 
   private Numbering plan(Arrival arrival, Staged staged) throws Hold, InterruptedException {
-    NavigableMap<Long, SavedExposure> saved =
-        register.from(Numbering.firstIdNeeded(staged.groups()));
+    NavigableMap<Long, SavedExposure> saved = register.toNumber(staged.groups());
     try {
       return Numbering.of(staged.groups(), saved, settings);
     } catch (BadInput e) {

@@ -70,6 +70,7 @@ final class FileReading {
   private final Skipped skipped;
   private long rows;
   private DoubleUnaryOperator toTai = DoubleUnaryOperator.identity();
+  private boolean hasIdInHeader;
 
   /** The file or table that a fault would be in. */
   private String reading = "";
@@ -103,6 +104,7 @@ final class FileReading {
     }
     Binding binding = Binding.ofFile(table, settings.mapping(), FileNames.values(file));
     toTai = binding.toTai();
+    hasIdInHeader = binding.isFromHeader(Field.EXPOSURE_ID);
     sources.add(Source.of(name, file, binding));
     DetectionReader reader = new DetectionReader(binding, OptionalInt.empty());
     Row cursor = binding.newRow();
@@ -167,7 +169,8 @@ final class FileReading {
 
   private SpooledExposure groupOf(ExposureStamp stamp) {
     Object key = stamp.id() == ExposureStamp.NO_ID ? stamp : Long.valueOf(stamp.id());
-    return groups.computeIfAbsent(key, _ -> new SpooledExposure(stamp, sources.size() - 1, toTai));
+    return groups.computeIfAbsent(
+        key, _ -> new SpooledExposure(stamp, sources.size() - 1, toTai, hasIdInHeader));
   }
 
   private Spool.Entry append(SpooledExposure spooled, Row row, boolean bad, Detection detection) {

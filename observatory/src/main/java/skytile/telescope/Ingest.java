@@ -108,7 +108,7 @@ public final class Ingest {
         Numbering.of(
             spooled,
             client.isPresent()
-                ? new SavedExposures(client::get).from(Numbering.firstIdNeeded(spooled))
+                ? new SavedExposures(client::get).toNumber(spooled)
                 : Collections.emptyNavigableMap(),
             settings);
     ChipSets chipSets = new ChipSets(staged, inputs.missingChips());

@@ -16,6 +16,7 @@ import skytile.client.Client.SavedExposure;
 import skytile.exposure.Ids;
 import skytile.exposure.Jumps;
 import skytile.table.ExposureStamp;
+import skytile.table.TimeScale;
 import skytile.world.BadInput;
 
 /**
@@ -26,6 +27,9 @@ import skytile.world.BadInput;
  * @param fresh the others, in order
  */
 record Numbering(List<Step> repeats, List<Step> fresh) {
+  /** Time scales differ by less. */
+  private static final double MINUTE_DAYS = 60 * SpooledExposure.SAME_TIME_DAYS;
+
   record Step(SpooledExposure group, long id, long previous) {
     boolean keepsItsId() {
       return group.stamp.id() == id;
@@ -44,6 +48,21 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
         .orElse(1);
   }
 
+  /**
+   * Release 3.0.0 passed over the id in some headers, and numbered those files on. Sent again, they
+   * would skip ids and go back in time.
+   */
+  static boolean mayBeSavedUnderOtherIds(
+      List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved) {
+    return !saved.isEmpty()
+        && spooled.stream()
+            .anyMatch(
+                group ->
+                    group.hasIdInHeader
+                        && group.stamp.id() > saved.lastKey() + 1
+                        && group.stamp.mjd() < saved.lastEntry().getValue().mjd() + MINUTE_DAYS);
+  }
+
   static Numbering of(
       List<SpooledExposure> spooled,
       NavigableMap<Long, SavedExposure> saved,
@@ -52,10 +71,13 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     long lastSaved = saved.isEmpty() ? 0 : saved.lastKey();
     if (keepsIds(spooled)) {
       plan.keepIds(spooled, saved, lastSaved);
+      if (mayBeSavedUnderOtherIds(spooled, saved)) {
+        plan.checkNoneIsSavedOtherwise(saved);
+      }
     } else {
       plan.numberOn(spooled, saved, lastSaved);
       plan.checkApartInTime(saved);
-      plan.checkNoneIsSavedUnconverted(saved);
+      plan.checkNoneIsSavedOtherwise(saved);
     }
     if (!settings.partialCoverage()) {
       plan.fresh.forEach(step -> step.group().checkCoverageFits());
@@ -159,26 +181,33 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     }
   }
 
-  /** An exposure is known by its time, which an earlier release may have read in another scale. */
-  private void checkNoneIsSavedUnconverted(Map<Long, SavedExposure> saved) {
+  /** An earlier release may have read a file's time in another scale, or passed over its id. */
+  private void checkNoneIsSavedOtherwise(Map<Long, SavedExposure> saved) {
     if (fresh.isEmpty()) {
       return;
     }
     NavigableMap<Double, List<SavedExposure>> byTime =
         new TreeMap<>(saved.values().stream().collect(Collectors.groupingBy(SavedExposure::mjd)));
-    double minute = 60 * SpooledExposure.SAME_TIME_DAYS;
     for (Step step : fresh) {
-      double mjd = step.group().stamp.mjd();
-      Optional<SavedExposure> twin =
-          byTime.subMap(mjd - minute, mjd + minute).values().stream()
-              .flatMap(List::stream)
-              .filter(step.group()::isUnconverted)
-              .findFirst();
-      if (twin.isPresent()) {
-        throw new BadInput(
-            "%s seems to be saved already as exposure %s, with its time not converted to TAI. To compare it with that, add --unit mjd=TAI; if it is another exposure, give it an exposureId"
-                .formatted(step.group().stamp, twin.get().exposureId()));
+      ExposureStamp stamp = step.group().stamp;
+      for (List<SavedExposure> near :
+          byTime.subMap(stamp.mjd() - MINUTE_DAYS, stamp.mjd() + MINUTE_DAYS).values()) {
+        near.forEach(each -> checkIsNot(step, each));
       }
+    }
+  }
+
+  private static void checkIsNot(Step step, SavedExposure saved) {
+    ExposureStamp stamp = step.group().stamp;
+    Optional<TimeScale> scale = step.group().scaleAsSaved(saved);
+    if (scale.isPresent() && step.keepsItsId()) {
+      throw new BadInput(
+          "%s seems to be saved already as exposure %s, by a release that passed over its id. Leave it out; if it is another exposure, send it alone with --id %s"
+              .formatted(stamp, saved.exposureId(), stamp.id()));
+    } else if (scale.isPresent() && saved.mjd() != stamp.mjd()) {
+      throw new BadInput(
+          "%s seems to be saved already as exposure %s, with its time taken for %s. To compare it with that, add --unit mjd=%3$s; if it is another exposure, give it an exposureId"
+              .formatted(stamp, saved.exposureId(), scale.get()));
     }
   }
 

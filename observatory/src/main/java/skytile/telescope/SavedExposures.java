@@ -20,6 +20,13 @@ final class SavedExposures {
     this.client = client;
   }
 
+  /** As many as numbering these needs. */
+  NavigableMap<Long, SavedExposure> toNumber(List<SpooledExposure> spooled)
+      throws InterruptedException {
+    NavigableMap<Long, SavedExposure> saved = from(Numbering.firstIdNeeded(spooled));
+    return Numbering.mayBeSavedUnderOtherIds(spooled, saved) ? from(1) : saved;
+  }
+
   /** The exposures from this id on, and in any case the last saved. */
   NavigableMap<Long, SavedExposure> from(long id) throws InterruptedException {
     if (!known.isEmpty() && id >= knownFromId) {

@@ -7,10 +7,12 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
 import skytile.client.Client.SavedExposure;
 import skytile.exposure.Assembly;
 import skytile.exposure.Exposure;
 import skytile.table.ExposureStamp;
+import skytile.table.TimeScale;
 import skytile.world.BadInput;
 
 /** The rows of one exposure, as a chain of entries in the {@link Spool}. */
@@ -41,11 +43,15 @@ final class SpooledExposure {
   /** From the time scale of its first table. */
   private final DoubleUnaryOperator toTai;
 
+  final boolean hasIdInHeader;
+
   SpooledExposure(ExposureStamp stamp, int firstTable) {
-    this(stamp, firstTable, DoubleUnaryOperator.identity());
+    this(stamp, firstTable, DoubleUnaryOperator.identity(), false);
   }
 
-  SpooledExposure(ExposureStamp stamp, int firstTable, DoubleUnaryOperator toTai) {
+  SpooledExposure(
+      ExposureStamp stamp, int firstTable, DoubleUnaryOperator toTai, boolean hasIdInHeader) {
+    this.hasIdInHeader = hasIdInHeader;
     this.toTai = toTai;
     this.stamp = stamp;
     latestMjd = stamp.mjd();
@@ -64,12 +70,19 @@ final class SpooledExposure {
     return true;
   }
 
-  /** Whether this may have been saved by a release that took its time for TAI. */
-  boolean isUnconverted(SavedExposure saved) {
-    return saved.mjd() != stamp.mjd()
-        && saved.alerts() == detections
-        && saved.band().equals(stamp.band().letter())
-        && toTai.applyAsDouble(saved.mjd()) == stamp.mjd();
+  /** The scale in which an earlier release took this time, if it seems to have saved this so. */
+  Optional<TimeScale> scaleAsSaved(SavedExposure saved) {
+    if (saved.alerts() != detections || !saved.band().equals(stamp.band().letter())) {
+      return Optional.empty();
+    } else if (saved.mjd() == stamp.mjd() || toTai.applyAsDouble(saved.mjd()) == stamp.mjd()) {
+      return Optional.of(TimeScale.TAI);
+    }
+    // Release 3.0.0 gave a FITS file's primary keyword the scale of its extension.
+    return Stream.of(TimeScale.values())
+        .filter(
+            scale -> scale != TimeScale.UTC || stamp.mjd() >= TimeScale.FIRST_LEAP_SECOND_ERA_MJD)
+        .filter(scale -> scale.toTai(stamp.mjd()) == saved.mjd())
+        .findFirst();
   }
 
   void checkCoverageFits() {

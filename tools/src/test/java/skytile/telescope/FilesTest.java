@@ -436,6 +436,34 @@ class FilesTest {
   }
 
   @Test
+  void aFileThatWasSavedWithoutItsHeadersIdOrScaleIsNoNewExposure() throws IOException {
+    String table =
+        """
+        # %%ECSV 1.0
+        # datatype: [{name: ra}, {name: dec}, {name: flux}, {name: fluxErr}]
+        # meta: {mjd: 61000.25, band: r, %s}
+        ra dec flux fluxErr
+        1 1 1 1
+        """;
+    Path withId = write(dir, "a.ecsv", table.formatted("exposureId: 501"));
+    assertThatThrownBy(() -> planAfter(withId, 61000.25))
+        .hasMessageContaining("saved already as exposure 1");
+    assertThat(planAfter(withId, 61000.24).fresh()).hasSize(1);
+    Path inTai = write(dir, "b.ecsv", table.formatted("timesys: TAI"));
+    assertThatThrownBy(() -> planAfter(inTai, 61000.25 + 37 / 86_400.0))
+        .hasMessageContainingAll("exposure 1", "--unit mjd=UTC");
+  }
+
+  private static Numbering planAfter(Path file, double savedMjd) throws IOException {
+    try (Staged staged = Staged.read(List.of(file), IngestSettings.DEFAULT, SILENT)) {
+      return Numbering.of(
+          staged.groups(),
+          new TreeMap<>(Map.of(1L, new SavedExposure(1, savedMjd, "r", 1))),
+          IngestSettings.DEFAULT);
+    }
+  }
+
+  @Test
   void numbersInNamesSortByValue() {
     List<String> names =
         List.of("e9.csv", "e10.csv", "t_61409.125.csv", "t_61409.25.csv", "t_61409.5.csv");
