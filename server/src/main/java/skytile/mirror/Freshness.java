@@ -50,6 +50,8 @@ final class Freshness {
   private long lastSaved;
   private volatile String trouble = "no upstream has answered yet";
   private volatile String progress = "";
+  private volatile Optional<String> lackOfMemory = Optional.empty();
+  private volatile Optional<String> shardsRefusal = Optional.empty();
 
   Freshness(Scheduler loop, DiskWrites writes) {
     this.writes = writes;
@@ -76,6 +78,16 @@ final class Freshness {
   /** Hears what is wrong with an upstream. */
   void lost(String why) {
     trouble = why;
+  }
+
+  /** Hears why the next exposure cannot be taken in, or that it can. */
+  void lacksMemory(Optional<String> why) {
+    lackOfMemory = why;
+  }
+
+  /** Hears why the disk keeps the tiles back, or that it does not. */
+  void shardsRefused(Optional<String> why) {
+    shardsRefusal = why;
   }
 
   /** Takes the state of the tiles, which are none until the survey is known. */
@@ -140,7 +152,9 @@ final class Freshness {
     // A mirror that cannot write stops reading the feed, and so loses touch too.
     return writes
         .refusal()
+        .or(() -> shardsRefusal)
         .map(why -> "this mirror waits for its disk, which refuses a write: " + why)
+        .or(() -> lackOfMemory.map(why -> "this mirror waits for more memory: " + why))
         .orElse(
             isInTouch()
                 ? "this mirror is " + progress

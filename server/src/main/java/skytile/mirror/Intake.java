@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import skytile.cluster.Timeouts;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Coverage;
 import skytile.exposure.DecidedExposure;
@@ -19,6 +20,7 @@ import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
+import skytile.world.Futures;
 import skytile.world.World;
 
 /**
@@ -41,6 +43,7 @@ final class Intake {
   private final MirrorRegister register;
   private final MirrorFiles files;
   private final SurveyFollower follower;
+  private final Freshness freshness;
   private final RegisterSource upstream;
   private Optional<CheckedRows> undecided = Optional.empty();
 
@@ -49,7 +52,9 @@ final class Intake {
       MirrorRegister register,
       MirrorFiles files,
       SurveyFollower follower,
+      Freshness freshness,
       RegisterSource upstream) {
+    this.freshness = freshness;
     this.upstream = upstream;
     this.world = world;
     this.register = register;
@@ -60,11 +65,16 @@ final class Intake {
   /** Earlier rows are written first, so a disk that refuses them holds the feed back. */
   CompletableFuture<Void> rows(ExposureRecord exposure, byte[] file) {
     Optional<String> lack = MemoryShare.tooLittleFor(exposure.id(), exposure.detections());
-    BadInput.require(lack.isEmpty(), lack.orElse(""));
+    freshness.lacksMemory(lack);
+    if (lack.isPresent()) {
+      // The cluster may yet give the exposure up, so it is pulled again now and then.
+      return Futures.within(world.loop(), Timeouts.LASTING, new CompletableFuture<>(), lack::get);
+    }
     return undecided
         .map(CheckedRows::written)
         .orElse(CompletableFuture.completedFuture(null))
-        .thenApplyAsync(_ -> checked(exposure, ExposureFile.decodeRows(file)), world.workers())
+        .thenApplyAsync(
+            _ -> MirrorFiles.checked(exposure, ExposureFile.decodeRows(file)), world.workers())
         .thenAcceptAsync(
             rows ->
                 undecided =
@@ -76,13 +86,6 @@ final class Intake {
                             CompletableFuture.supplyAsync(
                                 () -> DecisionOffsets.ownCells(rows), world.workers()))),
             world.loop());
-  }
-
-  private static Exposure checked(ExposureRecord exposure, Exposure rows) {
-    if (rows.id() != exposure.id() || !ContentHash.of(rows).equals(exposure.hash())) {
-      throw new Wire.Malformed("the rows of exposure " + exposure.id() + " fail their hash");
-    }
-    return rows;
   }
 
   CompletableFuture<Void> decided(DecidedExposure exposure, byte[] offsets) {
@@ -136,6 +139,7 @@ final class Intake {
   /** Their shifts and coverage are in files that the upstream lacks, so its register is read. */
   CompletableFuture<Void> listed(List<DecidedExposure> exposures) {
     register.requireNext(exposures);
+    freshness.lacksMemory(Optional.empty());
     return upstream
         .rows(register.end().exposureId(), Lineage.of(exposures.getLast()))
         .thenComposeAsync(

@@ -12,7 +12,6 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.NoNetwork;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
-import skytile.cluster.Timeouts;
 import skytile.follow.SurveyFollower;
 import skytile.mirror.feed.FeedReader;
 import skytile.publish.feed.Feed;
@@ -70,7 +69,6 @@ public final class Mirror {
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
   private static final Duration PRUNE_PERIOD = Duration.ofSeconds(10);
   private static final Duration REPORT_PERIOD = Duration.ofSeconds(5);
-  private static final Duration WAIT_FOR_EXPOSURE = Duration.ofSeconds(3);
 
   private final World world;
   private final Config config;
@@ -95,7 +93,14 @@ public final class Mirror {
     files = new MirrorFiles(world, storage.exposures(), writes, register);
     history = storage.shards().history();
     freshness = new Freshness(loop, writes);
-    ledger = new MirrorLedger(loop, register, freshness, config, () -> streams().longestLiveWait());
+    ledger =
+        new MirrorLedger(
+            loop,
+            register,
+            freshness,
+            config,
+            () -> streams().longestLiveWait(),
+            () -> feed().lastSaved());
     Peers peers =
         new Peers(MirrorRegister.SELF.id(), List.of(MirrorRegister.SELF), loop, new NoNetwork());
     StoredRegisters own = new StoredRegisters(world, peers, register.store());
@@ -123,7 +128,7 @@ public final class Mirror {
             config.tiles(),
             config.streams());
     Pointings pointings = follower.pointings();
-    Intake intake = new Intake(world, register, files, follower, upstream.register());
+    Intake intake = new Intake(world, register, files, follower, freshness, upstream.register());
     reader =
         new FeedReader(
             world,
@@ -167,6 +172,7 @@ public final class Mirror {
     if (!shardsFit) {
       throw MirrorRegister.otherHistory(history.furthest());
     }
+    register.shardsFit();
     mapListeners.forEach(Runnable::run);
     ledger.decided().begin(register.end());
   }
@@ -189,6 +195,7 @@ public final class Mirror {
   }
 
   private void observe() {
+    freshness.shardsRefused(follower.tiles().diskFailure());
     ledger.observe(ledger.decided().isKnown() ? follower.tiles().replicas() : List.of());
   }
 
@@ -225,34 +232,6 @@ public final class Mirror {
       reported = state;
       LOG.info("{}", state.isEmpty() ? "caught up, and serving" : state);
     }
-  }
-
-  /**
-   * Says whether the cluster has saved an exposure past this one, by a quorum read. If it has, this
-   * waits briefly for the mirror to have all of them, and otherwise fails as {@link Unavailable}.
-   */
-  public CompletableFuture<Boolean> catchUpPast(long exposureId) {
-    if (!freshness.isInTouch()) {
-      return Futures.unavailable(freshness.whyBehind());
-    }
-    return Futures.within(
-            world.loop(),
-            Timeouts.ANSWER,
-            feed().lastSaved().copy(),
-            () -> "this mirror's upstream does not say how far the cluster is")
-        .thenComposeAsync(
-            saved ->
-                ledger
-                    .awaitHeld(saved, WAIT_FOR_EXPOSURE)
-                    .thenApply(
-                        met -> {
-                          if (!met) {
-                            throw new Unavailable(
-                                "this mirror does not have exposure " + saved + " yet");
-                          }
-                          return saved > exposureId;
-                        }),
-            world.loop());
   }
 
   /** How long ago the cluster last had no more than this mirror holds; empty before it ever had. */

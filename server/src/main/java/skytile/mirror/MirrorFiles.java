@@ -58,7 +58,7 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
 
   /**
    * A file that has failed every read for this long counts as absent, though it stays. One that
-   * fails its checksum on a second read does so at once.
+   * fails its check on a second read does so at once.
    */
   private static final Duration LASTING = Duration.ofSeconds(15);
 
@@ -149,10 +149,16 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
   }
 
   private CompletableFuture<Decision> readDecision(DecidedExposure entry, Exposure rows) {
-    return Futures.on(world.loop(), () -> decision(entry))
-        .thenApplyAsync(
-            file -> checked(entry.exposure(), rows, ExposureFile.decodeDecision(bytes(file))),
-            world.workers());
+    return Futures.on(world.loop(), () -> decision(entry, () -> rows))
+        .thenApplyAsync(file -> ExposureFile.decodeDecision(bytes(file)), world.workers());
+  }
+
+  /** Throws {@link Wire.Malformed} unless they are the rows that the record names. */
+  static Exposure checked(ExposureRecord exposure, Exposure rows) {
+    if (rows.id() != exposure.id() || !ContentHash.of(rows).equals(exposure.hash())) {
+      throw new Wire.Malformed("the rows of exposure " + exposure.id() + " fail their hash");
+    }
+    return rows;
   }
 
   /** Throws {@link Wire.Malformed} unless it is the decision that the record names. */
@@ -192,14 +198,32 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
 
   @Override
   public CompletableFuture<Stored> rows(ExposureRecord exposure) {
-    return read(exposure.id(), name(exposure), ExposureFile::decodeRows);
+    return read(
+        exposure.id(), name(exposure), file -> checked(exposure, ExposureFile.decodeRows(file)));
   }
 
   @Override
   public CompletableFuture<Stored> decision(DecidedExposure exposure) {
-    return read(exposure.id(), name(exposure), ExposureFile::decodeDecision);
+    byte[] cached = recent.get(name(exposure));
+    if (cached != null) {
+      return CompletableFuture.completedFuture(new Stored.Held(cached));
+    }
+    return rows(exposure.exposure())
+        .thenCompose(
+            rows ->
+                rows instanceof Stored.Held(byte[] file)
+                    ? decision(exposure, () -> ExposureFile.decodeRows(file))
+                    : CompletableFuture.completedFuture(rows));
   }
 
+  private CompletableFuture<Stored> decision(DecidedExposure entry, Supplier<Exposure> rows) {
+    return read(
+        entry.id(),
+        name(entry),
+        file -> checked(entry.exposure(), rows.get(), ExposureFile.decodeDecision(file)));
+  }
+
+  /** A checksum shows that a file is whole, and the check that it is the right file. */
   private CompletableFuture<Stored> read(long id, String name, Consumer<byte[]> check) {
     byte[] cached = recent.get(name);
     if (cached != null) {

@@ -34,6 +34,7 @@ import skytile.world.Watch;
  */
 final class MirrorLedger implements LedgerClient {
   private static final Duration LONG_POLL = Duration.ofSeconds(1);
+  private static final Duration WAIT_FOR_EXPOSURE = Duration.ofSeconds(3);
 
   /** Readers wait for tiles that trail the register, unless they have done so for this long. */
   private static final Duration WAIT_FOR_TILES = Timeouts.SILENT;
@@ -48,6 +49,9 @@ final class MirrorLedger implements LedgerClient {
   /** How long live subscribers have been waiting for alerts that the tiles hold. */
   private final Supplier<Duration> liveWait;
 
+  /** A quorum read of the cluster's last saved exposure. */
+  private final Supplier<CompletableFuture<Long>> lastSaved;
+
   /** After a start, the tiles can reach this exposure from the mirror's own files. */
   private long replayThrough;
 
@@ -60,7 +64,9 @@ final class MirrorLedger implements LedgerClient {
       MirrorRegister register,
       Freshness freshness,
       Mirror.Config config,
-      Supplier<Duration> liveWait) {
+      Supplier<Duration> liveWait,
+      Supplier<CompletableFuture<Long>> lastSaved) {
+    this.lastSaved = lastSaved;
     this.liveWait = liveWait;
     this.loop = loop;
     this.register = register;
@@ -88,9 +94,34 @@ final class MirrorLedger implements LedgerClient {
     replayThrough = Math.min(replayThrough, exposureId);
   }
 
-  /** Whether all shards come to hold this exposure in time. For the control thread. */
-  CompletableFuture<Boolean> awaitHeld(long exposureId, Duration limit) {
-    return watch.until(() -> freshness.published() >= exposureId, limit);
+  @Override
+  public boolean mayTrail() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> catchUpPast(long exposureId) {
+    if (!freshness.isInTouch()) {
+      return Futures.unavailable(freshness.whyBehind());
+    }
+    return Futures.within(
+            loop,
+            Timeouts.ANSWER,
+            lastSaved.get().copy(),
+            () -> "this mirror's upstream does not say how far the cluster is")
+        .thenComposeAsync(
+            saved ->
+                watch
+                    .until(() -> freshness.published() >= saved, WAIT_FOR_EXPOSURE)
+                    .thenApply(
+                        met -> {
+                          if (!met) {
+                            throw new Unavailable(
+                                "this mirror does not have exposure " + saved + " yet");
+                          }
+                          return saved > exposureId;
+                        }),
+            loop);
   }
 
   /**

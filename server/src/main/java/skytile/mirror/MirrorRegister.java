@@ -42,6 +42,7 @@ final class MirrorRegister {
   private final Disk disk;
   private final DiskWrites writes;
   private final RegisterKeeper keeper;
+  private final LostTail lostTail;
   private final Predicate<Charter> fitsData;
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile Optional<ClusterMap> map = Optional.empty();
@@ -52,6 +53,7 @@ final class MirrorRegister {
     this.disk = storage.notes();
     this.writes = writes;
     load(storage.register());
+    lostTail = new LostTail(storage);
     keeper = new RegisterKeeper(world, storage.register(), upstream);
     Optional<Charter> stored = Notes.read(disk, CHARTER, Charter.class);
     fitsData = stored.isPresent() ? _ -> true : CharterEvidence.read(storage);
@@ -79,6 +81,17 @@ final class MirrorRegister {
 
   Lineage end() {
     return store().end();
+  }
+
+  LostTail lostTail() {
+    return lostTail;
+  }
+
+  /** Hears that the shards are of this register's history. */
+  void shardsFit() {
+    if (lostTail.isPending()) {
+      var _ = writes.persist(lostTail::settle);
+    }
   }
 
   RegisterKeeper keeper() {
@@ -195,7 +208,13 @@ final class MirrorRegister {
    * since a mirror has no log to give them back after a kill.
    */
   CompletableFuture<Void> add(List<RegisterRow> rows) {
-    return writes.persist(() -> store().appendSynced(rows)).thenRun(keeper::noteAppended);
+    return writes
+        .persist(
+            () -> {
+              lostTail.note();
+              store().appendSynced(rows);
+            })
+        .thenRun(keeper::noteAppended);
   }
 
   /** Waits come in order, so an exposure that has none before one that has will never have one. */

@@ -2,20 +2,23 @@ package skytile.mirror;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.exposure.DecidedExposure;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.RowQuery;
+import skytile.save.ledger.StoredHistory;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
+import skytile.store.shard.CorruptData;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
+import skytile.store.shard.UnreadableData;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.World;
@@ -32,10 +35,14 @@ public final class Rewind {
   /**
    * Blocks. An upstream that is only behind is no reason to give anything up.
    *
-   * @param theirs the upstream's digest as of an id; empty if it has not come so far
+   * @param upstream gives its digest as of an id; empty if it has not come so far
+   * @param setShardsAside moves all of them out of the store, and keeps them
    */
   public static void run(
-      World world, Mirror.Storage storage, LongFunction<Optional<HistoryDigest>> theirs) {
+      World world,
+      Mirror.Storage storage,
+      LongFunction<Optional<HistoryDigest>> upstream,
+      Runnable setShardsAside) {
     MirrorRegister register =
         new MirrorRegister(
             world,
@@ -47,24 +54,85 @@ public final class Rewind {
         end == 0 || register.map().isPresent(),
         "this mirror's charter is damaged, so nothing was rewound. Start it once without"
             + " --rewind.");
+    // An upstream that is catching up moves between two questions, so none is asked twice.
+    Map<Long, Optional<HistoryDigest>> answers = new HashMap<>();
+    LongFunction<Optional<HistoryDigest>> theirs =
+        id -> answers.computeIfAbsent(id, upstream::apply);
     long shared =
         end == 0 ? 0 : register.rows().sharedWith(id -> completedFuture(theirs.apply(id))).join();
-    if (shared == end || theirs.apply(shared + 1).isEmpty()) {
+    boolean registerDiffers = shared < end && theirs.apply(shared + 1).isPresent();
+    StoredHistory stored = storage.shards().history();
+    if (!registerDiffers && stored.shards().stream().noneMatch(at -> differs(at, theirs))) {
       LOG.info("the upstream's history does not differ from this mirror's, so nothing is rewound");
       return;
     }
-    List<DecidedExposure> last = register.store().exposures(RowQuery.latest(shared, 1));
+    Lineage common = lastUpTo(register, shared);
     BadInput.require(
-        !last.isEmpty(),
+        !registerDiffers || common.exposureId() > 0,
         "this mirror has no exposure in common with its upstream, so nothing was rewound. Check"
             + " --url, or give another --dir.");
-    Lineage common = Lineage.of(last.getFirst());
-    // The map names them, since the store leaves out those in a list that it fails to read.
-    for (int shard : register.map().orElseThrow().allShards()) {
-      rewind(world, storage.shards(), shard, common);
+    Lineage ofShards = lastUpTo(register, Math.min(shared, vouchedThrough(register, stored)));
+    if (ofShards.exposureId() == 0) {
+      LOG.warn("nothing shows what the shards share with the upstream, so they are set aside");
+      setShardsAside.run();
+    } else {
+      // The map names them, since the store leaves out those in a list that it fails to read.
+      for (int shard : register.map().orElseThrow().allShards()) {
+        rewindOrDrop(world, storage.shards(), shard, ofShards);
+      }
     }
-    register.store().cutAfter(common.exposureId());
-    LOG.info("rewound to exposure {}, from {}", common.exposureId(), end);
+    if (registerDiffers) {
+      register.store().cutAfter(common.exposureId());
+    }
+    LOG.info(
+        "rewound to exposure {}, from {}", ofShards.exposureId(), Math.max(end, stored.furthest()));
+  }
+
+  private static boolean differs(Lineage own, LongFunction<Optional<HistoryDigest>> theirs) {
+    return own.digest().isPresent()
+        && theirs.apply(own.exposureId()).filter(it -> !it.equals(own.digest().get())).isPresent();
+  }
+
+  private static Lineage lastUpTo(MirrorRegister register, long id) {
+    return register.store().exposures(RowQuery.latest(id, 1)).stream()
+        .map(Lineage::of)
+        .findAny()
+        .orElse(Lineage.NONE);
+  }
+
+  /** How far the register is known to be of the shards' history. */
+  private static long vouchedThrough(MirrorRegister register, StoredHistory stored) {
+    if (register.lostTail().isPending()) {
+      return register
+          .lostTail()
+          .before()
+          .filter(register.store()::continues)
+          .orElse(Lineage.NONE)
+          .exposureId();
+    }
+    return stored.shards().stream().filter(Lineage::isStamped).allMatch(register.store()::continues)
+        ? register.end().exposureId()
+        : 0;
+  }
+
+  /** The upstream has all that is to stay, so a shard that twice proves damaged is fetched anew. */
+  private static void rewindOrDrop(World world, Store store, int shard, Lineage common) {
+    for (int tries = 1; ; tries++) {
+      try {
+        rewind(world, store, shard, common);
+        return;
+      } catch (RuntimeException failure) {
+        Throwable why = Futures.cause(failure);
+        if (!(why instanceof CorruptData || why instanceof UnreadableData)) {
+          throw failure;
+        }
+        if (tries == 2) {
+          LOG.warn("shard {} is damaged, and will be fetched again: {}", shard, why.getMessage());
+          store.delete(shard);
+          return;
+        }
+      }
+    }
   }
 
   private static void rewind(World world, Store store, int shard, Lineage common) {

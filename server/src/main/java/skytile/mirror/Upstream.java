@@ -9,7 +9,7 @@ import skytile.store.replica.ShardCopy;
 
 /**
  * The nodes or mirrors that a mirror follows. The control thread calls, no call blocks, and a
- * future fails as {@code Unavailable}. What is not the feed itself is asked of the preferred one.
+ * future fails as {@code Unavailable}.
  */
 public interface Upstream extends FeedSources {
   /** The cluster's last saved exposure, by a quorum read. */

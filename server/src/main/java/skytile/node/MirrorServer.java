@@ -5,9 +5,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
@@ -78,7 +78,7 @@ public final class MirrorServer {
     HttpUpstream upstream =
         new HttpUpstream(options.upstreams(), options.trust(), new FolderDisk(folder.register()));
     if (options.rewinds()) {
-      Rewind.run(world, storage(folder), upstream::digestAsOf);
+      Rewind.run(world, storage(folder), upstream::digestAsOf, () -> setAside(folder.shards()));
     }
     Mirror mirror =
         new Mirror(
@@ -132,15 +132,33 @@ public final class MirrorServer {
         new SegmentStore(new FolderDisk(folder.shards())));
   }
 
-  /** The administration token guards backups and the list of subscribers. */
+  private static void setAside(Path shards) {
+    Disk root = new FolderDisk(shards.resolve("..").normalize());
+    String name = String.valueOf(shards.getFileName());
+    String aside = name + ".aside-" + Instant.now().getEpochSecond();
+    root.rename(name, aside);
+    root.syncFolder();
+    LOG.warn("the old shards are now in {}. Delete that folder once you can do without it", aside);
+  }
+
+  /**
+   * The administration token guards backups and the list of subscribers, and a mirror uses no
+   * other. One that is there is never replaced, since others hold copies of it.
+   */
   private static Tokens tokens(Path secrets) throws IOException {
     Tokens tokens = new Tokens(secrets);
-    try {
-      tokens.check();
-      return tokens;
-    } catch (NoSuchFileException | BadInput unusable) {
+    if (Files.notExists(tokens.file(Tokens.Role.ADMIN))) {
+      LOG.info("making a new token in {}", tokens.file(Tokens.Role.ADMIN));
       return Tokens.create(Files.createDirectories(secrets));
     }
+    try {
+      tokens.check(Tokens.Role.ADMIN);
+    } catch (BadInput unusable) {
+      NodeMain.halt(
+          new BadInput(
+              unusable.getMessage() + "\nOr delete the file, and the mirror makes a new token."));
+    }
+    return tokens;
   }
 
   /** It gives none of a cluster's metrics, which would hide or raise that cluster's alarms. */

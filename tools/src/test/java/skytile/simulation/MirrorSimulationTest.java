@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ import skytile.sky.Pointing;
 import skytile.verify.Verifier;
 import skytile.world.BadInput;
 import skytile.world.Futures;
+import skytile.world.SimulatedDisk;
 
 /**
  * A cluster, a mirror of it and a mirror of that mirror, all under faults. {@code
@@ -209,6 +211,71 @@ class MirrorSimulationTest {
     mirror.path.tamperNews = news -> news;
     mirror.restart();
     assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).isTrue();
+  }
+
+  @Test
+  void aLostCharterIsNotTakenOnTrustWhileTheShardsCannotBeRead() {
+    Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
+    new Telescope(site, 10).observeUpTo(10, SECOND);
+    site.timeline.rest(Duration.ofSeconds(40));
+    Charter own = site.first.charter();
+    Charter theirs = new Charter(own.tileOrder() - 1, own.matchRadiusArcsec(), own.shards(), 1);
+    mirror.path.tamperNews = news -> changed(news, theirs, news.decided());
+    mirror.registerDisk().delete("charter");
+    mirror.shardsDisk().failSome(Set.of(SimulatedDisk.Call.READ), 1);
+    mirror.restart();
+    site.timeline.rest(Duration.ofSeconds(5));
+    assertThat(mirror.registerDisk().list()).doesNotContain("charter");
+
+    mirror.healDisks();
+    assertThatThrownBy(() -> site.timeline.rest(PROMISE))
+        .hasMessageContaining("does not fit its upstream's");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".rows", ".decision"})
+  void aFileWithAnothersBytesIsDoneWithout(String kind) {
+    Site site = Site.where(each -> each.machines.size() == 1);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
+    site.timeline.rest(Duration.ofSeconds(5));
+    mirror.shardsDisk().fillUp(0);
+    Telescope telescope = new Telescope(site, 4);
+    telescope.observeUpTo(4, SECOND);
+    site.timeline.rest(Duration.ofSeconds(15));
+    SimulatedDisk disk = mirror.exposuresDisk();
+    List<String> files = disk.list().stream().filter(name -> name.endsWith(kind)).toList();
+    disk.write(files.get(2), disk.read(files.get(1)).orElseThrow());
+    mirror.kill();
+    mirror.healDisks();
+    mirror.restart();
+
+    assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).as(mirror.waitingFor()).isTrue();
+  }
+
+  @Test
+  void aCopyOntoAFullDiskNamesItAndRests() {
+    Site site = Site.where(each -> each.machines.size() == 1);
+    SimulatedMirror first = SimulatedMirror.of(site, 2);
+    new Telescope(site, 5).observeUpTo(5, SECOND);
+    site.timeline.rest(Duration.ofSeconds(30));
+    first.exposuresDisk().wipe();
+    first.restart();
+    SimulatedMirror second = new SimulatedMirror(site, "second", 2);
+    second.upstreams.add(first::asSender);
+    second.shardsDisk().fillUp(0);
+    site.timeline.rest(Duration.ofSeconds(60));
+    int pages = second.pagesCopied();
+    for (int seconds = 0; seconds < 60; seconds++, site.timeline.rest(Duration.ofSeconds(1))) {
+      assertThat(second.waitingFor()).contains("waits for its disk");
+    }
+    assertThat(second.pagesCopied() - pages).isLessThan(20);
+
+    second.healDisks();
+    assertThat(site.timeline.runUntil(second::isReady, PROMISE)).isTrue();
+    first.kill();
+    site.timeline.rest(Duration.ofSeconds(30));
+    assertThat(second.waitingFor()).contains("lost touch");
   }
 
   @Test

@@ -6,22 +6,168 @@ import static skytile.simulation.Timeline.SECOND;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
 import skytile.exposure.HistoryDigest;
+import skytile.exposure.Visit;
 import skytile.mirror.Rewind;
 import skytile.node.RealWorld;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.RowQuery;
+import skytile.save.register.RegisterStore;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
+import skytile.world.BadInput;
 import skytile.world.SimulatedDisk;
 
 class RewindTest {
+  private static final int EXPOSURES = 13;
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  /** A cluster and its mirror, which holds all of the survey in its shards. */
+  private record Survey(Site site, SimulatedMirror mirror, List<Long> ids) {
+    /** Surveys with the same size of page share their exposures, up to the one that is changed. */
+    static Survey of(boolean fillsPages, int changed) {
+      Site site =
+          Site.where(
+              it ->
+                  it.machines.size() == 1
+                      && (fillsPages ? it.pageRows < 6 : it.pageRows > EXPOSURES));
+      SimulatedMirror mirror = SimulatedMirror.of(site, 1);
+      Telescope telescope = new Telescope(site, EXPOSURES);
+      List<Long> ids = telescope.exposures.stream().map(Exposure::id).toList();
+      if (changed >= 0) {
+        long id = ids.get(changed);
+        telescope.exposures.set(changed, Exposure.blank(id, 61_000.1 + 0.4 * id, Band.R, 0));
+      }
+      telescope.observeUpTo(EXPOSURES, SECOND);
+      site.timeline.rest(PATIENCE);
+      return new Survey(site, mirror, ids);
+    }
+
+    LongFunction<Optional<HistoryDigest>> digests() {
+      RegisterStore register = new RegisterStore(mirror.registerDisk().copy(), site.pageRows);
+      register.load();
+      HistoryDigest origin = HistoryDigest.origin(site.first.charter().matchRadiusArcsec());
+      return id ->
+          id > ids.getLast()
+              ? Optional.empty()
+              : register.exposures(RowQuery.latest(id, 1)).stream()
+                  .map(row -> row.digest())
+                  .findAny()
+                  .or(() -> Optional.of(origin));
+    }
+
+    List<Visit> visits() {
+      Store store = new SegmentStore(mirror.shardsDisk().copy());
+      List<Visit> visits = new ArrayList<>();
+      for (int shard = 0; shard < site.first.charter().shards(); shard++) {
+        try (ShardStore open = store.open(shard)) {
+          visits.addAll(open.visits(0, ids.getLast(), 1 << 20));
+        }
+      }
+      return visits;
+    }
+
+    void rewind(LongFunction<Optional<HistoryDigest>> theirs) {
+      mirror.kill();
+      List<Throwable> bugs = new CopyOnWriteArrayList<>();
+      try (RealWorld threads = new RealWorld("", bugs::add)) {
+        Rewind.run(
+            threads.world(),
+            mirror.storageWith(mirror.shardsDisk()),
+            theirs,
+            mirror.shardsDisk()::wipe);
+      }
+      assertThat(bugs).isEmpty();
+    }
+
+    void assertFollowsTo(List<Visit> expected) {
+      mirror.restart();
+      site.timeline.rest(PATIENCE);
+      assertThat(mirror.isReady()).as(mirror.waitingFor()).isTrue();
+      assertThat(visits()).usingRecursiveComparison().isEqualTo(expected);
+    }
+
+    long shardsThrough() {
+      return new SegmentStore(mirror.shardsDisk()).history().furthest();
+    }
+  }
+
+  @Test
+  void anUpstreamThatIsCatchingUpAtAnyPaceCostsNothing() {
+    Survey survey = Survey.of(true, -1);
+    LongFunction<Optional<HistoryDigest>> same = survey.digests();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 40; round++) {
+      AtomicLong reached = new AtomicLong(random.nextLong(survey.ids().getLast()));
+      survey.rewind(
+          id -> id > reached.getAndAdd(random.nextInt(3)) ? Optional.empty() : same.apply(id));
+
+      assertThat(survey.shardsThrough()).isEqualTo(survey.ids().getLast());
+    }
+  }
+
+  @Test
+  void aDamagedShardIsFetchedAgainAfterARewind() {
+    Survey lost = Survey.of(true, -1);
+    Survey restored = Survey.of(true, EXPOSURES - 2);
+    var theirs = restored.digests();
+    List<Visit> expected = restored.visits();
+    restored.mirror().takeFolderOf(lost.mirror());
+    SimulatedDisk shards = restored.mirror().shardsDisk();
+    for (String name : shards.list()) {
+      if (name.contains(".run")) {
+        int bytes = shards.read(name).orElseThrow().length;
+        IntStream.range(0, bytes / 50).forEach(at -> shards.flipBit(name, 400L * at));
+      }
+    }
+
+    restored.rewind(theirs);
+
+    restored.assertFollowsTo(expected);
+  }
+
+  /** A plain start fills the register with the other history before the shards show it up. */
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aMirrorWithoutItsTailIsRewoundToItsLastPage(boolean fillsPages, boolean startsFirst) {
+    Survey lost = Survey.of(fillsPages, -1);
+    Survey restored = Survey.of(fillsPages, EXPOSURES - 1);
+    var theirs = restored.digests();
+    List<Visit> expected = restored.visits();
+    SimulatedMirror mirror = restored.mirror();
+    mirror.takeFolderOf(lost.mirror());
+    mirror.registerDisk().delete("tail");
+    long lastPage = RegisterStore.open(mirror.registerDisk()).end().exposureId();
+    assertThat(lastPage).isLessThan(lost.ids().getLast());
+    assertThat(lastPage > 0).isEqualTo(fillsPages);
+    if (startsFirst) {
+      mirror.restart();
+      assertThatThrownBy(() -> restored.site().timeline.rest(PATIENCE))
+          .isInstanceOf(BadInput.class)
+          .hasMessageContaining("--rewind");
+    }
+
+    restored.rewind(theirs);
+
+    assertThat(restored.shardsThrough()).isEqualTo(lastPage);
+    restored.assertFollowsTo(expected);
+  }
+
   @Test
   void aRewindThatCannotReadTheListOfShardsFailsAndCanBeRunAgain() {
     Site site = Site.where(each -> each.machines.size() == 1);
@@ -43,10 +189,11 @@ class RewindTest {
     List<Throwable> bugs = new CopyOnWriteArrayList<>();
     try (RealWorld threads = new RealWorld("", bugs::add)) {
       shards.failSome(Set.of(SimulatedDisk.Call.READ), 1);
-      assertThatThrownBy(() -> Rewind.run(threads.world(), mirror.storageWith(shards), theirs))
+      assertThatThrownBy(
+              () -> Rewind.run(threads.world(), mirror.storageWith(shards), theirs, shards::wipe))
           .isInstanceOf(UncheckedIOException.class);
       shards.heal();
-      Rewind.run(threads.world(), mirror.storageWith(shards), theirs);
+      Rewind.run(threads.world(), mirror.storageWith(shards), theirs, shards::wipe);
     }
 
     assertThat(new SegmentStore(shards).history().shards()).containsExactly(common);

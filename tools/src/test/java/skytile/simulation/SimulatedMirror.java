@@ -38,7 +38,7 @@ final class SimulatedMirror {
   private final Mirror.Config config;
   private final List<Mirror> started = new ArrayList<>();
   private boolean isHealed;
-  private boolean hasCopiedPages;
+  private int pagesCopied;
 
   SimulatedMirror(Site site, String name, int connections) {
     this.site = site;
@@ -91,7 +91,7 @@ final class SimulatedMirror {
   Listener.Server asServer() {
     Mirror now = mirror();
     return new Listener.Server(
-        machine, now.ledger(), now.replicas(), now.streams(), () -> now.catchUpPast(0));
+        machine, now.ledger(), now.replicas(), now.streams(), () -> now.ledger().catchUpPast(0));
   }
 
   boolean isReady() {
@@ -107,6 +107,34 @@ final class SimulatedMirror {
         new SegmentStore(shards));
   }
 
+  SimulatedDisk registerDisk() {
+    return disks.get(0);
+  }
+
+  SimulatedDisk exposuresDisk() {
+    return disks.get(1);
+  }
+
+  SimulatedDisk shardsDisk() {
+    return disks.get(2);
+  }
+
+  /** Stops it, and gives it a copy of the other's folder. */
+  void takeFolderOf(SimulatedMirror other) {
+    kill();
+    for (int i = 0; i < disks.size(); i++) {
+      disks.get(i).restore(other.disks.get(i).copy());
+    }
+  }
+
+  void kill() {
+    machine.life.kill();
+  }
+
+  String waitingFor() {
+    return mirror().ledger().lastStatus().nodes().getFirst().waitingFor();
+  }
+
   private void start() {
     machine.life = new Life(timeline);
     try {
@@ -114,8 +142,7 @@ final class SimulatedMirror {
           new Mirror(
               machine.life.world(),
               storageWith(disks.get(2)),
-              new SimulatedUpstream(
-                  site, machine.life, upstreams, path, () -> hasCopiedPages = true),
+              new SimulatedUpstream(site, machine.life, upstreams, path, () -> pagesCopied++),
               config));
       mirror().start();
     } catch (UncheckedIOException _) {
@@ -211,7 +238,11 @@ final class SimulatedMirror {
   }
 
   boolean hasCopiedPages() {
-    return hasCopiedPages;
+    return pagesCopied > 0;
+  }
+
+  int pagesCopied() {
+    return pagesCopied;
   }
 
   void close() {

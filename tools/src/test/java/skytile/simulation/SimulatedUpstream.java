@@ -63,8 +63,8 @@ final class SimulatedUpstream implements Upstream {
   public void learn(String url, List<String> addresses) {}
 
   @Override
-  public void prefer(Optional<String> url) {
-    preferred = url.map(Integer::valueOf);
+  public void prefer(List<String> best, List<String> others) {
+    preferred = best.stream().findFirst().map(Integer::valueOf);
   }
 
   @Override

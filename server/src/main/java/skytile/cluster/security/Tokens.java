@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -125,20 +126,30 @@ public final class Tokens {
    */
   public void check() throws IOException {
     for (Role role : Role.values()) {
-      PrivateFiles.require(file(role));
-      List<String> tokens = all(role);
-      if (tokens.isEmpty() || tokens.stream().anyMatch(token -> token.length() < MIN_LENGTH)) {
-        throw new BadInput(
-            "%s must hold a token of at least %s characters on each line"
-                .formatted(file(role), MIN_LENGTH));
-      }
+      check(role);
     }
     if (all(Role.INGEST).stream().anyMatch(all(Role.ADMIN)::contains)) {
       throw new BadInput("the ingest and admin tokens in " + folder + " must differ");
     }
   }
 
-  private Path file(Role role) {
+  /** The same for one role's file. */
+  public void check(Role role) throws IOException {
+    PrivateFiles.require(file(role));
+    List<String> tokens;
+    try {
+      tokens = in(file(role));
+    } catch (CharacterCodingException _) {
+      throw new BadInput(file(role) + " is damaged: it is not text");
+    }
+    if (tokens.isEmpty() || tokens.stream().anyMatch(token -> token.length() < MIN_LENGTH)) {
+      throw new BadInput(
+          "%s must hold a token of at least %s characters on each line"
+              .formatted(file(role), MIN_LENGTH));
+    }
+  }
+
+  public Path file(Role role) {
     return folder.resolve(role + ".token");
   }
 }

@@ -1,7 +1,6 @@
 package skytile.mirror.feed;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.publish.feed.FeedNews;
 import skytile.publish.feed.FileHead;
@@ -46,6 +45,11 @@ public interface FeedSources {
   /** Hears the nodes that an upstream of this survey names. */
   void learn(String url, List<String> addresses);
 
-  /** Hears which upstream is best asked for anything else, if any answers. */
-  void prefer(Optional<String> url);
+  /**
+   * Hears which upstreams may be asked for anything else.
+   *
+   * @param best those that are current and nearest to the cluster, with the first choice first
+   * @param others the rest of those that have this survey's charter
+   */
+  void prefer(List<String> best, List<String> others);
 }

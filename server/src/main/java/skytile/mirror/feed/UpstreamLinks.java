@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
@@ -99,8 +100,13 @@ final class UpstreamLinks {
           usable.isEmpty()
               ? Optional.empty()
               : Optional.of(usable.get(world.random().nextInt(usable.size())));
-      sources.prefer(preferred.map(link -> link.url));
     }
+    sources.prefer(
+        Stream.concat(preferred.stream(), usable.stream()).distinct().map(it -> it.url).toList(),
+        links.stream()
+            .filter(it -> it.isGreeted() && !usable.contains(it))
+            .map(it -> it.url)
+            .toList());
   }
 
   void leave(UpstreamLink link, String why) {
@@ -108,6 +114,7 @@ final class UpstreamLinks {
     link.close();
     links.remove(link);
     spare.add(link.url);
+    choosePreferred();
   }
 
   void trouble(UpstreamLink link, String why) {

@@ -149,8 +149,13 @@ public final class Lookups {
   }
 
   /** Whether an object that is not found may exist all the same. */
-  public boolean isBehind() {
-    return ledger.isBehind();
+  public boolean mayTrail() {
+    return ledger.mayTrail();
+  }
+
+  /** As {@link LedgerClient#catchUpPast}. */
+  public CompletableFuture<Boolean> catchUpPast(long exposureId) {
+    return ledger.catchUpPast(exposureId);
   }
 
   public SharedPool threads() {

@@ -53,6 +53,19 @@ public interface LedgerClient {
     return false;
   }
 
+  /** Whether the cluster may have more than a read gives, if only for a moment, as for a mirror. */
+  default boolean mayTrail() {
+    return false;
+  }
+
+  /**
+   * Says whether the cluster has saved an exposure that a read which ended with this one lacked. If
+   * so, it waits briefly until a read has all of them. It fails as {@link Unavailable}.
+   */
+  default CompletableFuture<Boolean> catchUpPast(long exposureId) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /**
    * Whether this node has just lost the rest of its cluster. It cuts no stream for that yet, but
    * tells those who ask, so that they can move.

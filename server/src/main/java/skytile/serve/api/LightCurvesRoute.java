@@ -68,6 +68,7 @@ final class LightCurvesRoute {
 
   /** As {@link CurveSender#send} takes them. */
   private record Found(
+      CurveBatches curves,
       long[] objectIds,
       LongFunction<byte[]> coneOf,
       Supplier<Stream<byte[]>> unmatched,
@@ -144,13 +145,9 @@ final class LightCurvesRoute {
 
   private Response respond(
       Call call, Wanted wanted, String type, boolean hasLimits, boolean hasUnmatched) {
-    CurveBatches curves = Call.await(lookups.batches());
     Executor threads = lookups.threads().shareOf(Call.holder().origin());
-    Found found =
-        switch (wanted) {
-          case ById named -> find(named, curves, threads);
-          case ByCone cones -> find(cones, curves, threads, hasUnmatched);
-        };
+    Found found = findVouched(wanted, threads, hasUnmatched);
+    CurveBatches curves = found.curves();
     Map<String, String> headers = new HashMap<>(found.headers());
     headers.put("Skytile-As-Of", Long.toString(curves.asOf()));
     Schema schema = CurveRows.schema(hasLimits, wanted instanceof ByCone);
@@ -179,22 +176,60 @@ final class LightCurvesRoute {
         });
   }
 
-  /** An unknown id has no rows, which a mirror that is behind cannot vouch for. */
-  private Found find(ById named, CurveBatches curves, Executor threads) {
-    long[] ids = named.objectIds();
-    boolean isBehind = lookups.isBehind();
-    for (int from = 0; isBehind && from < ids.length; from += CurveSender.MEASURED_OBJECTS) {
+  /** No rows for an id or a cone mean that there is no such object, which a mirror must confirm. */
+  private Found findVouched(Wanted wanted, Executor threads, boolean hasUnmatched) {
+    CurveBatches curves = Call.await(lookups.batches());
+    return switch (wanted) {
+      case ById named -> {
+        boolean isStale =
+            lookups.mayTrail()
+                && firstUnknown(named.objectIds(), curves, threads).stream()
+                    .anyMatch(id -> hasMovedPast(curves, "has no object " + id));
+        yield new Found(
+            isStale ? Call.await(lookups.batches()) : curves,
+            named.objectIds(),
+            _ -> NO_CONE,
+            Stream::empty,
+            Map.of());
+      }
+      case ByCone cones -> {
+        Found found = find(cones, curves, threads, hasUnmatched);
+        boolean denies =
+            found.objectIds().length == 0 || found.unmatched().get().findAny().isPresent();
+        if (denies && hasMovedPast(curves, "has no object in some cones")) {
+          found = find(cones, Call.await(lookups.batches()), threads, hasUnmatched);
+        }
+        long foundBytes = (long) FOUND_BYTES * found.objectIds().length;
+        cones
+            .memory()
+            .resize(CurveSender.MEMORY_BYTES + cones.watchlist().memoryBytes() + foundBytes);
+        yield found;
+      }
+    };
+  }
+
+  private boolean hasMovedPast(CurveBatches curves, String lack) {
+    try {
+      return Call.await(lookups.catchUpPast(curves.asOf()));
+    } catch (Unavailable why) {
+      throw new Unavailable(
+          "this mirror %s as of exposure %s, but the cluster may have: %s"
+              .formatted(lack, curves.asOf(), why.getMessage()));
+    }
+  }
+
+  private OptionalLong firstUnknown(long[] ids, CurveBatches curves, Executor threads) {
+    for (int from = 0; from < ids.length; from += CurveSender.MEASURED_OBJECTS) {
+      Call.requireWanted();
       long[] some =
           Arrays.copyOfRange(ids, from, Math.min(ids.length, from + CurveSender.MEASURED_OBJECTS));
       int[] lengths = Call.await(turns.run(1, 0, threads, () -> curves.measure(some)));
       int unknown = ArrayUtils.indexOf(lengths, 0);
       if (unknown >= 0) {
-        throw new Unavailable(
-            "this mirror is behind, and has no object %s as of exposure %s"
-                .formatted(some[unknown], curves.asOf()));
+        return OptionalLong.of(some[unknown]);
       }
     }
-    return new Found(ids, _ -> NO_CONE, Stream::empty, Map.of());
+    return OptionalLong.empty();
   }
 
   /** All objects are found before the answer starts, so that too many are a refusal and no cut. */
@@ -214,13 +249,10 @@ final class LightCurvesRoute {
     Long2IntMap rows = search.rows();
     long[] ids = rows.keySet().toLongArray();
     Arrays.sort(ids);
-    cones
-        .memory()
-        .resize(
-            CurveSender.MEMORY_BYTES + watchlist.memoryBytes() + (long) FOUND_BYTES * ids.length);
     IntFunction<byte[]> cone = row -> CurveRows.cone(row, watchlist.nameOf(row));
     BitSet unmatched = search.unmatched();
     return new Found(
+        curves,
         ids,
         id -> cone.apply(rows.get(id)),
         () -> hasUnmatched ? unmatched.stream().mapToObj(cone) : Stream.empty(),

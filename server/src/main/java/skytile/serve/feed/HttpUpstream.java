@@ -1,6 +1,5 @@
 package skytile.serve.feed;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -12,13 +11,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -65,9 +60,10 @@ public final class HttpUpstream implements Upstream {
   private final Disk disk;
   private final ExecutorService threads = Executors.newCachedThreadPool(threads());
   private final ExecutorService writer = Executors.newSingleThreadExecutor(threads());
+  private final Errands questions = new Errands("the cluster's state", Timeouts.LATE, threads);
+  private final Errands registerPages = new Errands("the register", Timeouts.LOST, threads);
+  private final Errands shardPages = new Errands("a page", Timeouts.LOST, threads);
   private List<URI> learnt;
-  private volatile Optional<URI> preferred = Optional.empty();
-  private volatile CompletableFuture<Void> preferredChanged = new CompletableFuture<>();
 
   /** With no URL, it never answers. */
   public HttpUpstream(List<URI> given, SSLContext tls, Disk disk) {
@@ -121,50 +117,64 @@ public final class HttpUpstream implements Upstream {
     }
   }
 
+  /** A page names its history, so even an upstream that is not current may give it. */
   @Override
-  public void prefer(Optional<String> url) {
-    if (!url.map(URI::create).equals(preferred)) {
-      preferred = url.map(URI::create);
-      CompletableFuture<Void> changed = preferredChanged;
-      preferredChanged = new CompletableFuture<>();
-      changed.complete(null);
-    }
+  public void prefer(List<String> best, List<String> others) {
+    List<URI> all = Stream.concat(best.stream(), others.stream()).map(URI::create).toList();
+    questions.offer(all.subList(0, best.size()));
+    registerPages.offer(all);
+    shardPages.offer(all);
   }
 
-  /** It is asked again as soon as another upstream is preferred, since the first may be frozen. */
   @Override
   public CompletableFuture<Long> lastSaved() {
-    CompletableFuture<Long> asked =
-        CompletableFuture.supplyAsync(
-            () -> ask(preferred, "/saved", FeedRoutes.LastSaved.class).exposureId(), threads);
-    return CompletableFuture.anyOf(asked, preferredChanged)
-        .thenCompose(_ -> asked.isDone() ? asked : lastSaved());
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            byte[] answer = questions.run(from -> get(from, "/saved", QUESTION_LIMIT));
+            return decode(answer, FeedRoutes.LastSaved.class).exposureId();
+          } catch (IOException e) {
+            throw cannotAsk(e);
+          }
+        },
+        threads);
   }
 
-  /** From the first upstream that answers. It blocks, and is for a mirror that has not started. */
+  /**
+   * From the first upstream that has come so far, and empty if those that answer have not. It
+   * blocks, and is for a mirror that has not started.
+   */
   public Optional<HistoryDigest> digestAsOf(long exposureId) {
-    Unavailable failure = new Unavailable("there is no upstream to ask");
+    IOException failure = new IOException("there is none");
+    boolean isAnswered = false;
     for (String url : urls()) {
-      try {
-        return ask(
-                Optional.of(URI.create(url)), "/digest/" + exposureId, FeedRoutes.DigestAsOf.class)
-            .digest();
-      } catch (Unavailable e) {
+      try (InputStream in = get(URI.create(url), "/digest/" + exposureId, QUESTION_LIMIT)) {
+        Optional<HistoryDigest> digest =
+            decode(in.readAllBytes(), FeedRoutes.DigestAsOf.class).digest();
+        if (digest.isPresent()) {
+          return digest;
+        }
+        isAnswered = true;
+      } catch (IOException e) {
         failure = e;
       }
     }
-    throw failure;
+    if (isAnswered) {
+      return Optional.empty();
+    }
+    throw cannotAsk(failure);
   }
 
   @Override
   public ShardCopy.Source pages(LongFunction<CompletableFuture<Lineage>> history) {
     return BackupRoutes.pages(
-        target -> page(target, true), asOf -> history.apply(asOf).join(), threads);
+        target -> page(shardPages, target, true), asOf -> history.apply(asOf).join(), threads);
   }
 
   @Override
   public RegisterSource register() {
-    RegisterSource source = BackupRoutes.register(target -> page(target, false), threads);
+    RegisterSource source =
+        BackupRoutes.register(target -> page(registerPages, target, false), threads);
     return (after, within) ->
         source
             .rows(after, within)
@@ -175,67 +185,29 @@ public final class HttpUpstream implements Upstream {
   /**
    * If patient, it waits out any outage, so that a copy goes on from the page at which it stopped.
    */
-  private byte[] page(String target, boolean isPatient) {
+  private byte[] page(Errands errands, String target, boolean isPatient) {
     for (int refusals = 0; ; LockSupport.parkNanos(PAUSE.toNanos())) {
-      CompletableFuture<Void> changed = preferredChanged;
-      Optional<URI> from = preferred;
       try {
-        return download(from, FeedRoutes.pageTarget(target), changed);
+        return errands.run(from -> get(from, FeedRoutes.pageTarget(target), PAGE_LIMIT));
       } catch (IOException e) {
-        if (!isPatient
-            || (from.isPresent() && from.equals(preferred) && ++refusals == PAGE_REFUSALS)) {
-          throw new Unavailable(
-              from.map(URI::toString).orElse("the upstream") + " gives no page: " + e.getMessage());
+        if (!isPatient || (errands.hasUpstream() && ++refusals == PAGE_REFUSALS)) {
+          throw new Unavailable("no upstream gives a page: " + e.getMessage());
         }
       }
     }
   }
 
-  /**
-   * A page may wait long for its turn, so silence alone proves little. But once the feed has turned
-   * from its upstream too, the page is given up, unless its bytes still come.
-   */
-  private byte[] download(Optional<URI> from, String target, Future<Void> turnedAway)
-      throws IOException {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    Future<Long> whole =
-        threads.submit(
-            () -> {
-              try (InputStream in = get(from, target, PAGE_LIMIT).getInputStream()) {
-                return in.transferTo(body);
-              }
-            });
-    for (int had = 0; ; had = body.size()) {
-      try {
-        whole.get(Timeouts.ANSWER.toMillis(), TimeUnit.MILLISECONDS);
-        return body.toByteArray();
-      } catch (TimeoutException _) {
-        if (turnedAway.isDone() && body.size() == had) {
-          throw new IOException("it is silent");
-        }
-      } catch (ExecutionException e) {
-        throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new Unavailable("the mirror is stopping");
-      }
-    }
+  private static <T> T decode(byte[] answer, Class<T> type) throws IOException {
+    return Envelope.decode(type, answer, "the upstream's answer")
+        .orElseThrow(() -> new IOException("its answer fails its checksum"));
   }
 
-  private <T> T ask(Optional<URI> from, String target, Class<T> type) {
-    try (InputStream in = get(from, target, QUESTION_LIMIT).getInputStream()) {
-      return Envelope.decode(type, in.readAllBytes(), "the upstream's answer")
-          .orElseThrow(() -> new IOException("its answer fails its checksum"));
-    } catch (IOException e) {
-      throw new Unavailable("the upstream cannot be asked: " + e.getMessage());
-    }
+  private static Unavailable cannotAsk(IOException why) {
+    return new Unavailable("the upstream cannot be asked: " + why.getMessage());
   }
 
-  private HttpURLConnection get(Optional<URI> from, String target, Duration silence)
-      throws IOException {
-    URI url =
-        Urls.below(
-            from.orElseThrow(() -> new IOException("none is connected")), FeedRoutes.PATH + target);
+  private InputStream get(URI from, String target, Duration silence) throws IOException {
+    URI url = Urls.below(from, FeedRoutes.PATH + target);
     HttpURLConnection http = (HttpURLConnection) url.toURL().openConnection();
     if (http instanceof HttpsURLConnection secure) {
       secure.setSSLSocketFactory(sockets);
@@ -252,7 +224,7 @@ public final class HttpUpstream implements Upstream {
                 .formatted(status, new String(body.readNBytes(300), StandardCharsets.UTF_8)));
       }
     }
-    return http;
+    return http.getInputStream();
   }
 
   private static List<String> text(List<URI> urls) {

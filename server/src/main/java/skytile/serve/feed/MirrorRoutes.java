@@ -1,5 +1,6 @@
 package skytile.serve.feed;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import skytile.world.Unavailable;
 
 /** What sets a mirror's answers apart from a node's, since a mirror may be behind. */
 public final class MirrorRoutes {
+  private static final String AS_OF = "Skytile-As-Of";
   private static final int NOT_FOUND = 404;
   private static final int OTHER_HISTORY = 409;
 
@@ -36,12 +38,14 @@ public final class MirrorRoutes {
     long asOf = Call.await(mirror.ledger().freshDecided());
     if (route.path().equals("/v1/alerts")) {
       vouchForEnd(mirror, call.query(), asOf);
+    } else if (route.path().equals("/v1/exposures")) {
+      vouchForTime(mirror, call.query(), asOf);
     }
     try {
       return stamped(route.handler().handle(call), asOf);
     } catch (HttpError denial) {
       if ((denial.status() != NOT_FOUND && denial.status() != OTHER_HISTORY)
-          || !Call.await(mirror.catchUpPast(asOf))) {
+          || !Call.await(mirror.ledger().catchUpPast(asOf))) {
         throw denial;
       }
       if (!route.method().equals("GET")) {
@@ -59,16 +63,31 @@ public final class MirrorRoutes {
       return;
     }
     if (query.text("untilMjd").isPresent() || !query.flag("follow").orElse(true)) {
-      Call.await(mirror.catchUpPast(asOf));
+      Call.await(mirror.ledger().catchUpPast(asOf));
     } else if (until.isPresent() && mirror.ledger().isBehind()) {
       throw new Unavailable("this mirror is behind, and has the exposures up to " + asOf);
     }
   }
 
+  /** A list that a time ends is whole once the mirror has an exposure from after that time. */
+  private static void vouchForTime(Mirror mirror, Query query, long asOf) {
+    query
+        .decimal("untilMjd", 0, 100_000)
+        .filter(until -> Call.await(mirror.ledger().exposures(0, Math.nextUp(until), 1)).isEmpty())
+        .ifPresent(_ -> Call.await(mirror.ledger().catchUpPast(asOf)));
+  }
+
+  /** A route that has named its exposure knows better. */
   private static Response stamped(Response response, long asOf) {
-    return response instanceof Response.Whole whole
-        ? whole.withHeader("Skytile-As-Of", Long.toString(asOf))
-        : response;
+    return switch (response) {
+      case Response.Whole whole -> whole.withHeader(AS_OF, Long.toString(asOf));
+      case Response.Streamed(var type, var headers, var isLive, var length, var source) -> {
+        Map<String, String> more = new HashMap<>(headers);
+        more.putIfAbsent(AS_OF, Long.toString(asOf));
+        yield new Response.Streamed(type, more, isLive, length, source);
+      }
+      case Response.Pieces pieces -> pieces;
+    };
   }
 
   /** Tells a telescope that it has the wrong address. */

@@ -1,11 +1,13 @@
 package skytile.store.replica;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -52,6 +54,7 @@ final class Chore {
   private boolean isSlow;
 
   private int running;
+  private Optional<String> diskFailure = Optional.empty();
 
   Chore(World world, Job job, BooleanSupplier mustWait) {
     this.world = world;
@@ -69,6 +72,11 @@ final class Chore {
     while (running < (isSlow ? 1 : turnsAtOnce) && !queue.isEmpty() && !mustWait.getAsBoolean()) {
       takeTurn(turnsAtOnce);
     }
+  }
+
+  /** Why the last turn failed, if that was for the disk. */
+  Optional<String> diskFailure() {
+    return diskFailure;
   }
 
   private void takeTurn(int turnsAtOnce) {
@@ -89,12 +97,17 @@ final class Chore {
         world.loop(),
         CompletableFuture.supplyAsync(() -> job.work().applyAsInt(turn), world.background()),
         done -> {
+          diskFailure = Optional.empty();
           isSlow = world.loop().hasPassed(Timeouts.LATE, startNanos);
           turn.subList(done, turn.size()).reversed().forEach(queue::addFirst);
           goOn.run();
           job.afterTurn().run();
         },
         failure -> {
+          diskFailure =
+              Optional.of(failure)
+                  .filter(UncheckedIOException.class::isInstance)
+                  .map(Throwable::getMessage);
           if (failure instanceof Unavailable) {
             goOn.run();
           } else {

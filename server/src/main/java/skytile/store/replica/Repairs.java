@@ -1,5 +1,6 @@
 package skytile.store.replica;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -39,6 +40,11 @@ final class Repairs {
   private final Set<Replica> copying = new HashSet<>();
   private int lastShard;
 
+  /** Why the last copy that ended failed, if that was for the disk. */
+  private Optional<String> diskFailure = Optional.empty();
+
+  private long diskFailingSinceNanos;
+
   Repairs(World world, LedgerClient ledger, ShardCopy.Source peers, Store store, Shards shards) {
     this.world = world;
     this.ledger = ledger;
@@ -59,6 +65,10 @@ final class Repairs {
     }
   }
 
+  Optional<String> diskFailure() {
+    return diskFailure.filter(_ -> !copying.isEmpty());
+  }
+
   boolean isCopying(Replica replica) {
     return copying.contains(replica);
   }
@@ -73,14 +83,31 @@ final class Repairs {
             .keeper()
             .persist(now.exposureId())
             .thenCompose(_ -> patch(replica, now).orElseGet(() -> replace(replica, now))),
-        _ -> finish(replica),
+        _ -> {
+          diskFailure = Optional.empty();
+          finish(replica);
+        },
         failure -> {
           LOG.warn(
               "copying shard {} failed, and will be tried again: {}",
               replica.shard,
               failure.toString());
-          world.loop().schedule(Timeouts.LATE, () -> finish(replica));
+          world.loop().schedule(pauseAfter(failure), () -> finish(replica));
         });
+  }
+
+  /** Each try fetches pages, which a disk that stays full only throws away. */
+  private Duration pauseAfter(Throwable failure) {
+    if (diskFailure.isEmpty()) {
+      diskFailingSinceNanos = world.loop().nanoTime();
+    }
+    diskFailure =
+        Optional.of(failure)
+            .filter(UncheckedIOException.class::isInstance)
+            .map(Throwable::getMessage);
+    return diskFailure.isPresent() && world.loop().hasPassed(Timeouts.LOST, diskFailingSinceNanos)
+        ? Timeouts.LOST
+        : Timeouts.LATE;
   }
 
   /** Empty if no patch will do. */

@@ -91,6 +91,10 @@ final class ShardMaintenance {
         chore(new Chore.Job("scrub", this::toScrub, 1, it -> use(it, this::scrubAWhile), () -> {}));
   }
 
+  Optional<String> flushFailure() {
+    return flush.diskFailure();
+  }
+
   private Chore chore(Chore.Job job) {
     return new Chore(world, job, () -> isDiskNeeded.getAsBoolean() || (rests() && !isBehind()));
   }

@@ -2,6 +2,7 @@ package skytile.store.replica;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
@@ -17,6 +18,7 @@ import skytile.world.World;
 /** A node's part as an owner of tiles: it keeps its replicas up with the log, whole and served. */
 public final class TileOwner implements LocalTiles {
   private final Shards shards;
+  private final Repairs repairs;
   private final Assignments assignments;
   private final ShardMaintenance maintenance;
 
@@ -38,7 +40,7 @@ public final class TileOwner implements LocalTiles {
     shards = new Shards(world.loop(), register);
     register.onChange(shards::changed);
     shards.onReadError(new ReadErrors(world, shards)::suspect);
-    Repairs repairs = new Repairs(world, ledger, pages, store, shards);
+    repairs = new Repairs(world, ledger, pages, store, shards);
     assignments = new Assignments(peers.self(), world, ledger, store, shards, repairs);
     maintenance =
         new ShardMaintenance(
@@ -79,6 +81,11 @@ public final class TileOwner implements LocalTiles {
   @Override
   public List<NodeReport.Replica> replicas() {
     return shards.reports();
+  }
+
+  /** Why the disk keeps a copy or a flush from ending, if it does. For the control thread. */
+  public Optional<String> diskFailure() {
+    return repairs.diskFailure().or(maintenance::flushFailure);
   }
 
   public Shards shards() {
