@@ -4,6 +4,6 @@
 
 **Cause.** They inherited one idle connection.
 
-**Fix.** Each process id has its own pool. Answers are still not checked against the id that was asked for.
+**Fix.** Each process id has its own pool and its own watch of nodes. An inherited stream had the same fault, and now connects again from its position. It is not closed in the child, since a shutdown would reach the parent's socket.
 
 **Test.** `python/tests/test_guesses.py`.

@@ -25,7 +25,7 @@ def main() -> None:
     # The nodes filter, and histories are fetched only for the few that are plotted.
     for alert in client.alerts(
         from_exposure=1,
-        until_exposure=client.status()["lastPublished"],
+        follow=False,
         where=f"isPrimary AND outburst > {args.least} AND {SOUND}",
         history=False,
     ):

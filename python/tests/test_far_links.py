@@ -4,6 +4,8 @@ import io
 import random
 import select
 import socket
+import subprocess
+import sys
 import threading
 import time
 from contextlib import contextmanager, suppress
@@ -106,6 +108,26 @@ def test_a_striped_live_stream_outlives_its_node_and_leaves_no_thread(cluster, m
         if thread.name == "skytile":
             thread.join(5)
             assert not thread.is_alive()
+
+
+LEFT_OPEN = """
+import atexit, sys, threading
+atexit.register(lambda: print(sum(each.name == "skytile" for each in threading.enumerate())))
+import skytile
+stream = skytile.Client(sys.argv[1]).batches(from_exposure=int(sys.argv[2]), connections=3)
+next(stream)
+"""
+
+
+def test_no_thread_is_inside_pyarrow_when_a_program_ends(cluster, survey):
+    """One that is can abort the interpreter."""
+    bounds, _ = survey
+    before = set(threading.enumerate())
+    with skytile.Client(cluster.urls).batches(connections=3, **bounds) as stream:
+        next(stream)
+    assert "skytile" not in {thread.name for thread in set(threading.enumerate()) - before}
+    command = [sys.executable, "-c", LEFT_OPEN, cluster.urls[0], str(bounds["from_exposure"])]
+    assert subprocess.check_output(command) == b"0\n"
 
 
 def test_heartbeats_do_not_fill_a_stripe_that_waits_for_its_turn(cluster):

@@ -105,8 +105,10 @@ def test_a_cut_that_a_proxy_makes_look_like_an_end_is_not_one(cluster, end, hist
     assert text(got) == text(cluster.streamed(first, history=str(history).lower()))
 
 
-def test_a_node_that_trickles_is_left(cluster, first_node_first, caplog):
-    cluster.save(field(9, 5000))
+@pytest.mark.parametrize("alerts", [5000, 700], ids=["many blocks", "one block"])
+def test_a_node_that_trickles_is_left(cluster, first_node_first, caplog, alerts):
+    cluster.save(field(9, alerts))
+    piece = 8192 if alerts == 5000 else 1024
 
     class Trickling(BaseHTTPRequestHandler):
         def do_GET(self):
@@ -114,8 +116,8 @@ def test_a_node_that_trickles_is_left(cluster, first_node_first, caplog):
             self.send_response(200)
             self.end_headers()
             with suppress(OSError):
-                for at in range(0, len(body), 8192):
-                    self.wfile.write(body[at : at + 8192])
+                for at in range(0, len(body), piece):
+                    self.wfile.write(body[at : at + piece])
                     time.sleep(0.1)
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Trickling) as server:

@@ -7,7 +7,7 @@ import pandas
 import polars
 import pyarrow
 import pytest
-from astropy.table import Table
+from astropy.table import Column, MaskedColumn, Table
 
 import skytile
 
@@ -35,9 +35,10 @@ TABLES = {
     "columns": COLUMNS,
     "dicts": [dict(zip(COLUMNS, row, strict=True)) for row in ROWS],
     "named tuples": [namedtuple("Star", list(COLUMNS))(*row) for row in ROWS],
-    "named tuples in own words": [
-        namedtuple("Star", "x y r label")(ra, dec, None, name) for name, dec, ra in ROWS
-    ],
+    "astropy columns beside lists": COLUMNS | {"ra": IN_RADIANS["ra"], "dec": IN_RADIANS["dec"]},
+    "wide astropy": Table(
+        COLUMNS | {f"g_fit{n}": Column([1, 2], description="a flux " * 20) for n in range(1200)}
+    ),
     "astropy rows": list(IN_RADIANS),
     "rows of two astropy tables": [IN_RADIANS[0], IN_RADIANS.copy()[1]],
     "numpy rows": list(pandas.DataFrame(COLUMNS).to_records()),
@@ -75,6 +76,51 @@ def test_every_kind_of_table_gives_the_same_matches(matches, kind):
 def test_a_square_table_is_not_read_crosswise(matches, kind):
     square = kind({name: COLUMNS[name] for name in ("ra", "dec")})
     assert matches(square) == [(0, None, 86.5), (1, None, 10.5)]
+
+
+@pytest.mark.parametrize("fields", ["x y", "glon glat", "Index x y"])
+def test_rows_with_unknown_names_are_not_read_by_position(matches, fields):
+    star = namedtuple("Star", fields)
+    with pytest.raises(skytile.Refused, match="no column ra"):
+        matches([star(*[1.0] * len(star._fields))])
+
+
+def test_rows_that_disagree_in_kind_or_unit_are_refused(matches):
+    with pytest.raises(TypeError, match="rows 0 and 1"):
+        matches([namedtuple("Star", "dec ra")(1, 2), (3, 4)])
+    with pytest.raises(ValueError, match="ra in both rad and deg"):
+        matches([IN_RADIANS[0], Table(COLUMNS, units={"ra": "deg", "dec": "deg"})[1]])
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        MaskedColumn(NAMES, mask=[False, True]),
+        numpy.ma.array(NAMES, mask=[False, True]),
+        pandas.Series([NAMES[0], None], dtype="string"),
+        pyarrow.array([NAMES[0], None]),
+        [NAMES[0], numpy.nan],
+        [NAMES[0], None],
+    ],
+)
+@pytest.mark.parametrize("others", [COLUMNS, dict(IN_RADIANS.columns)])
+def test_a_missing_name_stays_missing(matches, names, others):
+    assert matches(others | {"name": names}) == [(0, NAMES[0], 86.5), (1, None, 10.5)]
+
+
+@pytest.mark.parametrize(
+    ("ra", "dec", "name"),
+    [
+        ("_RAJ2000", "_DEJ2000", "MAIN_ID"),
+        ("Right Ascension", "Declination", "Target name"),
+        ("ALPHA_J2000", "DELTA_J2000", "designation"),
+        ("coord_ra", "coord_dec", "name"),
+    ],
+)
+def test_a_wide_table_keeps_the_columns_that_are_read(matches, ra, dec, name):
+    wide = TABLES["wide astropy"].copy()
+    wide.rename_columns(["ra", "dec", "name"], [ra, dec, name])
+    assert matches(wide) == [(0, NAMES[0], 86.5), (1, NAMES[1], 10.5)]
 
 
 def test_bytes_in_another_encoding_are_refused(matches):

@@ -1,14 +1,18 @@
 """Readers go on from what earlier releases stored."""
 
+import re
+import subprocess
+import sys
 import zipfile
 
 import fastavro
+import pyarrow.parquet
 import pytest
 import requests
 from urllib3.exceptions import ProtocolError
 
 import skytile
-from cluster import FIXTURES, restored, restored_from_release_1
+from cluster import FIXTURES, ROOT, restored, restored_from_release_1
 
 OLD_ALERTS = 9
 IN_HAND = 278368616559
@@ -43,6 +47,18 @@ def test_our_client_and_fastavro_cross_with_no_gap_or_repeat(upgraded):
     with requests.get(f"{url}&after={stock[-1]}", stream=True) as answer:
         stock.extend(alert["alertId"] for alert in fastavro.reader(answer.raw))
     assert stock == ids
+
+
+def test_one_night_into_parquet_crosses_a_change_of_recipe(upgraded, tmp_path):
+    cluster, new = upgraded
+    page = (ROOT / "docs/subscribers/recipes.md").read_text(encoding="utf-8")
+    code = re.search(r"## One night into Parquet.*?```python\n(.*?)```", page, re.DOTALL)[1]
+    code = code.replace("http://127.0.0.1:7400", cluster.urls[0]).replace("61409.7", "0")
+    code = code.replace("NOON + 1", str(cluster.mjd))
+    subprocess.run([sys.executable, "-c", code], cwd=tmp_path, check=True)
+    night = pyarrow.parquet.read_table(tmp_path / "night.parquet")
+    assert sorted(night["alertId"].to_pylist()[OLD_ALERTS:]) == new
+    assert night["matchConfidence"].is_null().to_pylist() == [True] * OLD_ALERTS + [False] * 2
 
 
 def test_a_position_of_release_2_goes_on_in_its_restored_backup(tmp_path):

@@ -51,7 +51,11 @@ class Client:
     def local(cls, folder: AnyPath) -> Self:
         """The cluster that ``skytile cluster up --dir FOLDER`` made."""
         cluster = json.loads(Path(folder, "cluster.json").read_bytes())
-        return cls([node["url"] for node in cluster["nodes"]], ca=cluster.get("ca"))
+        ca, own = cluster.get("ca"), Path(folder, "secrets", "ca.pem")
+        if ca is not None:
+            # A folder that was copied or renamed has its own, and names that of its old place.
+            ca = own if Path(ca).match("secrets/ca.pem") and own.exists() else Path(folder, ca)
+        return cls([node["url"] for node in cluster["nodes"]], ca=ca)
 
     def alerts(
         self,

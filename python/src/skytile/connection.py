@@ -101,18 +101,23 @@ class Connection:
 
     def read(self, size: int) -> bytes:
         """All of these bytes. After some short reads, fastavro would raise other errors."""
-        start = time.monotonic()
+        pieces, left = [], size
+        read = self._response.read1 if self.waited else self._response.read
         try:
             with self._watch.waiting(self.interrupt):
-                data = self._response.read(size)
+                while left:
+                    # Piece by piece, so that a trickle is noticed before its block has come.
+                    start = time.monotonic()
+                    pieces.append(read(left))
+                    if self.waited:
+                        self.waited(time.monotonic() - start)
+                    if not pieces[-1]:
+                        raise EOFError(ENDED_EARLY)
+                    left -= len(pieces[-1])
         except (OSError, http.client.HTTPException) as failure:
             raise EOFError(repr(failure)) from failure
-        if self.waited:
-            self.waited(time.monotonic() - start)
-        if len(data) < size:
-            raise EOFError(ENDED_EARLY)
         self._taken += size
-        return data
+        return b"".join(pieces)
 
     def tell(self) -> int:
         return self._taken

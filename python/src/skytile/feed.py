@@ -24,7 +24,8 @@ class _Opened(NamedTuple):
 
 
 class Feed:
-    """Connects at once. `position` is just past the last record that `records` has yielded.
+    """Connects at once. `position` is just past the last record that `records` has yielded, and
+    `query` has the end that the first answer gave.
 
     Args:
         position: where to start, in place of the query's ``from`` and ``after``.
@@ -45,7 +46,7 @@ class Feed:
     ) -> None:
         self._outage = outage
         self._nodes = nodes
-        self._query = dict(query) | {"checkpoints": "true"}
+        self.query = dict(query) | {"checkpoints": "true"}
         self._files = files
         self._encoding = encoding
         self._connections = connections
@@ -88,14 +89,14 @@ class Feed:
         self.position = self.position.past_mark(mark["completeThrough"], mark["digest"])
         self._is_pinned = True
         if until := connection.headers["Skytile-Until"]:
-            self._query |= {"follow": None, "until": until}
+            self.query |= {"follow": None, "until": until}
         self._stripes_offered = int(connection.headers["Skytile-Stripes"] or 0)
         connection.waited = self._waited
-        self._is_wide = False
+        self._widened_at: Position | None = None
         self._stripes = Stripes([(connection, blocks)]) if self._encoding.reads_ahead else None
 
     def _open(self, node: Node, more: Mapping[str, object]) -> _Opened:
-        query = self._query | dict(more)
+        query = self.query | dict(more)
         if self._is_pinned:
             query |= {"from": None, "after": None, "digest": self.position.digest}
             query[self.position.name] = self.position.value
@@ -120,8 +121,7 @@ class Feed:
                 if (alert_id := self._encoding.last_alert_id(record)) is not None:
                     self.position = self.position.past_alert(alert_id)
                     yield record, False
-                # Another stripe may have gone on past what this one takes for the end.
-                elif not (self._is_wide and self.position.is_past(record["completeThrough"])):
+                elif not self._is_overtaken(record["completeThrough"]):
                     self.position = self.position.past_mark(
                         record["completeThrough"], record["digest"]
                     )
@@ -130,6 +130,12 @@ class Feed:
                         return
             if stripes and alert_id is not None:
                 stripes.pass_turn()
+
+    def _is_overtaken(self, mark: int) -> bool:
+        """Another stripe may have gone on past what this one takes for the end."""
+        start = self._widened_at
+        has_gone_on = start is not None and start.value != self.position.value
+        return has_gone_on and self.position.is_past(mark)
 
     def _count(self, size: int) -> None:
         self._slow.received(size)
@@ -145,13 +151,13 @@ class Feed:
             if node.url not in self._round_trips:
                 self._round_trips[node.url] = node.round_trip(near_enough=FAR_SECONDS)
             round_trip = self._round_trips[node.url]
-            parts = int(str(self._query["part"]).split("/")[1])
+            parts = int(str(self.query["part"]).split("/")[1])
             count = min(offered, self._connections or stripes_for(round_trip, parts))
             codec = "null" if round_trip < FAR_SECONDS else self._encoding.codec
             if count > 1 or codec != "null":
                 stripes = self._open_stripes(node, count, codec)
                 self.close()
-                self._stripes, self._is_wide = stripes, True
+                self._stripes, self._widened_at = stripes, self.position
                 LOG.debug(
                     "%s is %.3f s away: reading on %d connections", node.url, round_trip, count
                 )
@@ -173,7 +179,7 @@ class Feed:
             raise
 
     def _waited(self, seconds: float) -> None:
-        self._slow.waited(seconds, inside_an_exposure=self.position.is_inside_an_exposure)
+        self._slow.waited(seconds, inside_an_exposure=self.position.has_begun_an_exposure)
         if self._slow.calls_for_a_move():
             raise EOFError("its alerts come too slowly")
 

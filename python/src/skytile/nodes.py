@@ -34,16 +34,22 @@ class Nodes:
         self._turn = random.randrange(len(urls))
         self._trust = Trust(ca)
         self._silence = silence
-        self._pools: dict[int, urllib3.PoolManager] = {}
-        self._watch = NodeWatch(self._candidates, self._is_fit)
+        self._by_process: dict[int, tuple[urllib3.PoolManager, NodeWatch]] = {}
+
+    def _own(self) -> tuple[urllib3.PoolManager, NodeWatch]:
+        """A forked process that shared a connection would read another's answers."""
+        if (pid := os.getpid()) not in self._by_process:
+            pool = urllib3.PoolManager(retries=False, timeout=self._silence, maxsize=8)
+            self._by_process = {pid: (pool, NodeWatch(self._candidates, self._is_fit))}
+        return self._by_process[pid]
 
     @property
     def _pool(self) -> urllib3.PoolManager:
-        """A forked process that shared a connection would read another's answers."""
-        if os.getpid() not in self._pools:
-            fresh = urllib3.PoolManager(retries=False, timeout=self._silence, maxsize=8)
-            self._pools = {os.getpid(): fresh}
-        return self._pools[os.getpid()]
+        return self._own()[0]
+
+    @property
+    def _watch(self) -> NodeWatch:
+        return self._own()[1]
 
     @property
     def current(self) -> str:

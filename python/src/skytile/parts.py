@@ -42,8 +42,7 @@ def read_in_parts(
     if query_of(selection).keys().isdisjoint(STARTS):
         selection["from_exposure"] = _live_start(client, parts, position_folder)
     if not follow:
-        ends = selection.get("until_exposure"), client.status()["lastPublished"]
-        selection["until_exposure"] = min(end for end in ends if end is not None)
+        selection["until_exposure"] = _present_end(client, selection.get("until_exposure"))
     read = partial(_read_part, client, handler, position_folder, autocommit, selection)
     spawning = multiprocessing.get_context("spawn")
     watched, lifeline = spawning.Pipe(duplex=False)
@@ -57,6 +56,12 @@ def read_in_parts(
             raise
     lifeline.close()
     return [future.result() for future in futures]
+
+
+def _present_end(client: Client, until: int | None) -> int:
+    """One end for all parts. A mirror's status may be behind, but it catches up for a stream."""
+    with client.alerts(follow=False, until_exposure=until, history=False) as empty:
+        return empty.complete_through if until is None else min(until, empty.complete_through)
 
 
 def _live_start(client: Client, parts: int, folder: AnyPath | None) -> int:

@@ -30,6 +30,12 @@ class Position(NamedTuple):
         return self.name == "after"
 
     @property
+    def has_begun_an_exposure(self) -> bool:
+        """The mark before an exposure's first alert has that exposure's digest."""
+        as_of = (self.digest or "").partition("-")[0]
+        return self.is_inside_an_exposure or (as_of.isdecimal() and int(as_of) >= self.value)
+
+    @property
     def complete_through(self) -> int:
         return (self.value >> _EXPOSURE_SHIFT if self.is_inside_an_exposure else self.value) - 1
 

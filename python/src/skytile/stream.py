@@ -1,9 +1,8 @@
 """What a program iterates over, and the position that it commits."""
 
-import time
-from collections.abc import Callable, Generator, Iterator
+import os
+from collections.abc import Generator, Iterator
 from contextlib import ExitStack, closing
-from functools import partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
 from .errors import SkytileError
@@ -17,13 +16,17 @@ from .selection import STARTS, AnyPath, Selection, files_of, query_of
 if TYPE_CHECKING:
     import pyarrow
 
-_SYNC_SECONDS = 1.0
 _BATCH_BYTES = 32 << 20
+
+_INHERITED: list[object] = []
+"""Kept from being closed in a forked process, which would shut its parent's connections."""
 
 T = TypeVar("T")
 
 
 class _Subscription(Iterator[T]):
+    _position: Position
+
     def __init__(
         self,
         nodes: Nodes,
@@ -49,10 +52,11 @@ class _Subscription(Iterator[T]):
         if position_file is not None:
             self._file = PositionFile(position_file, str(query["part"]), query.get("fromMjd"))
             found, query["fromMjd"] = self._file.found, self._file.from_mjd
-        self._is_closed = False
+        self._is_closed = self._is_dismissed = self._has_failed = self._is_reading = False
+        self._autocommit = autocommit
 
         def connect(position: Position | None) -> Feed:
-            return Feed(
+            feed = Feed(
                 nodes,
                 query,
                 files,
@@ -62,28 +66,30 @@ class _Subscription(Iterator[T]):
                 patience=patience,
                 outage=outage,
             )
+            query.update(feed.query)
+            return feed
 
-        is_live = not found and all(query.get(name) is None for name in STARTS)
-        self._connect, self._autocommit = connect, autocommit
-        self._has_failed = False
-        self._items = self._read(partial(connect, found), is_live=is_live, autocommit=autocommit)
-        next(self._items)  # connects, so that a mistake shows here and a live start is now
+        self._connect = connect
+        self._open(found, is_live=not found and all(query.get(name) is None for name in STARTS))
 
     def __next__(self) -> T:
-        """After an exception it goes on from the last item that was handed out."""
+        """After an exception, or in a forked process, it goes on from the last item handed out."""
+        if self._is_reading:
+            raise ValueError("another thread is reading this stream")
+        self._is_reading = True
         try:
-            if self._has_failed:
-                self._items.close()
-                again = partial(self._connect, self._position)
-                self._items = self._read(again, is_live=False, autocommit=self._autocommit)
-                next(self._items)
-                self._has_failed = self._is_closed = False
-            return cast(T, next(self._items))
+            if self._has_failed or self._pid != os.getpid():
+                self._reopen()
+            # A signal's exception can come at any call, so none follows the position's move.
+            item, self._position = next(self._items)
         except StopIteration:
             raise
         except BaseException:
             self._has_failed = True
             raise
+        finally:
+            self._is_reading = False
+        return item
 
     @property
     def complete_through(self) -> int:
@@ -104,13 +110,14 @@ class _Subscription(Iterator[T]):
             self._file.sync()
 
     def close(self) -> None:
-        self._has_failed = False
-        self._items.close()
+        self._is_dismissed = True
+        self._let_go()
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, failure: object, *_: object) -> None:
+        self._has_failed |= failure is not None
         self.close()
 
     def _encoding_of(self, selection: Selection) -> Encoding:
@@ -120,28 +127,47 @@ class _Subscription(Iterator[T]):
         """Each item, or None for a mark, with the position just after it."""
         raise NotImplementedError
 
+    def _open(self, position: Position | None, *, is_live: bool) -> None:
+        self._pid = os.getpid()
+        self._items = self._read(position, is_live=is_live)
+        next(self._items)  # connects, so that a mistake shows here and a live start is now
+
+    def _reopen(self) -> None:
+        if self._is_dismissed:
+            raise SkytileError("this stream was closed before its end; open another")
+        self._let_go()
+        self._open(self._position, is_live=False)
+        self._has_failed = self._is_closed = False
+
+    def _let_go(self) -> None:
+        if self._pid == os.getpid():
+            self._items.close()
+        else:
+            _INHERITED.append(self._items)
+
     def _read(
-        self, connect: Callable[[], Feed], *, is_live: bool, autocommit: bool
-    ) -> Generator[T | None, None, None]:
+        self, start: Position | None, *, is_live: bool
+    ) -> Generator[tuple[T, Position], None, None]:
         with ExitStack() as held:
             held.callback(setattr, self, "_is_closed", True)
             if self._file:
                 held.callback(self._file.close)
-            feed = held.enter_context(closing(connect()))
-            self._position: Position = feed.position
+            feed = held.enter_context(closing(self._connect(start)))
+            self._position = feed.position
             if is_live and self._file:
                 self.commit()
-            yield None
-            kept, synced = self._file if autocommit else None, float("-inf")
+            yield cast(T, None), feed.position
+            kept, synced = self._file if self._autocommit else None, None
             for item, position in self._steps(feed):
-                self._position = position
-                if item is not None:
-                    yield item
+                if item is None:
+                    self._position = position
+                else:
+                    yield item, position
                 if kept:
                     kept.write(position)
-                    if item is None and time.monotonic() - synced >= _SYNC_SECONDS:
+                    if item is None and (position.name, position.value) != synced:
                         kept.sync()
-                        synced = time.monotonic()
+                        synced = position.name, position.value
 
 
 class Stream(_Subscription[Alert]):

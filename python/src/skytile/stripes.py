@@ -1,9 +1,12 @@
 """One stream over several connections to a node, which deals its blocks to them in turn."""
 
+import atexit
+import os
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from weakref import WeakSet
 
 from .connection import ENDED_EARLY, Connection
 from .formats import Block
@@ -13,6 +16,7 @@ READ_AHEAD_BYTES = 128 << 20
 
 _MARK_BYTES = 8 << 10
 _REPORT_SECONDS = 1.0
+_ENDING_SECONDS = 5.0
 
 
 class Stripes:
@@ -26,6 +30,8 @@ class Stripes:
     def __init__(self, sources: Sequence[tuple[Connection, Iterator[Block]]]) -> None:
         self._stripes = [_Stripe(*each, READ_AHEAD_BYTES // len(sources)) for each in sources]
         self._turn = 0
+        self.pid = os.getpid()
+        _OPEN.add(self)
 
     def take(self, waited: Callable[[float], None]) -> Block:
         return self._stripes[self._turn].take(waited)
@@ -35,8 +41,24 @@ class Stripes:
         self._turn = (self._turn + 1) % len(self._stripes)
 
     def close(self) -> None:
+        """Waits for the threads: one inside pyarrow would abort an interpreter that is ending."""
+        _OPEN.discard(self)
         for stripe in self._stripes:
             stripe.close()
+        threads = {stripe.thread for stripe in self._stripes}
+        # The garbage collector may close a stream from one of its own threads.
+        for thread in () if threading.current_thread() in threads else threads:
+            thread.join(_ENDING_SECONDS)
+
+
+_OPEN: WeakSet[Stripes] = WeakSet()
+
+
+@atexit.register
+def _close_all() -> None:
+    for stripes in list(_OPEN):
+        if stripes.pid == os.getpid():
+            stripes.close()
 
 
 class _Stripe:
@@ -49,7 +71,10 @@ class _Stripe:
         self._changed = threading.Condition()
         self._is_closed = False
         connection.waited = None
-        threading.Thread(target=self._read, args=(blocks,), name="skytile", daemon=True).start()
+        self.thread = threading.Thread(
+            target=self._read, args=(blocks,), name="skytile", daemon=True
+        )
+        self.thread.start()
 
     def take(self, waited: Callable[[float], None]) -> Block:
         with self._changed:

@@ -2,8 +2,9 @@
 
 import csv
 import io
+import math
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import groupby
 from typing import Any, Protocol, TypeAlias, runtime_checkable
 
@@ -44,11 +45,12 @@ class ArrowTable(Protocol):
 Table: TypeAlias = DataFrame | AstropyTable | ArrowTable | Mapping[str, Any] | Cones
 
 _CONE = ("ra", "dec", "radius", "name")
-_RA = re.compile(
-    r"(?i:(^|_)ra(deg|j2000|_|$)|ascension|alpha_?j2000)|[a-z]R[aA]([A-Z_]|$)|^ra[A-Z0-9]"
-)
 _ROW = "skytile_row"
 """A first column, so that no row is blank or begins as a comment does."""
+
+_MANY_COLUMNS = 100
+_MAY_BE_READ = re.compile(r"(^|\.)[\W_]*(ra|right|alpha|de|coord|name|target|main)", re.IGNORECASE)
+"""Begins every name that the cluster takes for a cone's value, and others too."""
 
 
 def table_bytes(source: Any) -> bytes:
@@ -58,50 +60,87 @@ def table_bytes(source: Any) -> bytes:
         return _of_pandas(source)
     if isinstance(source, ArrowTable):
         return _parquet(source)
-    if isinstance(source, Mapping) and any(getattr(c, "unit", None) for c in source.values()):
-        from astropy.table import Table as WithUnits
-
-        return _ecsv(WithUnits(dict(source)))
+    if isinstance(source, Mapping):
+        return _of_columns(source)
     if hasattr(getattr(source, "columns", None), "units"):
         return _ecsv(_of_fits(source))
-    if isinstance(source, Mapping):
-        return _csv(list(source), zip(*map(_values, source.values()), strict=True))
     if names := _field_names(source):
         return _csv(names, source.tolist())
     return _of_rows(list(source))
 
 
+def _of_columns(columns: Mapping[str, Any]) -> bytes:
+    if not any(map(_is_astropys, columns.values())):
+        return _csv(list(columns), zip(*map(_values, columns.values()), strict=True))
+    from astropy.table import MaskedColumn, Table
+
+    def column(values: Any) -> Any:
+        if _is_astropys(values):
+            return values
+        cells = [_cell(value) for value in _values(values)]
+        filler = next((cell for cell in cells if cell is not None), 0)
+        filled = [filler if cell is None else cell for cell in cells]
+        return MaskedColumn(filled, mask=[cell is None for cell in cells])
+
+    return _ecsv(Table({name: column(values) for name, values in columns.items()}))
+
+
+def _is_astropys(column: Any) -> bool:
+    return any(kind.__module__.startswith("astropy.") for kind in type(column).__mro__)
+
+
 def _of_rows(rows: list[Any]) -> bytes:
     """Rows that name their values are read by those names, and others by position."""
-    if rows and all(hasattr(row, "colnames") for row in rows):
-        from astropy.table import vstack
-
-        # An Astropy row's units and frame are in its table.
-        table = rows[0].table
-        is_one = all(row.table is table for row in rows)
-        return _ecsv(table[[row.index for row in rows]] if is_one else vstack(rows))
-    if rows and all(hasattr(row, "array") and hasattr(row, "field") for row in rows):
-        from astropy.table import vstack
-
-        # So are those of a row of FITS.
-        arrays = {id(row.array): row.array for row in rows}
-        tables = {key: _of_fits(array) for key, array in arrays.items()}
-        runs = groupby(rows, lambda row: id(row.array))
-        return _ecsv(vstack([tables[key][[row.row for row in run]] for key, run in runs]))
+    if _all_or_none([hasattr(row, "colnames") for row in rows]):
+        return _of_runs(rows, lambda row: (row.table, row.index), lambda table: table)
+    if _all_or_none([hasattr(row, "array") and hasattr(row, "field") for row in rows]):
+        if any(len(row) < len(row.array.names) for row in rows):
+            raise ValueError("these are parts of rows: give whole rows, or map(tuple, rows)")
+        return _of_runs(rows, lambda row: (row.array, row.row), _of_fits)
     named = [_by_name(row) for row in rows]
-    if rows and all(named):
+    if _all_or_none([bool(row) for row in named]):
         names = list(dict.fromkeys(name for row in named for name in row))
         return _csv(names, ([row.get(name) for name in names] for row in named))
     cones = (tuple(_values(row)) for row in rows)
     return _csv(_CONE, (cone + ("",) * (len(_CONE) - len(cone)) for cone in cones))
 
 
-def _of_fits(records: Any) -> Any:
-    from astropy.table import Table as WithUnits
+def _all_or_none(are_of_a_kind: list[bool]) -> bool:
+    if any(are_of_a_kind) and not all(are_of_a_kind):
+        other = are_of_a_kind.index(not are_of_a_kind[0])
+        raise TypeError(f"a watchlist's rows are of one kind, but rows 0 and {other} are not")
+    return any(are_of_a_kind)
 
-    columns = zip(records.columns.names, records.columns.units, strict=True)
-    units = {name: unit for name, unit in columns if unit}
-    return WithUnits({name: records[name] for name in records.columns.names}, units=units)
+
+def _of_runs(
+    rows: list[Any], place: Callable[[Any], tuple[Any, int]], table_of: Callable[[Any], Any]
+) -> bytes:
+    """The units and frame of an Astropy or FITS row are in the table that it is from."""
+    from astropy.table import vstack
+
+    places = [place(row) for row in rows]
+    sources = {id(source): source for source, _ in places}
+    tables = {key: table_of(source) for key, source in sources.items()}
+    # Stacking would label all of a column's numbers with one of their units.
+    units: dict[str, Any] = {}
+    for table in tables.values():
+        for name in filter(_MAY_BE_READ.search, table.colnames):
+            unit = getattr(table[name], "unit", None)
+            if units.setdefault(name, unit) != unit and not hasattr(table[name], "to_value"):
+                raise ValueError(f"these rows have {name} in both {units[name]} and {unit}")
+    runs = groupby(places, lambda each: id(each[0]))
+    return _ecsv(vstack([tables[key][[at for _, at in run]] for key, run in runs]))
+
+
+def _of_fits(records: Any) -> Any:
+    from astropy.table import MaskedColumn, Table
+
+    def column(about: Any) -> Any:
+        values = records[about.name]
+        is_null = isinstance(about.null, int) and values == about.null
+        return MaskedColumn(values, about.name, is_null, unit=about.unit or None)
+
+    return Table([column(about) for about in records.columns])
 
 
 def _by_name(row: Any) -> dict[str, Any]:
@@ -109,8 +148,7 @@ def _by_name(row: Any) -> dict[str, Any]:
     if hasattr(row, "_asdict"):
         if any(re.fullmatch(r"_\d+", field) for field in row._fields):
             raise ValueError(f"these rows have lost some names, {row._fields}: give their table")
-        # A named tuple with no RA may have the user's own words for a cone's values.
-        return dict(row._asdict()) if any(map(_RA.search, row._fields)) else {}
+        return dict(row._asdict())
     names = row.keys() if hasattr(row, "keys") else _field_names(row)
     return {name: row[name] for name in names if isinstance(name, str)}
 
@@ -134,7 +172,7 @@ def _of_pandas(frame: Any) -> bytes:
         if kind.kind in "OS":
             # Series.map would turn whole numbers beside a missing one into floats.
             cells = frame.iloc[:, at].astype(object)
-            frame.isetitem(at, type(cells)(list(map(_text, cells)), cells.index, object))
+            frame.isetitem(at, type(cells)(list(map(_cell, cells)), cells.index, object))
     frame.insert(0, _ROW, range(len(frame)), allow_duplicates=True)
     # In quotes, a name such as #1 does not start a comment.
     return str(frame.to_csv(index=False, quoting=csv.QUOTE_NONNUMERIC)).encode()
@@ -143,11 +181,18 @@ def _of_pandas(frame: Any) -> bytes:
 def _ecsv(table: Any) -> bytes:
     """ECSV keeps the units and the frame, for the cluster to convert or refuse."""
     numbered = table.copy(copy_data=False)
+    if len(table.colnames) > _MANY_COLUMNS:
+        # The descriptions of a survey's whole table would pass the limit on a header.
+        numbered.remove_columns([name for name in table.colnames if _is_unread(table, name)])
     # Astropy does not quote a name such as #1, so no name may begin its line.
     numbered.add_column(range(len(table)), index=0, name=_ROW, rename_duplicate=True)
     text = io.StringIO()
     numbered.write(text, format="ascii.ecsv")
     return text.getvalue().encode()
+
+
+def _is_unread(table: Any, name: str) -> bool:
+    return not _MAY_BE_READ.search(name) and not hasattr(table[name], "frame")
 
 
 def _parquet(table: Any) -> bytes:
@@ -165,10 +210,16 @@ def _csv(names: Sequence[str], rows: Iterable[Iterable[Any]]) -> bytes:
     text = io.StringIO()
     table = csv.writer(text, quoting=csv.QUOTE_NONNUMERIC)
     table.writerow([_ROW, *names])
-    table.writerows([number, *map(_text, row)] for number, row in enumerate(rows))
+    table.writerows([number, *map(_cell, row)] for number, row in enumerate(rows))
     return text.getvalue().encode()
 
 
-def _text(value: Any) -> Any:
-    """FITS gives names as bytes."""
+def _cell(value: Any) -> Any:
+    """None for any library's missing value. FITS gives names as bytes."""
+    if isinstance(value, float):
+        return None if math.isnan(value) else value
+    if hasattr(value, "as_py"):
+        return _cell(value.as_py())
+    if type(value).__name__ in ("MaskedConstant", "NAType"):
+        return None
     return value.decode() if isinstance(value, bytes) else value

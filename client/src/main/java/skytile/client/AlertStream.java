@@ -12,12 +12,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.world.BadInput;
+import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /**
@@ -30,6 +33,7 @@ public final class AlertStream implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AlertStream.class);
   private static final Duration PAUSE_AFTER_A_ROUND = Duration.ofMillis(250);
   private static final int BATCH_BYTES = 32 << 20;
+  private static final String TOO_SLOW = "its alerts come too slowly";
 
   private final List<URI> nodes;
   private final Queue<StreamEvent> ready = new ArrayDeque<>();
@@ -45,6 +49,9 @@ public final class AlertStream implements AutoCloseable {
 
   /** How many the node offered. It is 0 once they have been considered. */
   private int stripesOffered;
+
+  /** What the next call throws. A refusal stays, so that it never looks like the stream's end. */
+  private @Nullable RuntimeException failure;
 
   private volatile @Nullable BlockSource source;
   private volatile boolean closed;
@@ -68,15 +75,22 @@ public final class AlertStream implements AutoCloseable {
    * @throws Unavailable if no node has served it for the subscription's patience
    */
   public Optional<StreamEvent> next() throws InterruptedException {
+    RuntimeException due = failure;
+    if (due != null) {
+      failure = closed ? due : null;
+      throw due;
+    }
     long deadlineNanos = System.nanoTime() + subscription.patience().toNanos();
     for (int tries = 1; ready.isEmpty() && !closed; tries++) {
       try {
         readBlock();
       } catch (BadInput refused) {
         close();
+        failure = refused;
         throw refused;
       } catch (IOException e) {
         if (Thread.interrupted()) {
+          drop();
           throw new InterruptedException();
         }
         if (!closed) {
@@ -96,14 +110,31 @@ public final class AlertStream implements AutoCloseable {
     return Optional.of(event);
   }
 
-  /** For a stream with an end: its next 32 MiB or so of alerts, or none once all have come. */
+  /**
+   * For a stream with an end: its next 32 MiB or so of alerts, or none once all have come. The
+   * position has passed those that came before a failure, so it returns them, and the next call
+   * throws.
+   */
   public List<StreamEvent.Alert> nextAlerts() throws InterruptedException {
     List<StreamEvent.Alert> batch = new ArrayList<>();
-    for (long bytes = 0; bytes < BATCH_BYTES && !closed; ) {
-      if (next().orElse(null) instanceof StreamEvent.Alert alert) {
-        batch.add(alert);
-        bytes += alert.bytes().length;
+    try {
+      long bytes = 0;
+      do {
+        if (next().orElse(null) instanceof StreamEvent.Alert alert) {
+          batch.add(alert);
+          bytes += alert.bytes().length;
+        }
+      } while (bytes < BATCH_BYTES && !closed);
+    } catch (RuntimeException e) {
+      if (batch.isEmpty()) {
+        throw e;
       }
+      failure = e;
+    } catch (InterruptedException e) {
+      if (batch.isEmpty()) {
+        throw e;
+      }
+      Thread.currentThread().interrupt();
     }
     return batch;
   }
@@ -137,16 +168,39 @@ public final class AlertStream implements AutoCloseable {
     if (closed) {
       return;
     }
-    if (nodes.size() > 1 && slowness.callsForAMove()) {
-      throw new IOException("its alerts come too slowly");
-    }
-    long startNanos = System.nanoTime();
-    List<StreamEvent> block = from.nextBlock();
+    List<StreamEvent> block = nextBlockInTime(from);
     long alertBytes = StreamEvent.alertBytes(block);
-    slowness.waited(System.nanoTime() - startNanos, position.isInsideAnExposure());
     slowness.received(alertBytes);
     farLinks.received(alertBytes, position.isInsideAnExposure());
     ready.addAll(block);
+  }
+
+  /** A trickle can take any time over one block, so the wait itself is cut short. */
+  private List<StreamEvent> nextBlockInTime(BlockSource from)
+      throws IOException, InterruptedException {
+    if (nodes.size() > 1 && slowness.callsForAMove()) {
+      throw new IOException(TOO_SLOW);
+    }
+    boolean isInside = position.hasBegunAnExposure();
+    long startNanos = System.nanoTime();
+    CompletableFuture<Boolean> inTime = new CompletableFuture<>();
+    if (nodes.size() > 1 && isInside) {
+      Futures.listen(
+          inTime.orTimeout(slowness.nanosLeft(), TimeUnit.NANOSECONDS), _ -> {}, _ -> from.close());
+    }
+    try {
+      List<StreamEvent> block = from.nextBlock();
+      slowness.waited(System.nanoTime() - startNanos, isInside);
+      return block;
+    } catch (IOException e) {
+      if (!inTime.isDone()) {
+        throw e;
+      }
+      slowness.waited(System.nanoTime() - startNanos, isInside);
+      throw new IOException(TOO_SLOW, e);
+    } finally {
+      inTime.complete(true);
+    }
   }
 
   private void begin(HttpHeaders head) {
@@ -159,8 +213,7 @@ public final class AlertStream implements AutoCloseable {
   private void moveOn(IOException cause, int tries, long deadlineNanos)
       throws InterruptedException {
     String what = watch.node() + ": " + untrusted.failed(watch.node(), cause);
-    disconnect();
-    source = null;
+    drop();
     failures.incrementAndGet();
     watch.moveOn();
     slowness.moved();
@@ -182,6 +235,11 @@ public final class AlertStream implements AutoCloseable {
     }
   }
 
+  private void drop() {
+    disconnect();
+    source = null;
+  }
+
   private void disconnect() {
     BlockSource open = source;
     if (open != null) {
@@ -192,6 +250,7 @@ public final class AlertStream implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    watch.abandon();
     disconnect();
   }
 }

@@ -43,6 +43,7 @@ final class NodeWatch {
   private final Map<Integer, Probe> probes = new HashMap<>();
   private int turn;
   private Optional<Integer> refuge = Optional.empty();
+  private volatile boolean isAbandoned;
   private volatile long heardNanos = System.nanoTime();
 
   NodeWatch(HttpClient http, List<URI> nodes, int first, Duration limit) {
@@ -62,6 +63,11 @@ final class NodeWatch {
     refuge = Optional.empty();
   }
 
+  /** Nobody wants an answer any more, so every wait is to end. */
+  void abandon() {
+    isAbandoned = true;
+  }
+
   /** Bytes have come from the node. */
   void heard() {
     heardNanos = System.nanoTime();
@@ -69,6 +75,9 @@ final class NodeWatch {
 
   /** For a reader that has waited for the node since this time. It does not block. */
   synchronized boolean callsForAMove(long sinceNanos) {
+    if (isAbandoned) {
+      return true;
+    }
     long nowNanos = System.nanoTime();
     long quietNanos = Math.min(nowNanos - sinceNanos, nowNanos - heardNanos);
     if (nodes.size() == 1 || quietNanos < QUIET_NANOS) {

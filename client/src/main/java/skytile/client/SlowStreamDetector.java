@@ -45,6 +45,11 @@ final class SlowStreamDetector {
     return waitedNanos > allowanceNanos;
   }
 
+  /** How much more waiting inside an exposure calls for a move. */
+  long nanosLeft() {
+    return allowanceNanos - waitedNanos + 1;
+  }
+
   /** The connection is gone, for this reason or another. */
   void moved() {
     trialNanos *= callsForAMove() ? 2 : 1;

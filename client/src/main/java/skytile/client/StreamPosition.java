@@ -2,6 +2,8 @@ package skytile.client;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.math.NumberUtils;
 
 /**
  * How far a subscriber has got, and so what it must ask for after a cut. It carries the digest of
@@ -61,6 +63,12 @@ public final class StreamPosition {
 
   boolean isInsideAnExposure() {
     return afterAlert != 0;
+  }
+
+  /** The mark before an exposure's first alert has that exposure's digest. */
+  boolean hasBegunAnExposure() {
+    return isInsideAnExposure()
+        || NumberUtils.toLong(StringUtils.substringBefore(digest, '-'), -1) >= fromExposure;
   }
 
   /** Whether a mark has said that nothing is left. A connection's end proves nothing. */

@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
@@ -192,9 +194,12 @@ class ClientTest {
     cluster(FakeNode.answering(200, Map.of(), half), json(409, "{\"error\": \"another survey\"}"));
 
     try (AlertStream stream = client.alerts(Subscription.live())) {
-      assertThatThrownBy(stream::nextAlerts)
-          .isInstanceOf(BadInput.class)
-          .hasMessage("another survey");
+      assertThat(stream.nextAlerts()).extracting(StreamEvent.Alert::alertId).containsExactly(FIRST);
+      for (int again = 0; again < 2; again++) {
+        assertThatThrownBy(stream::nextAlerts)
+            .isInstanceOf(BadInput.class)
+            .hasMessage("another survey");
+      }
       assertThat(stream.position()).isEqualTo(Map.of("after", "" + FIRST, "digest", "7-b"));
     }
     assertThat(nodes.get(1).queries)
@@ -281,6 +286,70 @@ class ClientTest {
       List<StreamEvent.Alert> got = stream.nextAlerts();
       assertThat(got).hasSizeLessThan(50);
       assertThat(nodes.get(1).queries.getFirst()).contains("after=" + got.getLast().alertId());
+    }
+  }
+
+  @Test
+  void aStreamLeavesANodeThatTricklesInsideAnExposuresOnlyBlock() throws Exception {
+    GenericRecord large = alert(FIRST);
+    large.put("rest", "x".repeat(100_000));
+    int marks = stream(progress(6, "6-a", false), progress(6, "7-b", false)).length;
+    byte[] whole = stream(progress(6, "6-a", false), progress(6, "7-b", false), large);
+    HttpHandler slow =
+        exchange -> {
+          FakeNode.begin(exchange, 200, Map.of(), Arrays.copyOf(whole, marks));
+          for (int at = marks; at < marks + 600; at++) {
+            exchange.getResponseBody().write(whole[at]);
+            exchange.getResponseBody().flush();
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+          }
+          exchange.getResponseBody().write(whole, marks + 600, whole.length - marks - 600);
+          exchange.close();
+        };
+    cluster(slow, FakeNode.answering(200, Map.of(), stream(alert(FIRST), last(7))));
+    try (AlertStream stream = client.alerts(ofExposureSeven(Duration.ofSeconds(2)))) {
+      assertThat(stream.nextAlerts())
+          .extracting(each -> each.decode().get("rest").toString())
+          .containsExactly("about " + FIRST);
+    }
+  }
+
+  @Test
+  void theAlertsThatWereGatheredBeforeAnOutageAreHandedOut() throws Exception {
+    turns(stream(alert(FIRST), alert(FIRST + 1)), stream(alert(FIRST + 2), last(7)));
+    try (AlertStream stream =
+        client.alerts(Subscription.range(7, 7).givingUpAfter(Duration.ZERO))) {
+      assertThat(stream.nextAlerts()).hasSize(2);
+      assertThatThrownBy(stream::nextAlerts).isInstanceOf(Unavailable.class);
+      assertThat(stream.position()).containsEntry("after", "" + (FIRST + 1));
+      assertThat(stream.nextAlerts()).hasSize(1);
+      assertThat(stream.nextAlerts()).isEmpty();
+    }
+  }
+
+  @Test
+  void theAlertsThatWereGatheredBeforeAnInterruptAreHandedOut() throws Exception {
+    Thread reader = Thread.currentThread();
+    cluster(FakeNode.answering(200, Map.of(), stream(alert(FIRST))), _ -> reader.interrupt());
+    try (AlertStream stream = client.alerts(Subscription.range(7, 7))) {
+      assertThat(stream.nextAlerts()).hasSize(1);
+      assertThatThrownBy(stream::nextAlerts).isInstanceOf(InterruptedException.class);
+    }
+  }
+
+  @Test
+  void closingEndsTheWaitForASilentNode() throws Exception {
+    CountDownLatch asked = new CountDownLatch(1);
+    cluster(_ -> asked.countDown());
+    AlertStream stream = client.alerts(ofExposureSeven(Duration.ofHours(1)));
+    FutureTask<Optional<StreamEvent>> next = new FutureTask<>(stream::next);
+    Thread.ofVirtual().start(next);
+    asked.await();
+    stream.close();
+    try {
+      assertThat(next).succeedsWithin(PATIENCE).isEqualTo(Optional.empty());
+    } finally {
+      next.cancel(true);
     }
   }
 

@@ -2,6 +2,9 @@ package skytile.arrow;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
 import org.apache.parquet.bytes.BytesUtils;
@@ -21,6 +26,7 @@ import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
@@ -39,6 +45,7 @@ public final class ParquetTableWriter implements TableWriter {
 
   private final ArrowField root;
   private final List<RowGroup> groups = new ArrayList<>();
+  private final Set<String> longsWithNulls = new TreeSet<>();
   private long offset = MAGIC.length;
 
   public ParquetTableWriter(Schema record) {
@@ -65,7 +72,13 @@ public final class ParquetTableWriter implements TableWriter {
       throw new UncheckedIOException(e);
     }
     byte[] bytes = pages.toByteArray();
+    List<String> withGaps =
+        table.children().stream()
+            .filter(it -> it.nullCount() > 0 && it.field().schema().getType() == Schema.Type.LONG)
+            .map(it -> it.field().name())
+            .toList();
     return () -> {
+      longsWithNulls.addAll(withGaps);
       group.columns.forEach(column -> column.meta_data.data_page_offset += offset);
       groups.add(group);
       offset += bytes.length;
@@ -80,14 +93,36 @@ public final class ParquetTableWriter implements TableWriter {
     root.children().forEach(field -> schema.add(describe(field)));
     long rows = groups.stream().mapToLong(RowGroup::getNum_rows).sum();
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    FileMetaData about = new FileMetaData(1, schema, rows, groups);
+    if (!longsWithNulls.isEmpty()) {
+      about.addToKey_value_metadata(new KeyValue("pandas").setValue(noteForPandas()));
+    }
     try {
-      Util.writeFileMetaData(new FileMetaData(1, schema, rows, groups), footer);
+      Util.writeFileMetaData(about, footer);
       BytesUtils.writeIntLittleEndian(footer, footer.size());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     footer.writeBytes(MAGIC);
     return footer.toByteArray();
+  }
+
+  /** Without it, pandas reads whole numbers beside a null as floats, and ids lose digits. */
+  private String noteForPandas() {
+    ObjectNode note = JsonNodeFactory.instance.objectNode();
+    note.putArray("index_columns");
+    note.putArray("column_indexes");
+    ArrayNode columns = note.putArray("columns");
+    for (String name : longsWithNulls) {
+      columns
+          .addObject()
+          .put("name", name)
+          .put("field_name", name)
+          .put("pandas_type", "int64")
+          .put("numpy_type", "Int64")
+          .putNull("metadata");
+    }
+    return note.toString();
   }
 
   private static ColumnMetaData writePage(ArrowColumn column, ByteArrayOutputStream out)

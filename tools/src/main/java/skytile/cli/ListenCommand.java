@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -63,6 +65,7 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
   private long lastAlertId;
   private String digest = "";
   private String lastAlertDigest = "";
+  private final Map<String, String> position = new LinkedHashMap<>();
   private volatile boolean stoppedByUser;
 
   @Override
@@ -78,14 +81,10 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
     try {
       boolean ended = listen(subscription, closed);
       // The position is given only once every output is known to hold all the alerts before it.
-      if (alerts > 0 && !ended && !out().checkError()) {
-        err()
-            .printf(
-                Locale.ROOT,
-                "%,d alerts; to go on from here, give --digest %s --after %d%n",
-                alerts,
-                lastAlertDigest,
-                lastAlertId);
+      if (!position.isEmpty() && !ended && !out().checkError()) {
+        StringBuilder options = new StringBuilder();
+        position.forEach((name, value) -> options.append(" --" + name + " " + value));
+        err().printf(Locale.ROOT, "%,d alerts; to go on from here, give%s%n", alerts, options);
       }
     } finally {
       out().flush();
@@ -108,10 +107,20 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> stop(stream, closed), "stop-listening"));
       boolean ended = copy(stream, saved, lines, recording) && !stoppedByUser;
+      notePosition(stream);
       if (recording != null && !ended) {
         recording.leave();
       }
       return ended;
+    }
+  }
+
+  private void notePosition(AlertStream stream) {
+    if (alerts == 0) {
+      position.putAll(stream.position());
+    } else {
+      position.put("digest", lastAlertDigest);
+      position.put("after", Long.toString(lastAlertId));
     }
   }
 
