@@ -100,6 +100,7 @@ def test_rows_that_disagree_in_kind_or_unit_are_refused(matches):
         pandas.Series([NAMES[0], None], dtype="string"),
         pyarrow.array([NAMES[0], None]),
         [NAMES[0], numpy.nan],
+        [NAMES[0], numpy.float32("nan")],
         [NAMES[0], None],
     ],
 )

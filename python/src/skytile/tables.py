@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import groupby
 from typing import Any, Protocol, TypeAlias, runtime_checkable
 
+import numpy
+
 Cones: TypeAlias = Iterable[
     tuple[float | str, float | str]
     | tuple[float | str, float | str, float]
@@ -216,7 +218,7 @@ def _csv(names: Sequence[str], rows: Iterable[Iterable[Any]]) -> bytes:
 
 def _cell(value: Any) -> Any:
     """None for any library's missing value. FITS gives names as bytes."""
-    if isinstance(value, float):
+    if isinstance(value, float | numpy.floating):
         return None if math.isnan(value) else value
     if hasattr(value, "as_py"):
         return _cell(value.as_py())
