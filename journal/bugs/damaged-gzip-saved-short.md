@@ -4,6 +4,9 @@
 
 **Cause.** The JDK's reader does that.
 
-**Fix.** `TableFile` uses `Gzip.unpacking`, as requests do, which uses all of its input or fails.
+**Fix.** Files, requests and Parquet's pages all use `Gzip.unpacking`, which uses all of its input or fails. Its failures are plain `IOException`s,
+which a first fix passed on as failures of the disk.
 
-**Test.** `WholeOrRefusedTest`.
+**Limit.** A file that is cut exactly between two members is a whole gzip file, and no reader can tell.
+
+**Test.** `TextRowsTest` tries every length of a file of several members, and a flipped bit in every byte.

@@ -4,6 +4,8 @@
 
 **Cause.** Every character up to the space counted as a blank.
 
-**Fix.** A zero refuses the whole file. A bad row would not do, since `badRows=skip` would then save the exposure short. It costs one more pass over each field, which was not timed.
+**Fix.** A zero refuses the whole file, in CSV, ECSV and IPAC. A bad row would not do, since `badRows=skip` would then save the exposure short.
 
-**Test.** `WholeOrRefusedTest`.
+**Cost.** One more pass over each field, which was not timed.
+
+**Test.** `TextRowsTest`, `WholeOrRefusedTest`.

@@ -2,12 +2,11 @@ package skytile.table;
 
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.RecordType;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import skytile.world.BadInput;
 
@@ -17,9 +16,16 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private static final Pattern SPREADSHEET_ERROR =
       Pattern.compile("(N/A|[A-Z/0]{3,8}[!?])[,;|\\s]");
 
-  private static final Pattern NUMBER = Pattern.compile("\"?[-+\u2212]?\\.?[0-9]");
+  static final String ZERO_BYTE =
+      "it holds a zero byte, so the file is damaged, is not text, or is UTF-16 without its mark";
 
-  private final Matcher number = NUMBER.matcher("");
+  private static final String OTHER_HEADER =
+      "it names the columns in another way than the header; send the tables apart, or remove it";
+
+  /** A value that runs over several lines. */
+  private record LongValue(int column, String text) {}
+
+  private final Matcher number = CsvShape.NUMBER.matcher("");
   private final Matcher error = SPREADSHEET_ERROR.matcher("");
   private final char separator;
   private final int width;
@@ -31,16 +37,21 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private int fields;
   private int lastFilledField;
   private @Nullable String commentProblem;
-  private final List<String> titles;
+  private final CsvShape shape;
+  private final List<LongValue> longValues = new ArrayList<>();
+  private boolean isBelowARow;
 
-  /** Why rows may be missing, which no skipping of bad rows can mend. */
+  /** Why rows may be missing or misread, which no skipping of bad rows can mend. */
   private @Nullable String damage;
 
+  private long damagedLine;
+
   CsvRows(CsvHeader header, long linesToSkip, Row row) {
+    shape = header.shape();
     separator = header.separator();
     width = header.columns().size();
-    titles = header.columns().stream().map(Table.Column::title).toList();
     this.linesToSkip = linesToSkip;
+    isBelowARow = linesToSkip == 0;
     linesBefore = row.line();
     this.row = row;
   }
@@ -61,42 +72,53 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     fields = 0;
     lastFilledField = 0;
     commentProblem = null;
+    longValues.clear();
     this.line = line;
   }
 
   @Override
   protected void addField(char[] chars, int offset, int length, boolean quoted) {
-    noteZeros(chars, offset, length);
-    if (quoted && !skipping && holdsRows(chars, offset, length)) {
-      damage(
-          "a value in quotes runs on over what looks like further rows; remove the stray \" mark");
-    }
-    if (skipping || (length == 0 && separator == ' ' && !quoted)) {
+    if (length == 0 && separator == ' ' && !quoted) {
       return;
     }
-    int slot = row.slotOf(fields++);
+    int column = fields++;
+    boolean isFilled = false;
+    boolean hasControls = false;
+    for (int at = offset; at < offset + length; at++) {
+      isFilled |= chars[at] > ' ';
+      hasControls |= chars[at] < ' ';
+    }
+    if (hasControls) {
+      String text = new String(chars, offset, length);
+      noteZeros(text);
+      if (column < width && (text.contains("\n") || text.contains("\r"))) {
+        longValues.add(new LongValue(column, text));
+      }
+    }
+    if (skipping) {
+      return;
+    }
+    int slot = row.slotOf(column);
     if (slot != Row.ABSENT) {
       row.parse(slot, chars, offset, length);
     }
-    for (int at = offset; at < offset + length; at++) {
-      if (chars[at] > ' ') {
-        lastFilledField = fields;
-        break;
-      }
+    if (isFilled) {
+      lastFilledField = fields;
     }
   }
 
   @Override
   protected void setComment(char[] chars, int offset, int length) {
-    noteZeros(chars, offset, length);
+    String text = new String(chars, offset, length);
+    noteZeros(text);
     // No row may vanish because it starts with a #.
     if (skipping || length == 0) {
       return;
     }
-    String text = new String(chars, offset, length);
-    if (isAnotherHeader(text)) {
-      damage(
-          "this comment names the columns in another way than the header; send the tables apart");
+    if (text.stripLeading().startsWith("%ECSV")) {
+      damage("another ECSV table begins here; send the tables apart");
+    } else if (isBelowARow && shape.isContradictedBy(text)) {
+      damage(OTHER_HEADER);
     } else if (error.reset(text).lookingAt()) {
       commentProblem = "its first value is a spreadsheet's error; correct it, or remove the row";
     } else if (row.takesAnyText(0) && mayBeARow("#" + text)) { // such as one with the name #1
@@ -104,58 +126,57 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     }
   }
 
-  /** Fails if what has been read so far may have lost rows. */
-  void requireWhole() {
+  /**
+   * Fails if what has been read so far may have lost rows.
+   *
+   * @param linesAbove counts the file's lines before this piece of it
+   */
+  void requireWhole(LongSupplier linesAbove) {
     if (damage != null) {
-      throw new BadInput(damage);
+      throw new BadInput("line " + (linesAbove.getAsLong() + damagedLine) + ": " + damage);
     }
   }
 
   private void damage(String what) {
-    damage = damage == null ? "line " + (linesBefore + line) + ": " + what : damage;
+    if (damage == null) {
+      damage = what;
+      damagedLine = line;
+    }
   }
 
-  private void noteZeros(char[] chars, int offset, int length) {
-    for (int at = offset; at < offset + length; at++) {
-      if (chars[at] == 0) {
-        damage("it holds a zero byte, which is no text, so the file is damaged");
-        return;
+  private void noteZeros(String text) {
+    if (text.indexOf(0) >= 0) {
+      damage(ZERO_BYTE);
+    }
+  }
+
+  private void noteStrayQuotes() {
+    for (LongValue value : longValues) {
+      if (shape.holdsRows(value.text, value.column, fields != width)) {
+        damage(
+            "a value in quotes runs on over what looks like further rows; remove the stray \" mark,"
+                + " or the line breaks in the value");
       }
     }
   }
 
-  /** Whether, past its first line, a value has a row's separators and two numbers. */
-  private boolean holdsRows(char[] chars, int offset, int length) {
-    int end = offset + length;
-    int at = offset;
-    while (at < end && chars[at] != '\n' && chars[at] != '\r') {
-      at++;
+  /** A header is a bad row, but if that were skipped, the rows under it would be misread. */
+  private void noteOtherHeader() {
+    boolean hasName = false;
+    boolean differs = false;
+    for (int column : row.wantedColumns()) {
+      int slot = row.slotOf(column);
+      if (column < fields && !row.takesAnyText(column)) {
+        if (!row.isText(slot)) {
+          return;
+        }
+        hasName |= shape.isKnownName(row.text(slot));
+        differs |= !shape.isNameOf(column, row.text(slot));
+      }
     }
-    if (at == end) {
-      return false;
+    if (hasName && differs) {
+      damage(OTHER_HEADER);
     }
-    String rest = new String(chars, at, end - at);
-    return StringUtils.countMatches(new String(chars, offset, length), separator) >= width - 1
-        && Arrays.stream(StringUtils.split(rest, separator + "\r\n"))
-                .filter(CsvHeader::isNumber)
-                .count()
-            >= 2;
-  }
-
-  /** Joined files repeat a header that is a comment, which is fine while it stays the same. */
-  private boolean isAnotherHeader(String comment) {
-    if (width < 2 || !comment.contains(titles.get(0)) || !comment.contains(titles.get(1))) {
-      return false;
-    }
-    List<String> names =
-        Arrays.stream(StringUtils.split(StringUtils.stripStart(comment, "#"), separator))
-            .map(String::strip)
-            .filter(name -> !name.isEmpty())
-            .toList();
-    return !names.equals(titles)
-        && names.size() >= width
-        && Set.copyOf(names).containsAll(titles)
-        && names.size() < 2 * width;
   }
 
   private boolean mayBeARow(String line) {
@@ -194,12 +215,17 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   @Override
   protected @Nullable Row buildRecord() {
     row.moveToLine(linesBefore + line);
+    if (!longValues.isEmpty()) {
+      noteStrayQuotes();
+    }
     if (commentProblem != null) {
       return row.complete(commentProblem);
     }
     if (lastFilledField == 0) {
       return null;
     }
+    isBelowARow = true;
+    noteOtherHeader();
     if (fields < width || lastFilledField > width) {
       return row.complete("the header names " + width + " columns, and this row has " + fields);
     }

@@ -6,6 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import skytile.world.BadInput;
 
@@ -21,7 +22,14 @@ final class CsvTable implements Table {
 
   private CsvTable(MemorySegment bytes, Mapping mapping) {
     this.bytes = bytes;
-    header = CsvHeader.find(bytes, names -> Binding.knownNames(names, mapping));
+    // Zeros that hide the header would otherwise be reported as a missing column.
+    String start = FileFormat.startAsText(bytes, CsvHeader.MAX_OFFSET_BYTES);
+    int zero = start.indexOf(0);
+    if (zero >= 0) {
+      throw new BadInput(
+          "line " + start.substring(0, zero + 1).lines().count() + ": " + CsvRows.ZERO_BYTE);
+    }
+    header = CsvHeader.find(bytes, name -> Binding.knownNames(List.of(name), mapping) > 0);
     // They would hide the name of a column that may be left out, such as the chip's.
     BadInput.require(
         columns().stream().noneMatch(column -> column.title().contains("\u001b[")),
@@ -113,17 +121,29 @@ final class CsvTable implements Table {
     return (found & (ones << 7)) != 0;
   }
 
+  private long linesBefore(long offset) {
+    long lines = 0;
+    byte previous = 0;
+    for (long at = 0; at < offset; at++) {
+      byte next = bytes.get(ValueLayout.JAVA_BYTE, at);
+      lines += next == '\r' || (next == '\n' && previous != '\r') ? 1 : 0;
+      previous = next;
+    }
+    return lines;
+  }
+
   private void scan(MemorySegment piece, long linesToSkip, Row row, Consumer<Row> visitor) {
     CsvRows rows = new CsvRows(header, linesToSkip, row);
+    LongSupplier linesAbove = () -> linesBefore(piece.address() - bytes.address());
     try {
       for (Row read :
           CsvHeader.dialect(header.separator())
               .skipEmptyLines(false)
               .build(rows, new SegmentStream(piece))) {
-        rows.requireWhole();
+        rows.requireWhole(linesAbove);
         visitor.accept(read);
       }
-      rows.requireWhole();
+      rows.requireWhole(linesAbove);
     } catch (CsvParseException e) {
       throw FormatErrors.of("CSV", e.getCause() instanceof CsvParseException cause ? cause : e);
     }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import skytile.table.Declaration.Aspect;
+import skytile.world.BadInput;
 
 /**
  * An IPAC table: keywords, then lines of names, types, units and null markers between bars, then
@@ -108,6 +109,7 @@ final class IpacTable implements Table {
               .quoteCharacter('\u001e')
               .commentStrategy(CommentStrategy.NONE)
               .ofCsvRecord(new SegmentStream(bytes))) {
+        requireWhole(line);
         if (line.getStartingLineNumber() > headerLines && !line.getField(0).isBlank()) {
           row.moveToLine(line.getStartingLineNumber());
           visitor.accept(row.complete(fill(row, wanted, line.getField(0))));
@@ -115,6 +117,17 @@ final class IpacTable implements Table {
       }
     } catch (CsvParseException e) {
       throw FormatErrors.of("IPAC", e);
+    }
+  }
+
+  /** Refuses what would lose or misread other rows if it were skipped as one bad row. */
+  private void requireWhole(CsvRecord line) {
+    long number = line.getStartingLineNumber();
+    if (line.getFields().stream().anyMatch(text -> text.indexOf(0) >= 0)) {
+      throw new BadInput("line " + number + ": " + CsvRows.ZERO_BYTE);
+    }
+    if (number > headerLines && line.getField(0).startsWith("|")) {
+      throw new BadInput("line " + number + ": another header begins here; send the tables apart");
     }
   }
 

@@ -5,11 +5,11 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.xerial.snappy.Snappy;
 import skytile.world.BadInput;
+import skytile.world.Gzip;
 
 /**
  * Unpacks a Parquet page to no more than its declared size. Parquet's own codecs trust the page.
@@ -26,7 +26,7 @@ final class ParquetCodecs {
               Snappy.isValidCompressedBuffer(packed) && Snappy.uncompressedLength(packed) == size
                   ? Snappy.uncompress(packed)
                   : new byte[0];
-          case GZIP -> read(new GZIPInputStream(in), size);
+          case GZIP -> read(Gzip.unpacking(in), size);
           case ZSTD -> read(new ZstdInputStreamNoFinalizer(in, RecyclingBufferPool.INSTANCE), size);
           case LZ4_RAW -> read(new BlockLZ4CompressorInputStream(in), size);
           default ->

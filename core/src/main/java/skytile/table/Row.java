@@ -254,18 +254,23 @@ public final class Row {
   }
 
   private void parseUnusual(int slot, String text) {
-    switch (text.toLowerCase(Locale.ROOT)) {
-      case "" -> setEmpty(slot);
-      case "nan", "-nan", "+nan", "na", "null", "--" -> setReal(slot, Double.NaN);
-      default -> {
-        if (fitsLong(text)) {
-          setInteger(slot, Long.parseLong(text));
-        } else if (!parseReal(slot, text.toCharArray(), 0, text.length())) {
-          kinds[slot] = Kind.TEXT;
-          texts[slot] = text;
-        }
-      }
+    if (text.isEmpty()) {
+      setEmpty(slot);
+    } else if (meansNoValue(text)) {
+      setReal(slot, Double.NaN);
+    } else if (fitsLong(text)) {
+      setInteger(slot, Long.parseLong(text));
+    } else if (!parseReal(slot, text.toCharArray(), 0, text.length())) {
+      kinds[slot] = Kind.TEXT;
+      texts[slot] = text;
     }
+  }
+
+  static boolean meansNoValue(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "nan", "-nan", "+nan", "na", "null", "--" -> true;
+      default -> false;
+    };
   }
 
   private static boolean fitsLong(String text) {

@@ -1,6 +1,5 @@
 package skytile.table;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,8 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
 import skytile.world.BadInput;
 import skytile.world.Gzip;
 
@@ -51,8 +48,8 @@ public final class TableFile {
       }
     } else if (format == FileFormat.GZIP) {
       try (InputStream packed = Files.newInputStream(file)) {
-        format = formatOf(new GZIPInputStream(packed));
-      } catch (ZipException | EOFException cutShort) {
+        format = formatOf(Gzip.unpacking(packed));
+      } catch (IOException cutShortOrDamaged) {
         return false;
       }
     }
@@ -92,15 +89,31 @@ public final class TableFile {
       throws IOException {
     Path unpacked = Files.createTempFile("skytile-", ".table");
     try {
-      try (InputStream in = Gzip.unpacking(new SegmentStream(bytes));
-          OutputStream out = Files.newOutputStream(unpacked)) {
-        in.transferTo(out);
-      } catch (ZipException | EOFException e) {
-        throw new BadInput("the gzip file is cut short or damaged: " + e.getMessage());
+      try (OutputStream out = Files.newOutputStream(unpacked)) {
+        unpack(bytes, out);
       }
       read(unpacked, name, mapping, reader);
     } finally {
       Files.delete(unpacked);
+    }
+  }
+
+  /** Only a failure to read is damage, since the bytes are at hand. */
+  private static void unpack(MemorySegment bytes, OutputStream out) throws IOException {
+    boolean isWriting = false;
+    try (InputStream in = Gzip.unpacking(new SegmentStream(bytes))) {
+      byte[] buffer = new byte[1 << 16];
+      for (int count; (count = in.read(buffer)) >= 0; isWriting = false) {
+        isWriting = true;
+        out.write(buffer, 0, count);
+      }
+    } catch (IOException e) {
+      if (isWriting) {
+        throw e;
+      }
+      throw new BadInput(
+          "the gzip file is cut short or damaged"
+              + (e.getMessage() == null ? "" : ": " + e.getMessage()));
     }
   }
 }

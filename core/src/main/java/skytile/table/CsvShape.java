@@ -1,0 +1,167 @@
+package skytile.table;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
+import skytile.table.Table.Column;
+
+/**
+ * What the rows under a line of names look like. It tells whether text that would be passed over,
+ * such as a title, a comment or a note, may be rows or the header of other rows.
+ */
+final class CsvShape {
+  /** How a number or a sexagesimal angle begins. */
+  static final Pattern NUMBER = Pattern.compile("\"?[-+\u2212]?\\.?[0-9]");
+
+  /** A table with a position has two known names in its header, and two numbers in each row. */
+  static final int ENOUGH = 2;
+
+  /** Words that mark a remark, which between spaces may have as many words as a header. */
+  private static final Set<String> PROSE = Set.of("and", "are", "is", "of", "the", "were", "with");
+
+  private final char separator;
+  private final List<Column> columns;
+  private final Predicate<Column> isKnown;
+  private final int[] known;
+  private final int[] numeric;
+
+  CsvShape(char separator, List<String> cells, Predicate<Column> isKnown) {
+    this.separator = separator;
+    this.isKnown = isKnown;
+    columns = cells.stream().limit(filled(cells)).map(String::strip).map(Column::titled).toList();
+    known = IntStream.range(0, width()).filter(at -> isKnown.test(columns.get(at))).toArray();
+    numeric =
+        Arrays.stream(known).filter(at -> !Field.BAND.isCalled(columns.get(at).name())).toArray();
+  }
+
+  static CsvShape ofComment(char separator, String comment, Predicate<Column> isKnown) {
+    String names = StringUtils.stripStart(comment, "#");
+    return new CsvShape(separator, cellsOf(separator, names), isKnown);
+  }
+
+  /** The number of cells up to the last that is not blank. */
+  private static int filled(List<String> cells) {
+    int count = cells.size();
+    while (count > 0 && cells.get(count - 1).isBlank()) {
+      count--;
+    }
+    return count;
+  }
+
+  char separator() {
+    return separator;
+  }
+
+  List<Column> columns() {
+    return columns;
+  }
+
+  int width() {
+    return columns.size();
+  }
+
+  int knownNames() {
+    return known.length;
+  }
+
+  boolean mayBeARow(List<String> cells) {
+    return cells.size() >= width() && hasNumbers(cells);
+  }
+
+  /** Whether the known columns among these cells hold mostly numbers. */
+  private boolean hasNumbers(List<String> cells) {
+    int numbers = 0;
+    int words = 0;
+    for (int at = 0; at < numeric.length && numeric[at] < cells.size(); at++) {
+      String cell = cells.get(numeric[at]).strip();
+      if (NUMBER.matcher(cell).lookingAt()) {
+        numbers++;
+      } else if (!cell.isEmpty() && !Row.meansNoValue(cell)) {
+        words++;
+      }
+    }
+    return numbers > words && numbers >= Math.min(ENOUGH, numeric.length);
+  }
+
+  /**
+   * Whether a quoted value of several lines reads as rows once its quotes are taken for text, as a
+   * ditto mark or the mark for arcseconds is.
+   *
+   * @param isWidthInDoubt whether the record has more or fewer cells than the header
+   */
+  boolean holdsRows(String value, int column, boolean isWidthInDoubt) {
+    String[] lines = value.split("\r\n?|\n", -1);
+    for (int at = 1; at < lines.length - 1; at++) {
+      if (mayBeARow(cellsOf(separator, lines[at]))) {
+        return true;
+      }
+    }
+    // The end of the first row and the start of the last have each column once between them.
+    List<String> end = split(separator, lines[0]);
+    List<String> start = cellsOf(separator, lines[lines.length - 1]);
+    List<String> spliced = new ArrayList<>();
+    for (int at = 0; at <= column; at++) {
+      spliced.add(at < start.size() - 1 ? start.get(at) : "");
+    }
+    spliced.addAll(end.subList(1, end.size()));
+    return (isWidthInDoubt || start.size() + end.size() > width()) && hasNumbers(spliced);
+  }
+
+  /** Whether a comment could head rows of this width, and would give them another meaning. */
+  boolean isContradictedBy(String comment) {
+    int enoughNames = Math.min(ENOUGH, knownNames());
+    // A file may have millions of comments, so most are ruled out before they are split.
+    if (StringUtils.countMatches(comment, separator) < width() - 1
+        || letters(comment) < enoughNames) {
+      return false;
+    }
+    CsvShape other = ofComment(separator, comment, isKnown);
+    return other.width() == width()
+        && other.knownNames() >= enoughNames
+        && (isProse() || !other.isProse())
+        && !(agreesWith(other) && other.agreesWith(this));
+  }
+
+  private static int letters(String text) {
+    int count = 0;
+    for (int at = 0; at < text.length(); at++) {
+      count += Character.isLetter(text.charAt(at)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private boolean isProse() {
+    return columns.stream().anyMatch(column -> PROSE.contains(column.title()));
+  }
+
+  boolean isKnownName(String cell) {
+    return isKnown.test(Column.titled(cell));
+  }
+
+  boolean isNameOf(int column, String cell) {
+    return isSame(Column.titled(cell.replace("\ufeff", "")), columns.get(column));
+  }
+
+  /** Whether the other, which is as wide, has each of these known names in the same place. */
+  boolean agreesWith(CsvShape other) {
+    return Arrays.stream(known).allMatch(at -> isSame(columns.get(at), other.columns.get(at)));
+  }
+
+  private static boolean isSame(Column one, Column other) {
+    return ColumnNames.key(one.name()).equals(ColumnNames.key(other.name()))
+        && one.declarations().equals(other.declarations());
+  }
+
+  private static List<String> cellsOf(char separator, String line) {
+    return split(separator, separator == ' ' ? line.stripLeading() : line);
+  }
+
+  private static List<String> split(char separator, String line) {
+    return List.of(line.split(separator == ' ' ? " +" : "\\" + separator, -1));
+  }
+}

@@ -1,0 +1,288 @@
+package skytile.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.exposure.Exposure;
+import skytile.world.BadInput;
+
+/**
+ * Whatever is done to a text table, its rows are read as they were written, or it is refused for
+ * what was done. Bad rows are skipped here, so that none of the damage may pass for one.
+ */
+class TextRowsTest {
+  private static final int SEEDS = 1500;
+  private static final List<String> REMARKS =
+      List.of("# chip 2", "#", "", "# a 5\" box", "# ra and dec are in degrees, as is usual here");
+
+  /** Rows whose ra is their number, in a random layout. */
+  private static final class Sheet {
+    final Random random;
+    final String separator;
+    final String lineEnd;
+    final boolean isCommented;
+    final List<String> names = new ArrayList<>(List.of("ra", "dec", "flux", "fluxErr", "note"));
+    final List<String> lines = new ArrayList<>();
+    int rows;
+
+    Sheet(int seed) {
+      random = new Random(seed * 7919L);
+      separator = oneOf(List.of(",", ";", "\t", "|", " ", "  "));
+      lineEnd = oneOf(List.of("\n", "\r\n", "\r"));
+      isCommented = random.nextBoolean();
+      IntStream.range(0, random.nextInt(7)).forEach(n -> names.add("text" + n));
+      Collections.shuffle(names, random);
+    }
+
+    <T> T oneOf(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+
+    Sheet header() {
+      lines.add((isCommented ? "# " : "") + String.join(separator, names));
+      return this;
+    }
+
+    Sheet remarks() {
+      IntStream.range(0, random.nextInt(3)).forEach(_ -> lines.add(oneOf(REMARKS)));
+      return this;
+    }
+
+    Sheet row(String note) {
+      String flux = oneOf(List.of("5.5", "NaN", "-3"));
+      Map<String, String> cells =
+          Map.of("ra", ++rows + ".0", "dec", "-2.5", "flux", flux, "fluxErr", flux, "note", note);
+      lines.add(
+          names.stream()
+              .map(name -> cells.getOrDefault(name, "x"))
+              .collect(Collectors.joining(separator)));
+      return this;
+    }
+
+    Sheet rows(int atLeast) {
+      IntStream.range(0, atLeast + random.nextInt(4)).forEach(_ -> row("y"));
+      return this;
+    }
+
+    String text() {
+      return String.join(lineEnd, lines) + lineEnd;
+    }
+
+    byte[] bytes() {
+      return text().getBytes(UTF_8);
+    }
+
+    List<Double> written() {
+      return IntStream.rangeClosed(1, rows).mapToObj(n -> (double) n).toList();
+    }
+
+    void assertWhole() {
+      assertThat(uploaded(bytes())).as(text()).isEqualTo(written());
+    }
+
+    void assertRefused(String cause) {
+      refused(text(), () -> uploaded(bytes()), cause);
+    }
+  }
+
+  @Test
+  void titlesRemarksAndRepeatsOfACommentedHeaderChangeNothing() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed);
+      sheet.lines.add(sheet.oneOf(List.of("", "Night 12", "Field 150.1 2.2", "2027-01-07")));
+      sheet.remarks().header();
+      for (int file = sheet.random.nextInt(4); file >= 0; file--) {
+        sheet.remarks().rows(0).remarks();
+        if (sheet.isCommented) {
+          sheet.header();
+        }
+      }
+      sheet.rows(1).assertWhole();
+    }
+  }
+
+  @Test
+  void aRowAboveTheHeaderIsRefused() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      new Sheet(seed).rows(1).header().rows(0).assertRefused("looks like a row");
+    }
+    refused("1.5 2.5\nchip,ra,dec,flux,fluxErr\n", "line 1 looks like a row");
+  }
+
+  @Test
+  void aLaterHeaderWithAnotherMeaningIsRefused() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed).header().rows(1);
+      int flux = sheet.names.indexOf("flux");
+      switch (sheet.random.nextInt(3)) {
+        case 0 -> Collections.swap(sheet.names, flux, (flux + 1) % sheet.names.size());
+        case 1 -> sheet.names.set(flux, "flux[mJy]");
+        default -> sheet.names.set(flux, "mag");
+      }
+      int line = sheet.lines.size() + 1;
+      sheet.header().rows(1).assertRefused("line " + line + ": it names the columns in another");
+    }
+  }
+
+  @Test
+  void damageInALaterPieceIsNamedByItsLineInTheFile() {
+    String rows =
+        IntStream.range(0, 40_000)
+            .mapToObj(n -> n / 200.0 + " 2 3 4\r\n")
+            .collect(Collectors.joining());
+    refused(
+        "# ra dec flux fluxErr\r\n" + rows + "# dec ra flux fluxErr\r\n", "line 40002: it names");
+  }
+
+  @Test
+  void strayQuotesSwallowNoRow() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed).header().rows(0);
+      sheet.row(sheet.oneOf(List.of("\"", "\"young"))).rows(0);
+      sheet.row(sheet.oneOf(List.of("\"", "5\""))).rows(0).assertRefused("further rows");
+    }
+    refused("ra,dec,flux,fluxErr,\"note\n1,2,3,4,5\"\n", "further rows");
+    refused("ra,dec,flux,fluxErr,a,b\n1,2,3,4,x,\"\n1,2,3,4,\",\n", "further rows");
+  }
+
+  @Test
+  void aNoteMayHaveSeveralLines() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed).header().rows(0);
+      sheet.row("\"seen twice,\nin May; 3 times\n\nby eye\"").rows(0).assertWhole();
+    }
+  }
+
+  @Test
+  void aNoteThatNamesColumnsIsNoHeader() {
+    for (String header : List.of("", "# ")) {
+      String text = header + "ra;dec;flux;fluxErr;note\n1;2;3;4;refit,ra,dec,flux,fluxErr\n";
+      assertThat(uploaded(text.getBytes(UTF_8))).containsExactly(1.0);
+    }
+  }
+
+  @Test
+  void twoCommentsThatCouldEachBeTheHeaderAreRefused() {
+    refused("# ra dec flux fluxErr\n# dec ra flux fluxErr\n1 2 3 4\n", "lines 1 and 2 could each");
+  }
+
+  @Test
+  void zerosAnywhereAreRefused() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed).header().rows(5).remarks().rows(5);
+      byte[] bytes = sheet.bytes();
+      int from = sheet.random.nextInt(sheet.lines.getFirst().length() + 2, bytes.length);
+      int to = sheet.random.nextInt(from, bytes.length) + 1;
+      Arrays.fill(bytes, seed % 10 == 0 ? 0 : from, to, (byte) 0);
+      refused(sheet.text(), () -> uploaded(bytes), "zero byte");
+    }
+  }
+
+  @Test
+  void joinedEcsvAndIpacTablesAndZerosInIpacAreRefused(@TempDir Path dir) {
+    String ecsv =
+        """
+        # %ECSV 1.0
+        # ---
+        # datatype: [{name: ra}, {name: dec}, {name: flux}, {name: fluxErr}]
+        ra dec flux fluxErr
+        1 2 3 4
+        """;
+    refused(ecsv + ecsv, "line 6: another ECSV table");
+    String ipac = "| ra | dec|\n| d  | d  |\n  1.0  2.0 \n";
+    refused(ipac, () -> ingested(dir, (ipac + ipac).getBytes(UTF_8)), "line 4: another header");
+    refused(ipac, () -> ingested(dir, (ipac + "\0".repeat(40)).getBytes(UTF_8)), "zero byte");
+  }
+
+  @Test
+  void aGzipFileOfSeveralMembersIsReadWholeOrRefused(@TempDir Path dir) throws IOException {
+    Sheet sheet = new Sheet(1).header().rows(9);
+    byte[] plain = sheet.bytes();
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    List<Integer> ends = new ArrayList<>();
+    for (int from = 0; from < plain.length; from += 90) {
+      try (GZIPOutputStream member = new GZIPOutputStream(packed)) {
+        member.write(plain, from, Math.min(90, plain.length - from));
+      }
+      ends.add(packed.size());
+    }
+    byte[] file = packed.toByteArray();
+    assertThat(ingested(dir, file)).isEqualTo(sheet.written());
+    for (int at = 2; at < file.length + 9; at++) {
+      byte[] resized = Arrays.copyOf(file, at);
+      // A file that is cut just between two members is a whole gzip file.
+      if (!ends.contains(at)) {
+        refused("length " + at, () -> ingested(dir, resized), "gzip");
+      }
+    }
+    for (int at = 2; at < file.length; at++) {
+      byte[] flipped = file.clone();
+      flipped[at] ^= (byte) (1 << sheet.random.nextInt(8));
+      try {
+        assertThat(ingested(dir, flipped)).as("byte " + at).isEqualTo(sheet.written());
+      } catch (BadInput e) {
+        assertThat(e).hasMessageContaining("gzip");
+      }
+    }
+  }
+
+  @Test
+  void aListOfIdsMayHaveItsHeaderInAComment() {
+    assertThat(ids("# objectId\n7\n# objectId\n8\n")).containsExactly(7, 8);
+    assertThat(ids("# made today\n# objectId mag\n7 1.5\n")).containsExactly(7);
+    assertThat(ids("# objectId\n")).isEmpty();
+    refused("", () -> ids("7\nobjectId\n8\n"), "line 1 looks like a row");
+  }
+
+  private static long[] ids(String text) {
+    return ObjectIdReader.read(text.getBytes(UTF_8), 100);
+  }
+
+  private static void refused(String text, String cause) {
+    refused(Row.shortened(text), () -> uploaded(text.getBytes(UTF_8)), cause);
+  }
+
+  private static void refused(String what, Supplier<?> reading, String cause) {
+    assertThatThrownBy(reading::get, "%s", what)
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining(cause);
+  }
+
+  private static List<Double> uploaded(byte[] body) {
+    Exposure read = Samples.read(UploadFormat.CSV, body).exposure();
+    return Arrays.stream(read.ra()).boxed().toList();
+  }
+
+  private static List<Double> ingested(Path dir, byte[] bytes) {
+    List<Double> ras = new ArrayList<>();
+    try {
+      TableFile.read(
+          Files.write(dir.resolve("table"), bytes),
+          Mapping.NONE,
+          (_, table) -> {
+            Binding binding = Binding.ofColumns(table, List.of(Field.RA));
+            table.scan(binding.newRow(), row -> ras.add(binding.real(row, Field.RA)));
+          });
+    } catch (IOException e) {
+      throw new AssertionError("damage is not a failure to read", e);
+    }
+    return ras;
+  }
+}
