@@ -2,6 +2,8 @@
 # Varnish's usual port, 6081, and its usual 256 MB of memory are right for it.
 vcl 4.1;
 
+import std;
+
 backend nginx {
     .host = "127.0.0.1";
     .port = "6080";
@@ -9,9 +11,61 @@ backend nginx {
     .first_byte_timeout = 60s;
 }
 
-# Mirrors may know the relay under several names.
+# A node that is frozen, or cut off from its peers, still takes connections. So each is asked twice
+# a second whether it is fit. One bad answer leaves it, and two good ones bring it back.
+backend node0 {
+    .host = "127.0.0.1";
+    .port = "6080";
+    .probe = {
+        .request = "GET /readyz/streams HTTP/1.0" "Skytile-Node: 0";
+        .interval = 500ms; .timeout = 2s; .window = 2; .threshold = 2; .initial = 2;
+    }
+}
+
+backend node1 {
+    .host = "127.0.0.1";
+    .port = "6080";
+    .probe = {
+        .request = "GET /readyz/streams HTTP/1.0" "Skytile-Node: 1";
+        .interval = 500ms; .timeout = 2s; .window = 2; .threshold = 2; .initial = 2;
+    }
+}
+
+backend node2 {
+    .host = "127.0.0.1";
+    .port = "6080";
+    .probe = {
+        .request = "GET /readyz/streams HTTP/1.0" "Skytile-Node: 2";
+        .interval = 500ms; .timeout = 2s; .window = 2; .threshold = 2; .initial = 2;
+    }
+}
+
+sub vcl_recv {
+    if (std.healthy(node0)) {
+        set req.http.Skytile-Node = "0";
+    } else if (std.healthy(node1)) {
+        set req.http.Skytile-Node = "1";
+    } else if (std.healthy(node2)) {
+        set req.http.Skytile-Node = "2";
+    } else {
+        # Without a majority, any node that runs may still have what a mirror lacks.
+        set req.http.Skytile-Node = std.integer(real = std.random(0, 3));
+    }
+    if (req.url == "/node") {
+        return (synth(204));
+    }
+}
+
+sub vcl_synth {
+    set resp.http.Skytile-Node = req.http.Skytile-Node;
+    return (deliver);
+}
+
+# Mirrors may know the relay under several names. The node counts, so that no request queues
+# behind a fetch that a bad node still holds.
 sub vcl_hash {
     hash_data(req.url);
+    hash_data(req.http.Skytile-Node);
     return (lookup);
 }
 

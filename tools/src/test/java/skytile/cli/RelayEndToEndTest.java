@@ -8,13 +8,16 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.client.Client;
+import skytile.client.Endpoints;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.cluster.security.Authority;
@@ -30,7 +33,7 @@ class RelayEndToEndTest {
 
   @TempDir Path dir;
 
-  /** The relay's second node is another survey, which uses the same ids, as a restored one does. */
+  /** Another survey with the same ids takes the first node's place, as a restored one does. */
   @Test
   void mirrorsShareOneFetchAndGetPastAStaleCopy() throws Exception {
     int port = Ports.freeBase(1);
@@ -41,7 +44,7 @@ class RelayEndToEndTest {
         Client telescope = first.client();
         Client later = restored.client();
         ServerProgram _ = varnish(port);
-        ServerProgram _ = nginx(port, tls, first, restored);
+        ServerProgram _ = nginx(port, tls, List.of(address(first, 0) + " max_fails=0; server " + address(restored, 0) + " backup"), authorities(first, restored), "");
         TestMirror one = new TestMirror(dir.resolve("one"));
         TestMirror two = new TestMirror(dir.resolve("two"));
         TestMirror late = new TestMirror(dir.resolve("late"))) {
@@ -66,6 +69,82 @@ class RelayEndToEndTest {
     }
   }
 
+  @Test
+  void aMirrorSoonGetsPastAFrozenNode() throws Exception {
+    int port = Ports.freeBase(1);
+    NodeIdentity tls = Authority.create(dir).issue(0, List.of(), dir);
+    try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 3, SETTINGS);
+        Client all = cluster.client()) {
+      save(all, 1, 100);
+      int leader = all.json("/v1/status").get("leader").asInt();
+      int frozen = (leader + 1) % 3;
+      List<String> nodes = IntStream.range(0, 3).mapToObj(i -> address(cluster, (frozen + i) % 3)).toList();
+      try (Client telescope = new Client(cluster.endpoints().only(leader));
+          ServerProgram _ = varnish(port);
+          ServerProgram _ = nginx(port, tls, nodes, authorities(cluster), "");
+          TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
+        mirror.start(List.of(URI.create("https://127.0.0.1:" + port)), "--ca=" + tls.ca());
+        mirror.awaitReady();
+        for (int id = 2; id <= 3; id++) {
+          save(telescope, id, 100 * id);
+          assertThat(alerts(mirror.client(), id)).hasLineCount(1000 * id);
+        }
+        cluster.pause(frozen);
+        save(telescope, 4, 400);
+        String published = alerts(telescope, 4);
+        long startNanos = System.nanoTime();
+        assertThat(alerts(mirror.client(), 4)).isEqualTo(published);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(15));
+      }
+    }
+  }
+
+  /** These nodes are stand-ins that answer the feed whatever their state, as a cut-off node does. */
+  @Test
+  void theFirstFitNodeIsUsedAndAnyIfNoneIs() throws Exception {
+    int port = Ports.freeBase(1);
+    NodeIdentity tls = Authority.create(dir).issue(0, List.of(), dir);
+    List<String> nodes = new ArrayList<>();
+    StringBuilder sites = new StringBuilder();
+    for (int node = 0; node < 3; node++) {
+      nodes.add("127.0.0.1:" + (port + 3 + node));
+      sites.append(
+          """
+          server {
+            listen %s ssl; ssl_protocols TLSv1.3; ssl_certificate %s; ssl_certificate_key %s;
+            location = /readyz/streams { if (-f %s) { return 503; } return 200; }
+            location / { add_header Cache-Control no-store; return 200 node%s; }
+          }
+          """
+              .formatted(nodes.getLast(), tls.certificate(), tls.key(), dir.resolve("unfit" + node), node));
+    }
+    Endpoints relay = new Endpoints(List.of(URI.create("https://127.0.0.1:" + port)), Optional.empty(), Optional.of(tls.ca()));
+    try (ServerProgram _ = varnish(port);
+        ServerProgram _ = nginx(port, tls, nodes, Files.readString(tls.ca()), sites.toString());
+        Client mirror = new Client(relay)) {
+      for (int node = 0; node < 3; node++) {
+        awaitFeedFrom(mirror, node);
+        Files.createFile(dir.resolve("unfit" + node));
+      }
+      awaitFeedFrom(mirror, 1);
+      Files.delete(dir.resolve("unfit0"));
+      awaitFeedFrom(mirror, 0);
+      for (String path : List.of("/node", "/readyz/streams", "/v1/status")) {
+        assertThat(mirror.get(path, "*/*", PATIENCE).status()).as(path).isEqualTo(404);
+      }
+    }
+  }
+
+  private static void awaitFeedFrom(Client relay, int node) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    for (String path : List.of("/v1/feed/news", "/v1/feed/slices")) {
+      while (!new String(relay.get(path, "*/*", PATIENCE).body(), UTF_8).equals("node" + node)) {
+        assertThat(System.nanoTime() - deadlineNanos).as("%s from node %s", path, node).isNegative();
+        Thread.sleep(20);
+      }
+    }
+  }
+
   private ServerProgram varnish(int port) throws IOException, InterruptedException {
     Path file = Files.writeString(dir.resolve("relay.vcl"), shipped("relay.vcl", port));
     return ServerProgram.start(
@@ -75,24 +154,34 @@ class RelayEndToEndTest {
             .split(" "));
   }
 
-  private ServerProgram nginx(int port, NodeIdentity tls, TestCluster first, TestCluster second)
+  private static String address(TestCluster cluster, int node) {
+    return cluster.endpoints().nodes().get(node).getAuthority();
+  }
+
+  private static String authorities(TestCluster... clusters) throws IOException {
+    StringBuilder all = new StringBuilder();
+    for (TestCluster cluster : clusters) {
+      all.append(Files.readString(cluster.endpoints().ca().orElseThrow()));
+    }
+    return all.toString();
+  }
+
+  /** With fewer than three nodes, the other places get a port where nothing listens. */
+  private ServerProgram nginx(int port, NodeIdentity tls, List<String> nodes, String authorities, String otherSites)
       throws IOException, InterruptedException {
-    Path both =
-        Files.writeString(
-            dir.resolve("nodes.pem"),
-            Files.readString(first.endpoints().ca().orElseThrow())
-                + Files.readString(second.endpoints().ca().orElseThrow()));
+    Path trusted = Files.writeString(dir.resolve("nodes.pem"), authorities);
+    String site = shipped("relay.conf", port);
+    for (int node = 0; node < 3; node++) {
+      site = site.replace("sky" + node + ".example.org:7400", node < nodes.size() ? nodes.get(node) : "127.0.0.1:" + (port + 3));
+    }
     return ServerProgram.nginx(
         dir,
         port,
-        shipped("relay.conf", port)
-            .replace("sky0.example.org:7400", first.endpoints().nodes().getFirst().getAuthority())
-            .replaceAll(
-                "sky\\d.example.org:7400", second.endpoints().nodes().getFirst().getAuthority())
+        otherSites + site
             .replace("listen 443", "listen 127.0.0.1:" + port)
             .replace("/etc/skytile/public.pem", tls.certificate().toString())
             .replace("/etc/skytile/public.key", tls.key().toString())
-            .replace("/etc/skytile/ca.pem", both.toString()));
+            .replace("/etc/skytile/ca.pem", trusted.toString()));
   }
 
   private static String shipped(String name, int port) throws IOException {
