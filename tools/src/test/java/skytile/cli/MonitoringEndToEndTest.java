@@ -2,7 +2,6 @@ package skytile.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -165,9 +164,9 @@ class MonitoringEndToEndTest {
   }
 
   private static void promtool(String input, String... words) throws Exception {
-    assumeTrue(
-        new ProcessBuilder("sh", "-c", "command -v promtool").start().waitFor() == 0,
-        "needs promtool");
+    assertThat(new ProcessBuilder("sh", "-c", "command -v promtool").start().waitFor())
+        .withFailMessage("promtool is not on the PATH")
+        .isZero();
     List<String> command = Stream.concat(Stream.of("promtool"), Stream.of(words)).toList();
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try (OutputStream in = process.getOutputStream()) {

@@ -44,7 +44,14 @@ class RelayEndToEndTest {
         Client telescope = first.client();
         Client later = restored.client();
         ServerProgram _ = varnish(port);
-        ServerProgram _ = nginx(port, tls, List.of(address(first, 0) + " max_fails=0; server " + address(restored, 0) + " backup"), authorities(first, restored), "");
+        ServerProgram _ =
+            nginx(
+                port,
+                tls,
+                List.of(
+                    address(first, 0) + " max_fails=0; server " + address(restored, 0) + " backup"),
+                authorities(first, restored),
+                "");
         TestMirror one = new TestMirror(dir.resolve("one"));
         TestMirror two = new TestMirror(dir.resolve("two"));
         TestMirror late = new TestMirror(dir.resolve("late"))) {
@@ -78,7 +85,8 @@ class RelayEndToEndTest {
       save(all, 1, 100);
       int leader = all.json("/v1/status").get("leader").asInt();
       int frozen = (leader + 1) % 3;
-      List<String> nodes = IntStream.range(0, 3).mapToObj(i -> address(cluster, (frozen + i) % 3)).toList();
+      List<String> nodes =
+          IntStream.range(0, 3).mapToObj(i -> address(cluster, (frozen + i) % 3)).toList();
       try (Client telescope = new Client(cluster.endpoints().only(leader));
           ServerProgram _ = varnish(port);
           ServerProgram _ = nginx(port, tls, nodes, authorities(cluster), "");
@@ -94,12 +102,15 @@ class RelayEndToEndTest {
         String published = alerts(telescope, 4);
         long startNanos = System.nanoTime();
         assertThat(alerts(mirror.client(), 4)).isEqualTo(published);
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(15));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .isLessThan(Duration.ofSeconds(15));
       }
     }
   }
 
-  /** These nodes are stand-ins that answer the feed whatever their state, as a cut-off node does. */
+  /**
+   * These nodes are stand-ins that answer the feed whatever their state, as a cut-off node does.
+   */
   @Test
   void theFirstFitNodeIsUsedAndAnyIfNoneIs() throws Exception {
     int port = Ports.freeBase(1);
@@ -116,9 +127,18 @@ class RelayEndToEndTest {
             location / { add_header Cache-Control no-store; return 200 node%s; }
           }
           """
-              .formatted(nodes.getLast(), tls.certificate(), tls.key(), dir.resolve("unfit" + node), node));
+              .formatted(
+                  nodes.getLast(),
+                  tls.certificate(),
+                  tls.key(),
+                  dir.resolve("unfit" + node),
+                  node));
     }
-    Endpoints relay = new Endpoints(List.of(URI.create("https://127.0.0.1:" + port)), Optional.empty(), Optional.of(tls.ca()));
+    Endpoints relay =
+        new Endpoints(
+            List.of(URI.create("https://127.0.0.1:" + port)),
+            Optional.empty(),
+            Optional.of(tls.ca()));
     try (ServerProgram _ = varnish(port);
         ServerProgram _ = nginx(port, tls, nodes, Files.readString(tls.ca()), sites.toString());
         Client mirror = new Client(relay)) {
@@ -139,7 +159,9 @@ class RelayEndToEndTest {
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
     for (String path : List.of("/v1/feed/news", "/v1/feed/slices")) {
       while (!new String(relay.get(path, "*/*", PATIENCE).body(), UTF_8).equals("node" + node)) {
-        assertThat(System.nanoTime() - deadlineNanos).as("%s from node %s", path, node).isNegative();
+        assertThat(System.nanoTime() - deadlineNanos)
+            .as("%s from node %s", path, node)
+            .isNegative();
         Thread.sleep(20);
       }
     }
@@ -167,21 +189,25 @@ class RelayEndToEndTest {
   }
 
   /** With fewer than three nodes, the other places get a port where nothing listens. */
-  private ServerProgram nginx(int port, NodeIdentity tls, List<String> nodes, String authorities, String otherSites)
+  private ServerProgram nginx(
+      int port, NodeIdentity tls, List<String> nodes, String authorities, String otherSites)
       throws IOException, InterruptedException {
     Path trusted = Files.writeString(dir.resolve("nodes.pem"), authorities);
     String site = shipped("relay.conf", port);
     for (int node = 0; node < 3; node++) {
-      site = site.replace("sky" + node + ".example.org:7400", node < nodes.size() ? nodes.get(node) : "127.0.0.1:" + (port + 3));
+      site =
+          site.replace(
+              "sky" + node + ".example.org:7400",
+              node < nodes.size() ? nodes.get(node) : "127.0.0.1:" + (port + 3));
     }
     return ServerProgram.nginx(
         dir,
         port,
-        otherSites + site
-            .replace("listen 443", "listen 127.0.0.1:" + port)
-            .replace("/etc/skytile/public.pem", tls.certificate().toString())
-            .replace("/etc/skytile/public.key", tls.key().toString())
-            .replace("/etc/skytile/ca.pem", trusted.toString()));
+        otherSites
+            + site.replace("listen 443", "listen 127.0.0.1:" + port)
+                .replace("/etc/skytile/public.pem", tls.certificate().toString())
+                .replace("/etc/skytile/public.key", tls.key().toString())
+                .replace("/etc/skytile/ca.pem", trusted.toString()));
   }
 
   private static String shipped(String name, int port) throws IOException {

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,8 @@ import skytile.telescope.Uploads;
  * record. One exposure in twelve is crowded. The arguments are the cluster's folder, a folder for
  * the record, a seed, and the milliseconds between exposures. A fifth names the Kafka brokers, if
  * the cluster publishes to any. It ends once the record's folder has a file named {@code stop}.
- * While it has one named {@code hold}, the telescope queues its exposures.
+ * While it has one named {@code hold}, the telescope queues its exposures. While it has one named
+ * {@code mirror-fault}, the minute does not run for faulty mirrors.
  *
  * <p>The system properties that add further clients are listed in {@code
  * docs/internals/testing.md}.
@@ -60,6 +62,7 @@ public final class Soak {
     Optional<String> brokers = Arrays.stream(arguments).skip(4).findFirst();
     Optional<KafkaWitness> kafka = brokers.map(KafkaWitness::new);
     List<String> broken = new ArrayList<>();
+    FaultyMinute minute = new FaultyMinute(Instant.now());
     Observatory.Verdict verdict;
     try (WatchedFolder folder =
             Boolean.getBoolean("skytile.watcher") ? new WatchedFolder(cluster, record) : null;
@@ -81,11 +84,13 @@ public final class Soak {
           sendAgain(observatory, programme).ifPresent(broken::add);
         }
         Thread.sleep(500);
+        minute.observe(Instant.now(), Files.exists(record.resolve("mirror-fault")));
       }
       witnesses.hurry();
       verdict = observatory.finish();
       broken.addAll(verdict.broken());
       broken.addAll(witnesses.mistakes());
+      broken.addAll(witnesses.lateMirrors(minute, verdict.receipts()));
       witnesses.stories().forEach(System.out::println);
       if (folder != null) {
         System.out.println("the watcher: " + folder.restarts() + " restarts");

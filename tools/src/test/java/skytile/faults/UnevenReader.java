@@ -1,9 +1,11 @@
 package skytile.faults;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -26,6 +28,7 @@ final class UnevenReader implements Witness {
   private static final long SLOW_NANOS_PER_BYTE = 800;
 
   private final Transcript got = new Transcript();
+  private final Map<Long, Instant> arrivals = new ConcurrentHashMap<>();
   private final CountDownLatch hurried = new CountDownLatch(1);
   private final String name;
   private final Habit habit;
@@ -48,6 +51,11 @@ final class UnevenReader implements Witness {
   public String story() {
     return "%s: %s alerts, %s breaks, and at most %s s between exposures"
         .formatted(name, got.size(), breaks, longestSilence.toSeconds());
+  }
+
+  /** When it last got an alert of each exposure. */
+  Map<Long, Instant> arrivals() {
+    return arrivals;
   }
 
   @Override
@@ -95,6 +103,7 @@ final class UnevenReader implements Witness {
         continue;
       }
       got.add(alert.bytes(), 0);
+      arrivals.put(alert.exposureId(), Instant.now());
       long now = System.nanoTime();
       if (alert.exposureId() != exposure) {
         if (exposure > 0 && now - exposureNanos > longestSilence.toNanos()) {

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.Optional;
 
 /**
- * A reader that is late by its own fault, so that it is owed every alert but no deadline. It runs
- * from when it is made.
+ * A reader that is late by its own fault, so that it is owed every alert but no fixed deadline. It
+ * runs from when it is made.
  */
 interface Witness extends AutoCloseable {
   /** The objects whose id leaves this remainder, which is a filter that takes a sixteenth. */

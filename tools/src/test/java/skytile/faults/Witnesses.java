@@ -24,6 +24,7 @@ final class Witnesses implements AutoCloseable {
   private static final Share OF_REPLAYS = new Share(13);
 
   private final List<Witness> all = new ArrayList<>();
+  private final List<UnevenReader> ofMirrors = new ArrayList<>();
   private final Endpoints cluster;
   private final Path record;
   private final long first;
@@ -38,7 +39,8 @@ final class Witnesses implements AutoCloseable {
 
   void addMirror(Endpoints mirror) {
     String name = "mirror " + mirror.nodes().getFirst();
-    all.add(new UnevenReader(name, mirror, first, Habit.STEADY, Optional.empty()));
+    ofMirrors.add(new UnevenReader(name, mirror, first, Habit.STEADY, Optional.empty()));
+    all.add(ofMirrors.getLast());
   }
 
   /** Slow ones and returning ones, and at the end a replay from each node. */
@@ -89,6 +91,16 @@ final class Witnesses implements AutoCloseable {
       mistake.ifPresent(what -> mistakes.add(witness.story() + ": " + what));
     }
     return mistakes;
+  }
+
+  /** Call it after {@link #mistakes}, which waits for the last alerts. */
+  List<String> lateMirrors(FaultyMinute minute, List<Observatory.Receipt> receipts) {
+    return ofMirrors.stream()
+        .flatMap(
+            reader ->
+                minute.mistakes(receipts, reader.arrivals()).stream()
+                    .map(what -> reader.story() + ": " + what))
+        .toList();
   }
 
   List<String> stories() {

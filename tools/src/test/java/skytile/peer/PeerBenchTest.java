@@ -1,7 +1,6 @@
 package skytile.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -11,7 +10,9 @@ import picocli.CommandLine;
 class PeerBenchTest {
   @Test
   void aTinyFieldReachesFullAndFilteredSubscribers() {
-    assumeTrue(Postgres.installed().isPresent(), "needs PostgreSQL with Q3C");
+    assertThat(Postgres.installed())
+        .withFailMessage("PostgreSQL with Q3C is not installed")
+        .isPresent();
     String arguments =
         """
         --scale 0.01 --subscribers 2+4 --exposures 2 --warm-ups 0 --rehearsal 400 --connections 2 \

@@ -1,14 +1,11 @@
 package skytile.serve.api;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
@@ -26,17 +23,13 @@ import org.openqa.selenium.support.ui.WebDriverWait;
 record Browser(ChromeDriver driver) implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  /** Skips the test where there is no Chromium. */
   static Browser start() {
-    Optional<File> chromium = onPath("chromium");
-    Optional<File> driver = onPath("chromedriver");
-    assumeTrue(chromium.isPresent() && driver.isPresent(), "needs chromium and chromedriver");
     return new Browser(
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(),
+            new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
             // The sandbox cannot start as root, which a build in a container is.
             new ChromeOptions()
-                .setBinary(chromium.get())
+                .setBinary(onPath("chromium"))
                 .addArguments("--headless", "--no-sandbox", "--disable-dev-shm-usage")));
   }
 
@@ -107,12 +100,13 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         .until(page -> holds.test(page.findElements(By.cssSelector(selector))));
   }
 
-  private static Optional<File> onPath(String program) {
+  private static File onPath(String program) {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator))
         .map(folder -> Path.of(folder, program))
         .filter(Files::isExecutable)
         .map(Path::toFile)
-        .findFirst();
+        .findFirst()
+        .orElseThrow(() -> new AssertionError(program + " is not on the PATH"));
   }
 
   @Override
