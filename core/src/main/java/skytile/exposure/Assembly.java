@@ -49,6 +49,7 @@ public final class Assembly {
       long place = assembly.dropped.getLong(at) >> 1;
       coverage.skippedDetectionOn(assembly.batchOf(place).chips[indexOf(place)]);
     }
+    batches.forEach(batch -> coverage.doubt(batch.doubtedChips));
     return new CheckedExposure(
         exposure.with(coverage.coverage()),
         Stream.concat(assembly.badRows().stream(), coverage.badRows().stream())
@@ -56,7 +57,8 @@ public final class Assembly {
             .toList(),
         assembly.dropped.size() + coverage.badRows().size(),
         coverage.misfit(exposure),
-        coverage.asInVersion2());
+        coverage.asInVersion2(),
+        coverage.asInVersion3());
   }
 
   public static void checkSize(long rows, int maxRows) {

@@ -11,13 +11,15 @@ import skytile.world.BadInput;
  * @param misfit why its coverage seems to be of another place, if it does
  * @param version2Coverage what version 2 saved of the same input, which kept more chips. It serves
  *     only to recognize such an exposure when it is sent again.
+ * @param version3Coverage the same for version 3.0
  */
 public record CheckedExposure(
     Exposure exposure,
     List<BadRow> badRows,
     int badRowCount,
     Optional<String> misfit,
-    Coverage version2Coverage) {
+    Coverage version2Coverage,
+    Coverage version3Coverage) {
   public static final int MAX_LISTED = 1000;
 
   /** The exposure, unless a row was left out. */

@@ -30,6 +30,9 @@ public final class CoverageRows {
   /** Those of them that version 2 left out too. */
   private final BitSet incompleteInVersion2 = new BitSet();
 
+  /** The chips that a skipped row of another chip's table names. Version 3.0 kept them. */
+  private final BitSet doubted = new BitSet();
+
   private final List<BadRow> badRows = new ArrayList<>();
 
   public void add(String table, long row, long line, Coverage.Chip chip) {
@@ -81,7 +84,17 @@ public final class CoverageRows {
     return CoverageFit.misfit(exposure, chips.values(), rejected);
   }
 
+  void doubt(BitSet chips) {
+    doubted.or(chips);
+  }
+
   Coverage coverage() {
+    BitSet leftOut = (BitSet) incomplete.clone();
+    leftOut.or(doubted);
+    return without(leftOut);
+  }
+
+  Coverage asInVersion3() {
     return without(incomplete);
   }
 

@@ -2,6 +2,7 @@ package skytile.exposure;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -26,6 +27,7 @@ public final class RowBatch {
   private final List<BadRow> badRows = new ArrayList<>();
   private int[] rows = {};
   private int[] lines = {};
+  final BitSet doubtedChips = new BitSet();
   int size;
   short[] chips = {};
   int[] sources = {};
@@ -58,6 +60,13 @@ public final class RowBatch {
     append(row, line, chip, BAD);
     if (badRows.size() < CheckedExposure.MAX_LISTED) {
       badRows.add(new BadRow(table, row, line, column, problem));
+    }
+  }
+
+  /** Notes a chip, or {@link #NO_CHIP}, that a bad row names, though it counts towards another. */
+  public void doubt(int chip) {
+    if (chip != NO_CHIP) {
+      doubtedChips.set(chip);
     }
   }
 

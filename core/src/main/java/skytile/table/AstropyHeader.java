@@ -4,6 +4,7 @@ import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ final class AstropyHeader {
   private static final Set<String> VALUE_PARTS = Set.of("value", "data", "mask", "ra", "dec");
 
   private final Map<String, List<Declaration>> byColumn = new HashMap<>();
+  private final Set<String> ofJson = new HashSet<>();
   private final List<Parameter> parameters = new ArrayList<>();
 
   /** An alias can make a node appear any number of times, so each is read only once. */
@@ -55,6 +57,19 @@ final class AstropyHeader {
     return new AstropyHeader(yaml);
   }
 
+  /** For a table that is alone in its file, and may be one of the many parts of an upload. */
+  static AstropyHeader parseEcsv(String yaml, ReadBudget budget) {
+    return budget.briefly(
+        (long) BYTES_PER_CHAR * yaml.length(),
+        () -> {
+          AstropyHeader header = new AstropyHeader(yaml);
+          // These hold the parsed nodes, which are what is paid for.
+          header.entries.clear();
+          header.visited.clear();
+          return header;
+        });
+  }
+
   private AstropyHeader(String yaml) {
     Map<String, Node> root = entries(compose(yaml));
     for (Node column : items(root.get("datatype"))) {
@@ -64,6 +79,9 @@ final class AstropyHeader {
               .with(Aspect.TYPE, text(column, "datatype"))
               .with(Aspect.UCD, text(entries(column).get("meta"), "ucd"));
       declare(text(column, "name").strip(), facts);
+      if (text(column, "subtype").equals("json")) {
+        ofJson.add(text(column, "name").strip());
+      }
     }
     // An ordered map is a list of maps with one entry each.
     readMeta(root.get("meta"));
@@ -72,6 +90,11 @@ final class AstropyHeader {
 
   List<Parameter> parameters() {
     return Parameter.ofOneHeader(parameters);
+  }
+
+  /** Whether ECSV has the column's cells as JSON, as it has those of Python objects. */
+  boolean isJson(Column column) {
+    return ofJson.contains(column.title());
   }
 
   boolean lists(Column column) {

@@ -66,11 +66,13 @@ enum AvroCodec {
           yield drain(new InflaterInputStream(packed, raw, 8192), (int) block.byteSize(), budget);
         }
       }
-      case ZSTANDARD ->
-          drain(
-              new ZstdInputStreamNoFinalizer(packed, RecyclingBufferPool.INSTANCE),
-              (int) block.byteSize(),
-              budget);
+      case ZSTANDARD -> {
+        NativeCodecs.requireZstandard();
+        yield drain(
+            new ZstdInputStreamNoFinalizer(packed, RecyclingBufferPool.INSTANCE),
+            (int) block.byteSize(),
+            budget);
+      }
       case BZIP2 -> drain(new BZip2CompressorInputStream(packed), (int) block.byteSize(), budget);
       case XZ -> {
         XZ_DECODERS.acquireUninterruptibly();
@@ -113,6 +115,7 @@ enum AvroCodec {
 
   private static MemorySegment unpackSnappy(MemorySegment packed, ReadBudget budget)
       throws IOException {
+    NativeCodecs.requireSnappy();
     // The library needs a copy, which is paid for first, as part of what the block unpacks to.
     long paid = packed.byteSize() / 2;
     budget.spend(paid);

@@ -3,10 +3,12 @@ package skytile.table;
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.RecordType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.text.StringEscapeUtils;
 import org.jspecify.annotations.Nullable;
 import skytile.world.BadInput;
 
@@ -38,6 +40,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private int lastFilledField;
   private @Nullable String commentProblem;
   private final CsvShape shape;
+  private final BitSet jsonColumns;
   private final List<LongValue> longValues = new ArrayList<>();
   private boolean isBelowARow;
 
@@ -46,7 +49,8 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   private long damagedLine;
 
-  CsvRows(CsvHeader header, long linesToSkip, Row row) {
+  CsvRows(CsvHeader header, BitSet jsonColumns, long linesToSkip, Row row) {
+    this.jsonColumns = jsonColumns;
     shape = header.shape();
     separator = header.separator();
     width = header.columns().size();
@@ -99,11 +103,25 @@ final class CsvRows extends CsvCallbackHandler<Row> {
       return;
     }
     int slot = row.slotOf(column);
-    if (slot != Row.ABSENT) {
+    if (slot != Row.ABSENT && jsonColumns.get(column)) {
+      row.parse(slot, fromJson(new String(chars, offset, length)));
+    } else if (slot != Row.ABSENT) {
       row.parse(slot, chars, offset, length);
     }
     if (isFilled) {
       lastFilledField = fields;
+    }
+  }
+
+  /** A string's text. Numbers, and what is not valid JSON, are read as they are written. */
+  private static String fromJson(String cell) {
+    if (cell.length() < 2 || !cell.startsWith("\"") || !cell.endsWith("\"")) {
+      return cell.equals("null") ? "" : cell;
+    }
+    try {
+      return StringEscapeUtils.unescapeJson(cell.substring(1, cell.length() - 1));
+    } catch (IllegalArgumentException badEscape) {
+      return cell;
     }
   }
 

@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -19,6 +20,7 @@ final class CsvTable implements Table {
 
   private final MemorySegment bytes;
   private final CsvHeader header;
+  private final BitSet jsonColumns = new BitSet();
 
   private CsvTable(MemorySegment bytes, Mapping mapping) {
     this.bytes = bytes;
@@ -38,13 +40,13 @@ final class CsvTable implements Table {
 
   /** Opens CSV, or ECSV, which is CSV under Astropy's header. */
   static Table open(MemorySegment bytes, Mapping mapping, ReadBudget budget) {
-    Table table = new CsvTable(bytes, mapping);
+    CsvTable table = new CsvTable(bytes, mapping);
     if (!FileFormat.startAsText(bytes, FileFormat.MAGIC_BYTES).contains("%ECSV")) {
       return table;
     }
     String start = FileFormat.startAsText(bytes, CsvHeader.MAX_OFFSET_BYTES);
     AstropyHeader astropy =
-        AstropyHeader.parse(
+        AstropyHeader.parseEcsv(
             start
                 .lines()
                 .dropWhile(line -> !line.contains("%ECSV"))
@@ -54,7 +56,9 @@ final class CsvTable implements Table {
                 .map(line -> line.substring(2))
                 .collect(Collectors.joining("\n")),
             budget);
-    for (Column column : table.columns()) {
+    for (int at = 0; at < table.columns().size(); at++) {
+      Column column = table.columns().get(at);
+      table.jsonColumns.set(at, astropy.isJson(column));
       BadInput.require(
           astropy.lists(column),
           "the ECSV header does not describe the column " + Row.quote(column.title()));
@@ -133,7 +137,7 @@ final class CsvTable implements Table {
   }
 
   private void scan(MemorySegment piece, long linesToSkip, Row row, Consumer<Row> visitor) {
-    CsvRows rows = new CsvRows(header, linesToSkip, row);
+    CsvRows rows = new CsvRows(header, jsonColumns, linesToSkip, row);
     LongSupplier linesAbove = () -> linesBefore(piece.address() - bytes.address());
     try {
       for (Row read :

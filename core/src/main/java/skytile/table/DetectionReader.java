@@ -14,6 +14,7 @@ public final class DetectionReader {
   private final OptionalInt tableChip;
   private @Nullable Field reading;
   private int chip;
+  private int otherChip = RowBatch.NO_CHIP;
 
   /** The chip is given for a table that holds one chip's rows. */
   public DetectionReader(Binding binding, OptionalInt tableChip) {
@@ -37,6 +38,7 @@ public final class DetectionReader {
 
   public Detection read(Row row) {
     reading = null;
+    otherChip = RowBatch.NO_CHIP;
     chip = tableChip.orElse(binding.has(Field.CHIP) ? RowBatch.NO_CHIP : RowBatch.UNSTATED_CHIP);
     row.checkShape();
     chip = readChip(row);
@@ -71,12 +73,18 @@ public final class DetectionReader {
     return chip;
   }
 
+  /** The chip that such a row names against its table's, or {@link RowBatch#NO_CHIP}. */
+  int otherChip() {
+    return otherChip;
+  }
+
   private int readChip(Row row) {
     if (isEmpty(row, Field.CHIP)) {
       return tableChip.orElse(RowBatch.UNSTATED_CHIP);
     }
     int named = Detection.checkChip(binding.integer(row, Field.CHIP));
     if (named != tableChip.orElse(named)) {
+      otherChip = named;
       throw new BadInput(named + " is not the chip that this table is named for, " + chip);
     }
     return named;

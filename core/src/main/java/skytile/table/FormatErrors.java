@@ -2,6 +2,7 @@ package skytile.table;
 
 import java.io.EOFException;
 import skytile.world.BadInput;
+import skytile.world.Unavailable;
 
 /** Turns a format library's failure, of whatever class, into a message about the file. */
 final class FormatErrors {
@@ -12,6 +13,9 @@ final class FormatErrors {
   static BadInput of(String format, Throwable cause) {
     if (cause instanceof BadInput plain) {
       return plain;
+    }
+    if (cause instanceof Unavailable notTheFilesFault) {
+      throw notTheFilesFault;
     }
     if (cause instanceof EOFException) {
       return new BadInput("the " + format + " file is cut short, or declares more than it holds");

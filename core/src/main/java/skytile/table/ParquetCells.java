@@ -19,8 +19,11 @@ import skytile.table.Table.Column;
 
 /** What Parquet's types mean. */
 final class ParquetCells {
-  /** A dictionary can repeat one long value in every row at no cost to the file. */
-  private static final int MAX_TEXT_BYTES = 64;
+  /**
+   * A dictionary can repeat one long value in every row at no cost to the file. Names may be
+   * longer, since their sum is bounded.
+   */
+  private static final int MAX_NUMBER_BYTES = 64;
 
   private ParquetCells() {}
 
@@ -86,7 +89,8 @@ final class ParquetCells {
   }
 
   private static void setBytes(Row row, int slot, Binary bytes, LogicalTypeAnnotation meaning) {
-    if (bytes.length() > MAX_TEXT_BYTES) {
+    boolean isName = row.keepsAsText(slot) && !(meaning instanceof DecimalLogicalTypeAnnotation);
+    if (bytes.length() > (isName ? Row.MAX_TEXT_BYTES : MAX_NUMBER_BYTES)) {
       row.setOverlong(slot, bytes.length());
     } else if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
       row.parse(

@@ -22,12 +22,18 @@ final class ParquetCodecs {
     byte[] page =
         switch (size == 0 ? CompressionCodec.UNCOMPRESSED : codec) {
           case UNCOMPRESSED -> size == 0 ? new byte[0] : packed;
-          case SNAPPY ->
-              Snappy.isValidCompressedBuffer(packed) && Snappy.uncompressedLength(packed) == size
-                  ? Snappy.uncompress(packed)
-                  : new byte[0];
+          case SNAPPY -> {
+            NativeCodecs.requireSnappy();
+            yield Snappy.isValidCompressedBuffer(packed)
+                    && Snappy.uncompressedLength(packed) == size
+                ? Snappy.uncompress(packed)
+                : new byte[0];
+          }
           case GZIP -> read(Gzip.unpacking(in), size);
-          case ZSTD -> read(new ZstdInputStreamNoFinalizer(in, RecyclingBufferPool.INSTANCE), size);
+          case ZSTD -> {
+            NativeCodecs.requireZstandard();
+            yield read(new ZstdInputStreamNoFinalizer(in, RecyclingBufferPool.INSTANCE), size);
+          }
           case LZ4_RAW -> read(new BlockLZ4CompressorInputStream(in), size);
           default ->
               throw new BadInput(

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import skytile.world.BadInput;
 
 /**
@@ -26,6 +27,7 @@ final class ReadBudget {
   private final long maxBytes;
   private final AtomicLong spentBytes = new AtomicLong();
   private final Map<String, AvroLayout> layouts = new ConcurrentHashMap<>();
+  private long briefBytes;
 
   ReadBudget(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -49,6 +51,15 @@ final class ReadBudget {
   /** A telescope sends the same schema with every chip, and it is parsed and paid for once. */
   AvroLayout layoutOf(String schema) {
     return layouts.computeIfAbsent(schema, _ -> AvroLayout.of(schema, this));
+  }
+
+  /** Runs work that keeps none of its memory. One runs at a time, so only the largest is paid. */
+  synchronized <T> T briefly(long bytes, Supplier<T> work) {
+    if (bytes > briefBytes) {
+      spend(bytes - briefBytes);
+      briefBytes = bytes;
+    }
+    return work.get();
   }
 
   /** Reads the stream to its end, and pays for it. */

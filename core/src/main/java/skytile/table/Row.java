@@ -147,6 +147,10 @@ public final class Row {
     textSlot = slot;
   }
 
+  boolean keepsAsText(int slot) {
+    return slot == textSlot;
+  }
+
   /** Whether this column may hold any text, because it is not read or is kept as text. */
   boolean takesAnyText(int column) {
     return slotOf(column) == ABSENT || slotOf(column) == textSlot;
@@ -211,6 +215,11 @@ public final class Row {
   void parse(int slot, char[] chars, int offset, int length) {
     int end = offset + length;
     int at = offset;
+    while (at < end && (chars[at] == ' ' || chars[at] == '\t')) {
+      at++;
+    }
+    boolean isNegative = at < end && chars[at] == '-';
+    int digits = isNegative || (at < end && chars[at] == '+') ? ++at : at;
     long whole = 0;
     while (at < end && isDigit(chars[at])) {
       whole = 10 * whole + chars[at++] - '0';
@@ -220,10 +229,19 @@ public final class Row {
     } else if (slot == textSlot) {
       kinds[slot] = Kind.TEXT;
       texts[slot] = new String(chars, offset, length).strip();
-    } else if (at == end && length <= DIGITS_THAT_FIT) {
-      setInteger(slot, whole);
+    } else if (at == end && at > digits && at - digits <= DIGITS_THAT_FIT) {
+      setWhole(slot, isNegative ? -whole : whole, isNegative);
     } else if (at == end || !parseReal(slot, chars, offset, length)) {
       parseUnusual(slot, new String(chars, offset, length).strip().replace(MINUS_SIGN, '-'));
+    }
+  }
+
+  /** Only a real keeps the sign of -0. */
+  private void setWhole(int slot, long value, boolean isNegative) {
+    if (isNegative && value == 0) {
+      setReal(slot, -0.0);
+    } else {
+      setInteger(slot, value);
     }
   }
 
@@ -259,7 +277,7 @@ public final class Row {
     } else if (meansNoValue(text)) {
       setReal(slot, Double.NaN);
     } else if (fitsLong(text)) {
-      setInteger(slot, Long.parseLong(text));
+      setWhole(slot, Long.parseLong(text), text.startsWith("-"));
     } else if (!parseReal(slot, text.toCharArray(), 0, text.length())) {
       kinds[slot] = Kind.TEXT;
       texts[slot] = text;
@@ -273,8 +291,10 @@ public final class Row {
     };
   }
 
-  private static boolean fitsLong(String text) {
-    return text.chars().allMatch(Row::isDigit)
+  private static boolean fitsLong(String signed) {
+    String text = signed.startsWith("-") || signed.startsWith("+") ? signed.substring(1) : signed;
+    return !text.isEmpty()
+        && text.chars().allMatch(Row::isDigit)
         && (text.length() <= DIGITS_THAT_FIT
             || (text.length() == DIGITS_THAT_FIT + 1 && text.compareTo("" + Long.MAX_VALUE) <= 0));
   }

@@ -182,6 +182,7 @@ public final class UploadReader {
     } catch (BadInput e) {
       String problem = String.valueOf(e.getMessage());
       batch.reject(row.number(), row.line(), reader.failedChip(), reader.failedColumn(), problem);
+      batch.doubt(reader.otherChip());
     }
   }
 

@@ -1,6 +1,5 @@
 package skytile.node;
 
-import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -14,7 +13,9 @@ import org.slf4j.LoggerFactory;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.log.MustRestart;
+import skytile.table.NativeCodecs;
 import skytile.world.BadInput;
+import skytile.world.Unavailable;
 
 /** A node's process. Its one argument is the settings file. */
 public final class NodeMain {
@@ -81,13 +82,9 @@ public final class NodeMain {
   /** Without it, far subscribers, mirrors and Parquet would fail long after the start. */
   public static void requireZstandard() {
     try {
-      Native.load();
-    } catch (LinkageError e) {
-      throw new BadInput(
-          ("the Zstandard library cannot be loaded: %s. It is unpacked into the temporary folder,"
-                  + " which needs room and must allow programs to run. Name another with the Java"
-                  + " option -DZstdTempFolder=FOLDER")
-              .formatted(String.valueOf(e.getMessage()).lines().findFirst().orElse("")));
+      NativeCodecs.requireZstandard();
+    } catch (Unavailable e) {
+      throw new BadInput(String.valueOf(e.getMessage()));
     }
   }
 

@@ -107,7 +107,7 @@ final class IngestRoute {
     Optional<BitSet> chips = parameters.flatMap(IngestParameters::chips);
     try (BodyReader.Body body = bodies.open(call, heading.id())) {
       Optional<CheckedExposure> checked =
-          held(mistakes, () -> parse(heading, tables(type, body, chips, mistakes)));
+          held(mistakes, () -> check(heading, tables(type, body, chips, mistakes), mistakes));
       if (!mistakes.isEmpty()) {
         throw mistakes.getFirst();
       }
@@ -190,6 +190,17 @@ final class IngestRoute {
                         .formatted(part.name(), part.mediaType())));
   }
 
+  /** Forgotten detections would pass for limits, but an earlier release may have saved them so. */
+  private CheckedExposure check(Heading heading, Tables tables, List<BadInput> mistakes) {
+    CheckedExposure checked = parse(heading, tables);
+    if (mistakes.isEmpty() && tables.detections().isEmpty() && !isSaved(checked.exposure())) {
+      throw new BadInput(
+          "the body has coverage, but no table of detections; if there are none, add a part"
+              + " detections with a table of no rows");
+    }
+    return checked;
+  }
+
   private CheckedExposure parse(Heading heading, Tables tables) {
     int memoryMib = leastMemoryMib.getAsInt();
     int most = MemoryShare.maxDetections(memoryMib);
@@ -235,7 +246,10 @@ final class IngestRoute {
     };
   }
 
-  /** What version 2 saved is still a repeat, though its coverage would now be cut or refused. */
+  /**
+   * What an earlier release saved is still a repeat, though its coverage would now be cut or
+   * refused.
+   */
   private Exposure toSave(IngestParameters parameters, CheckedExposure checked) {
     Exposure exposure = parameters.skipBadRows() ? checked.exposure() : checked.whole();
     Optional<String> misfit = checked.misfit().filter(_ -> !parameters.partialCoverage());
@@ -243,6 +257,10 @@ final class IngestRoute {
     if ((misfit.isPresent() || !earlier.coverage().equals(exposure.coverage()))
         && isSaved(earlier)) {
       return earlier;
+    }
+    Exposure ofVersion3 = exposure.with(checked.version3Coverage());
+    if (!ofVersion3.coverage().equals(exposure.coverage()) && isSaved(ofVersion3)) {
+      return ofVersion3;
     }
     if (misfit.isPresent() && !isSaved(exposure)) {
       throw new BadInput(

@@ -63,6 +63,7 @@ public final class BodyReader {
     if (declaredBytes > maxBodyBytes) {
       throw tooLarge();
     }
+    BadInput.require(call.header("Content-Range").isEmpty(), Part.FRAGMENT);
     boolean gzip = !encoding.equals("identity");
     return new Body(call, rank, gzip, gzip ? -1 : (int) declaredBytes);
   }

@@ -1,10 +1,13 @@
 package skytile.serve.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.apache.james.mime4j.MimeException;
 import org.apache.james.mime4j.stream.EntityState;
 import org.apache.james.mime4j.stream.Field;
@@ -22,6 +25,11 @@ import skytile.world.BadInput;
  * @param mediaType in lower case and without parameters; "" if the part declares none
  */
 public record Part(String name, String mediaType, ByteBuffer content) {
+
+  static final String FRAGMENT =
+      "Content-Range marks a fragment, and fragments are not joined; send the whole in one request";
+
+  private static final int MAX_REMARK_BYTES = 4096;
 
   /** The limits on all parts together are lifted, since {@link #readAll} counts the parts. */
   private static final MimeConfig STRICT =
@@ -49,7 +57,8 @@ public record Part(String name, String mediaType, ByteBuffer content) {
     if (!Call.mediaTypeOf(contentType).equals("multipart/form-data")) {
       throw new HttpError(415, "Content-Type '" + contentType + "' is not multipart/form-data");
     }
-    if (parameter(contentType, "boundary").isEmpty()) {
+    String boundary = parameter(contentType, "boundary");
+    if (boundary.isEmpty()) {
       throw new BadInput("Content-Type multipart/form-data names no boundary");
     }
     MimeTokenStream tokens = new MimeTokenStream(STRICT);
@@ -66,6 +75,8 @@ public record Part(String name, String mediaType, ByteBuffer content) {
             name = parameter(field.getBody(), "name");
           } else if (field.getName().equalsIgnoreCase("Content-Type")) {
             type = Call.mediaTypeOf(field.getBody());
+          } else if (field.getName().equalsIgnoreCase("Content-Range")) {
+            throw new BadInput(FRAGMENT);
           }
           if (type.startsWith("multipart/")) {
             throw new HttpError(415, "a part may not itself be multipart");
@@ -79,10 +90,28 @@ public record Part(String name, String mediaType, ByteBuffer content) {
           name = "";
           type = "";
         }
+        case T_PREAMBLE ->
+            BadInput.require(
+                isRemark(tokens.getInputStream(), boundary),
+                "the body has a part or data before its first boundary; begin it with that"
+                    + " boundary, and with no byte-order mark");
+        case T_EPILOGUE ->
+            BadInput.require(
+                isRemark(tokens.getInputStream(), boundary),
+                "the body has a part or data after its last boundary, the one that ends in --");
         default -> {}
       }
     }
     return parts;
+  }
+
+  /** MIME passes over what is outside the boundaries, so that may hold no part, and no number. */
+  private static boolean isRemark(InputStream outside, String boundary) throws IOException {
+    String text = new String(outside.readNBytes(MAX_REMARK_BYTES + 1), ISO_8859_1);
+    return text.length() <= MAX_REMARK_BYTES
+        && !text.contains("--" + boundary)
+        && !text.toLowerCase(Locale.ROOT).contains("content-disposition")
+        && text.chars().noneMatch(Character::isDigit);
   }
 
   private static String parameter(String headerValue, String name) {

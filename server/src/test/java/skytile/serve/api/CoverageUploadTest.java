@@ -22,6 +22,7 @@ import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Ids;
 import skytile.save.ledger.Admission;
 import skytile.serve.http.Bodies;
 import skytile.serve.http.HttpLimits;
@@ -90,8 +91,64 @@ class CoverageUploadTest {
     assertThat(hash(covered("", ROWS, "")))
         .isNotEqualTo(plain)
         .isEqualTo(hash(put("", part("1", ROWS))));
-    assertThat(put("", part("coverage", HEADER + ONE)).text())
-        .contains("\"detections\":0", "\"coveredChips\":1");
+    assertThat(covered("", NO_ROWS, ONE).text()).contains("\"detections\":0", "\"coveredChips\":1");
+  }
+
+  @Test
+  void coverageAloneIsRefusedUnlessItWasSavedSo() throws IOException {
+    Part coverage = part("coverage", HEADER + ONE);
+    assertRefused(put("", coverage), 400, "no table of detections");
+    assertThat(saved).isNull();
+    ContentHash earlier = remember(covered("", NO_ROWS, ONE));
+    assertThat(hash(put("", coverage))).isEqualTo(earlier);
+  }
+
+  @Test
+  void aSkippedRowInAnotherChipsPartTakesTheLimitsOfBoth() throws IOException {
+    Part coverage = part("coverage", HEADER + ONE + TWO + "3,800,4,0,5,0,5,1,4,1\n");
+    String stray = "chip,ra,dec,flux,fluxErr\n2,2.5,0.5,1,1\n1,0,0.5,1,1\n";
+    Part[] parts = {part("1", stray), part("2", NO_ROWS), part("3", NO_ROWS), coverage};
+    assertThat(chips(put(SKIP, parts))).containsExactly(3);
+    assertThat(saved.keys()).containsExactly(Ids.key(1, 1));
+
+    // Release 3.0 kept chip 2, and what it saved is still a repeat. Chip 3 has no part here.
+    String flawed = "ra,dec,flux,fluxErr\nx,0.5,1,1\n0,0.5,1,1\n";
+    ContentHash earlier = remember(put(SKIP, part("1", flawed), parts[1], coverage));
+    assertThat(hash(put(SKIP, parts[0], parts[1], coverage))).isEqualTo(earlier);
+  }
+
+  @Test
+  void aFragmentOfABodyIsRefused() throws IOException {
+    Answer answer =
+        RawClient.send(
+            server.port,
+            "PUT /v1/exposures/1?mjd=61000&band=r",
+            ROWS.getBytes(UTF_8),
+            "Content-Type: text/csv",
+            "Content-Range: bytes 0-36/500",
+            server.ingestHeader);
+    assertRefused(answer, 400, "Content-Range");
+    String parts = new String(Bodies.multipart(List.of(part("1", ROWS))), UTF_8);
+    assertRefused(
+        send("", parts.replace("\r\n\r\n", "\r\nContent-Range: bytes 0-36/500\r\n\r\n")),
+        400,
+        "Content-Range");
+    assertThat(saved).isNull();
+  }
+
+  @Test
+  void noPartOrRowIsLostOutsideTheBoundaries() throws IOException {
+    String one = new String(Bodies.multipart(List.of(part("1", ROWS))), UTF_8);
+    String two = new String(Bodies.multipart(List.of(part("2", NO_ROWS), part("1", ROWS))), UTF_8);
+    for (String body : List.of("\ufeff" + two, "x" + two, two.substring(1), ROWS + "\r\n" + two)) {
+      assertRefused(send("", body), 400, "before its first boundary");
+    }
+    for (String body : List.of(one + two, two + ROWS, two + " ".repeat(9000) + one)) {
+      assertRefused(send("", body), 400, "after its last boundary");
+    }
+    assertThat(saved).isNull();
+    assertThat(hash(send("", "This is a message in MIME format.\r\n" + two + "\r\n")))
+        .isEqualTo(hash(send("", two)));
   }
 
   @Test
@@ -232,10 +289,14 @@ class CoverageUploadTest {
   }
 
   private Answer put(String query, Part... parts) throws IOException {
+    return send(query, new String(Bodies.multipart(List.of(parts)), UTF_8));
+  }
+
+  private Answer send(String query, String body) throws IOException {
     return RawClient.send(
         server.port,
         "PUT /v1/exposures/1?mjd=61000&band=r" + query,
-        Bodies.multipart(List.of(parts)),
+        body.getBytes(UTF_8),
         Bodies.MULTIPART,
         server.ingestHeader);
   }
