@@ -55,9 +55,7 @@ record CsvHeader(CsvShape shape, long line, List<Column> columns) {
             .indexOf(true);
     List<String> units = rule == 1 ? below.getFirst().getFields() : List.of();
     // A row of data above the dashes has digits, and spaces cannot show whose unit is empty.
-    if (rule < 0
-        || (rule == 1 && separator() == ' ')
-        || units.stream().anyMatch(unit -> NUMBER.matcher(unit).matches())) {
+    if (rule < 0 || (rule == 1 && separator() == ' ') || isRow(units)) {
       return this;
     }
     return new CsvHeader(
@@ -67,6 +65,13 @@ record CsvHeader(CsvShape shape, long line, List<Column> columns) {
             .mapToObj(
                 at -> columns.get(at).with(Aspect.UNIT, at < units.size() ? units.get(at) : null))
             .toList());
+  }
+
+  /** The unit of a column that is not read may look like a number, as 10-15 and 0.01s do. */
+  private boolean isRow(List<String> cells) {
+    return IntStream.range(0, Math.min(cells.size(), columns.size()))
+        .filter(at -> NUMBER.matcher(cells.get(at)).matches())
+        .anyMatch(at -> Binding.knownNames(List.of(columns.get(at)), Mapping.NONE) > 0);
   }
 
   static CsvReader.CsvReaderBuilder dialect(char separator) {

@@ -82,7 +82,9 @@ enum FileFormat {
           case VOTABLE -> VoTableFile.tables(bytes, budget);
           case AVRO -> List.of(new AvroTable(bytes, budget));
           case TEXT ->
-              List.of(IpacTable.open(bytes).orElseGet(() -> CsvTable.open(bytes, mapping, budget)));
+              IpacTable.open(bytes)
+                  .map(List::of)
+                  .orElseGet(() -> VizierText.tables(bytes, mapping, budget));
         };
     BadInput.require(!tables.isEmpty(), "the file holds no table");
     return tables;

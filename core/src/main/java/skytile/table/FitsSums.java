@@ -22,14 +22,18 @@ final class FitsSums {
     boolean hasData = ofData.matches("[0-9]{1,10}");
     if (hasWhole || hasData) {
       long sum = sum(0, data);
-      BadInput.require(
-          !hasData || Long.parseLong(ofData) == sum,
-          "the FITS file is damaged: a unit's data fail its DATASUM");
-      BadInput.require(
-          !hasWhole || sum(sum, cards) == ALL_ONES,
-          "the FITS file is damaged, or was edited without a new sum: a unit fails its CHECKSUM. If"
-              + " it was edited, renew its sums, as fitscheck --force --write does");
+      require(!hasData || Long.parseLong(ofData) == sum, "DATASUM");
+      require(!hasWhole || sum(sum, cards) == ALL_ONES, "CHECKSUM");
     }
+  }
+
+  /** Astropy keeps the old sums of a table that is read, changed and written. */
+  private static void require(boolean holds, String keyword) {
+    BadInput.require(
+        holds,
+        "the FITS file is damaged, or was edited without new sums: a unit fails its "
+            + keyword
+            + ". If it was edited, renew them, as fitscheck --force --write does");
   }
 
   /** In ones' complement, where a carry comes round to the lowest bit. */

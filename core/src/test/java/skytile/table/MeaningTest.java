@@ -277,6 +277,44 @@ class MeaningTest {
         () -> read(ConversionTest.DECLARED.resolve("stale-index.parquet"), Mapping.NONE), "index");
   }
 
+  @Test
+  void viziersTextHoldsSeveralTables() {
+    String file =
+        """
+        #
+        #Table\tfirst:
+        #Column\t_RAJ2000\t(F8.4)\tRight ascension
+        _RAJ2000\t_DEJ2000\tName
+        deg\tdeg\t\s
+        ---\t---\t---
+        1\t2\tA
+
+        #Table\tnone:
+        #Name: none
+
+        #Table\trefs:
+        Ref\tNote
+        \t
+        ---\t---
+        1\ta remark
+
+        #Table\tsecond:
+        Name\tRA_ICRS\tDE_ICRS
+        \tdeg\tdeg
+        ---\t---\t---
+        B\t3\t4
+        """;
+    assertThat(cones(file)).containsExactly("1.0 2.0 A", "3.0 4.0 B");
+    assertRefused(() -> cones(file + "C\tx\t4\n"), "line 23");
+    assertRefused(() -> cones(file.replace("_ICRS", "B1950")), "table 3");
+  }
+
+  @Test
+  void aUnitThatLooksLikeANumberIsNoRow() {
+    assertThat(cones("ra\tdec\tP\tdP\ndeg\tdeg\t0.01s\t10-15\n---\t---\t---\t---\n1\t2\t3\t4\n"))
+        .containsExactly("1.0 2.0 ");
+  }
+
   private static String chip(String cards) {
     return table(COLUMNS, cards, 1, 2, 5, 1);
   }

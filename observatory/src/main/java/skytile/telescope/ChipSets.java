@@ -75,6 +75,19 @@ final class ChipSets {
     check(fresh, spooled -> statesItsChips(spooled, given.isPresent()), given, Optional.of(client));
   }
 
+  /** For files whose names show all the chips, but which may hold another chip or exposure. */
+  void checkContent(List<Step> fresh, BitSet named) {
+    for (Step step : fresh) {
+      BitSet absent = (BitSet) named.clone();
+      absent.andNot(chipTables.notOfOthers(step.group()));
+      if (!absent.isEmpty()) {
+        throw new BadInput(
+            "%s: the file that is named for chip %s holds another chip or exposure; replace it"
+                .formatted(step.group().stamp, absent.nextSetBit(0)));
+      }
+    }
+  }
+
   private void check(
       List<Step> fresh,
       Predicate<SpooledExposure> isByChip,

@@ -71,6 +71,17 @@ final class ChipTables {
     return Optional.of(chips);
   }
 
+  /** The chips of all tables but those that are wholly another exposure's. */
+  BitSet notOfOthers(SpooledExposure spooled) {
+    BitSet chips = new BitSet();
+    for (int table = 0; table < reading.sources.size(); table++) {
+      if (spooled.tables.contains(table) || exposuresInTable.getOrDefault(table, 0L) != 1) {
+        chips.or(chipsOf(table));
+      }
+    }
+    return chips;
+  }
+
   /** Whether its only table is a chip's, as {@code e7/3.csv} is beside {@code e7/coverage.csv}. */
   private boolean isOneChip(SpooledExposure spooled) {
     int table = spooled.tables.first();

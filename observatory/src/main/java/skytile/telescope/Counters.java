@@ -20,7 +20,9 @@ final class Counters {
   /** Such as 61409.25, 20270105T031500, 1798772100 and 2027-01-05_03-15; or else a counter. */
   private static final Pattern TIME_OR_COUNTER =
       Pattern.compile(
-          "[0-9]+\\.[0-9]+|[0-9]{8,}(?:[-_T][0-9]{6}(?![0-9]))?"
+          "[0-9]+"
+              + FileNames.POINT
+              + "[0-9]+|[0-9]{8,}(?:[-_T][0-9]{6}(?![0-9]))?"
               + "|[0-9]{2,4}(?:[-:_T][0-9]{2}(?![0-9])){2,}|([0-9]+)");
 
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class Deliveries {
       came = arrival.came();
       List<Path> tables = wanted(all, withCoverage);
       BadInput.require(tables.stream().anyMatch(FileNames::isTable), "it holds no table");
-      staged = Staged.read(tables, settings, output);
+      staged = Staged.read(tables, settings, arrival.isChips(), output);
     } catch (BadInput e) {
       throw Hold.faultIn(arrival, e);
     } catch (IOException e) {
@@ -112,10 +113,19 @@ final class Deliveries {
           arrival, Arrival.fingerprint(wanted(arrival.paths(), withCoverage)), staged, plan);
     }
 
-    /** Where the names show no chips, the tables may, as a FITS file's extensions do. */
-    void awaitStatedChips() throws Hold, InterruptedException {
+    /**
+     * Where the names show no chips, the tables may, as a FITS file's extensions do. Where the
+     * names show all of these chips, the tables may say otherwise.
+     */
+    void awaitStatedChips(BitSet named) throws Hold, IOException, InterruptedException {
       try {
-        if (!arrival.isChips()) {
+        if (arrival.isChips()) {
+          BitSet alive = (BitSet) named.clone();
+          arrival.files().stream()
+              .filter(FileNames::isMissingChip)
+              .forEach(file -> FileNames.chip(file).ifPresent(alive::clear));
+          new ChipSets(staged, List.of()).checkContent(plan.fresh(), alive);
+        } else {
           new ChipSets(staged, List.of())
               .checkStated(plan.fresh(), settings.chips(), connection.get());
         }

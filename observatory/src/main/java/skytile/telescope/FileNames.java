@@ -33,6 +33,15 @@ final class FileNames {
   private static final Pattern ENDINGS = Pattern.compile("(?i)\\.[a-z]+(\\.gz)?(\\.missing)?$");
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
 
+  /**
+   * A decimal point, as in a time. After a date, or after a word's small number as in night3.10, a
+   * dot comes before a counter.
+   */
+  static final String POINT =
+      "(?<=[0-9])(?<!(?<![0-9])20[0-9]{2}[-_]?[01][0-9][-_]?[0-3][0-9])(?<![a-z][1-9][0-9]{0,2})\\.";
+
+  private static final Pattern FRACTION_OR_NUMBER = Pattern.compile("(" + POINT + ")?[0-9]+");
+
   private FileNames() {}
 
   static String nameOf(Path path) {
@@ -186,20 +195,18 @@ final class FileNames {
   }
 
   private static String sortKey(String name) {
+    // The digits after a decimal point already sort as text.
     String padded =
-        NUMBER
+        FRACTION_OR_NUMBER
             .matcher(name)
             .replaceAll(
-                digits -> {
-                  // The digits after a decimal point, as in a time, already sort as text.
-                  int at = digits.start();
-                  boolean fraction =
-                      at > 1
-                          && name.charAt(at - 1) == '.'
-                          && Character.isDigit(name.charAt(at - 2));
-                  return "0".repeat(fraction ? 0 : Math.max(0, 20 - digits.group().length()))
-                      + digits.group();
-                });
+                digits ->
+                    "0"
+                            .repeat(
+                                digits.group(1) == null
+                                    ? Math.max(0, 20 - digits.group().length())
+                                    : 0)
+                        + digits.group());
     return padded + "\0" + name;
   }
 }

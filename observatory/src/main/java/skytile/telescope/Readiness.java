@@ -166,6 +166,10 @@ public final class Readiness {
         : FileNames.chip(table).stream().anyMatch(chips::get);
   }
 
+  BitSet chips() {
+    return chips;
+  }
+
   long nanoTime() {
     return nanoTime.getAsLong();
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skytile.exposure.Assembly;
@@ -41,6 +42,14 @@ final class Staged implements Closeable {
   /** The files are tables, and those that say that a chip is missing. */
   static Staged read(List<Path> files, IngestSettings settings, IngestOutput output)
       throws IOException {
+    return read(
+        files, settings, settings.chips().filter(chips -> !chips.isEmpty()).isPresent(), output);
+  }
+
+  /** The same, where it is known whether a number in a file's name is likely to be its chip. */
+  static Staged read(
+      List<Path> files, IngestSettings settings, boolean expectsChips, IngestOutput output)
+      throws IOException {
     Spool spool = new Spool();
     try {
       Skipped skipped = new Skipped();
@@ -51,7 +60,7 @@ final class Staged implements Closeable {
         }
       }
       spool.endAppending();
-      staged.findChipFiles();
+      staged.findChipFiles(expectsChips);
       staged.assignCoverage(files.stream().filter(FileNames::isMissingChip).toList());
       for (SpooledExposure spooled : staged.groups()) {
         CheckedExposure checked = staged.check(spooled, 1, false);
@@ -118,7 +127,7 @@ final class Staged implements Closeable {
   /**
    * A chip with no detections says nothing of its exposure, but belongs to its folder's only one.
    */
-  private void findChipFiles() {
+  private void findChipFiles(boolean expectsChips) {
     if (reading.sources.isEmpty()) {
       throw new BadInput(
           reading.coverage.tables().getFirst().name()
@@ -128,8 +137,8 @@ final class Staged implements Closeable {
           reading.sources.getFirst().name()
               + " has no valid rows; for an exposure with none, give --mjd and --band");
     }
-    Set<Path> withEmptyFiles =
-        emptyFiles().stream().map(FileNames::folderOf).collect(Collectors.toSet());
+    Map<Path, List<Path>> emptyIn =
+        emptyFiles().stream().collect(Collectors.groupingBy(FileNames::folderOf));
     Map<Path, Long> exposuresIn =
         groups().stream()
             .map(spooled -> FileNames.folderOf(firstSource(spooled).file()))
@@ -138,9 +147,44 @@ final class Staged implements Closeable {
       Path file = firstSource(spooled).file();
       spooled.spansFiles =
           !file.equals(reading.sources.get(spooled.tables.last()).file())
-              || (withEmptyFiles.contains(FileNames.folderOf(file))
-                  && exposuresIn.getOrDefault(FileNames.folderOf(file), 0L) == 1);
+              || (exposuresIn.getOrDefault(FileNames.folderOf(file), 0L) == 1
+                  && emptyIn.getOrDefault(FileNames.folderOf(file), List.of()).stream()
+                      .anyMatch(empty -> isOtherChip(spooled, empty, expectsChips)));
     }
+  }
+
+  /** Whether an empty file is another chip of this exposure, and not another, cloudy exposure. */
+  private boolean isOtherChip(SpooledExposure spooled, Path empty, boolean expectsChips) {
+    Source source = firstSource(spooled);
+    Path file = source.file();
+    String name = FileNames.nameOf(file);
+    List<MatchResult> counters = Counters.in(name);
+    OptionalInt number = FileNames.chip(file);
+    if (empty.equals(file)) {
+      return false;
+    } else if (counters.size() > 1
+        || !name.equals(FileNames.withoutChip(name))
+        || emptyFiles().contains(file)) {
+      return true;
+    } else if (!FileNames.apartFromChip(file).equals(FileNames.apartFromChip(empty))
+        || counters.isEmpty()
+        || number.isEmpty()) {
+      return expectsChips;
+    } else if (name.matches("[0-9]+\\.[^0-9]*") || isInItsOwnFolder(spooled, file)) {
+      return true;
+    } else if (expectsChips || number.getAsInt() == spooled.stamp.id()) {
+      return expectsChips;
+    }
+    BadInput.require(
+        source.namesItsChip(),
+        "%s may be a whole exposure or, with the empty %s, its chip %s; leave the empty file out, or give --chips"
+            .formatted(file, FileNames.nameOf(empty), number.getAsInt()));
+    return true;
+  }
+
+  private static boolean isInItsOwnFolder(SpooledExposure spooled, Path file) {
+    return FileNames.nameOf(FileNames.folderOf(file))
+        .matches("[^0-9]*0*" + spooled.stamp.id() + "[^0-9]*");
   }
 
   /** A chip whose detections may not all be here gives no limits. */

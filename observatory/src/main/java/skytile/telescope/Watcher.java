@@ -342,7 +342,7 @@ public final class Watcher implements Closeable {
                 .formatted(lost.get().id(), lost.get().name(), log));
       }
       if (!plan.fresh().isEmpty() && !sent.wasLost(plan)) {
-        delivery.awaitStatedChips();
+        delivery.awaitStatedChips(readiness.chips());
         if (!delivery.staged.hasCoverage() && !arrival.hasCoverageFile()) {
           waitIf(arrival, coverageWait.reason(arrival, Instant.now()));
         }

@@ -454,6 +454,29 @@ class FilesTest {
         .hasMessageContainingAll("exposure 1", "--unit mjd=UTC");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "night/e2.csv, night/e3.csv, 0",
+    "night/2.csv, night/notes.csv, 0",
+    "night/t_61000.25.csv, night/t_61000.5.csv, 0",
+    "e2/amp2.csv, e2/amp3.csv, 2",
+    "night/5.csv, night/6.csv, 5",
+    "night/e2_5.csv, night/e2_6.csv, 5"
+  })
+  void anEmptyFileMakesAChipOnlyOfAFileThatIsNamedAsOne(String full, String empty, int chip)
+      throws IOException {
+    write(dir, full, IngestRun.HEADER + "2,61000.25,r,1,1,1,1\n");
+    write(dir, empty, IngestRun.HEADER);
+    assertThat(only(dir).keys()).containsExactly(Ids.key(chip, 0));
+  }
+
+  @Test
+  void aFileThatMayBeAChipOrAnExposureBesideAnEmptyOneIsRefused() throws IOException {
+    write(dir, "night/e2.csv", "mjd,band," + ROWS + "61000.25,r,1,1,1,1\n");
+    write(dir, "night/e3.csv", "mjd,band," + ROWS);
+    assertThatThrownBy(() -> only(dir)).hasMessageContainingAll("chip 2", "e3.csv");
+  }
+
   private static Numbering planAfter(Path file, double savedMjd) throws IOException {
     try (Staged staged = Staged.read(List.of(file), IngestSettings.DEFAULT, SILENT)) {
       return Numbering.of(

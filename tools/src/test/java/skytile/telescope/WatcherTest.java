@@ -220,6 +220,33 @@ class WatcherTest extends WatchedInbox {
     assertThat(rig.output()).contains("1 of the --chips");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1"})
+  void aChipsFileCountsOnlyIfItHoldsThatChipOfThatExposure(int number, int chip) throws Exception {
+    rig.chips.set(0, 3);
+    rig.restart();
+    String header = "chip," + IngestRun.HEADER;
+    write(inbox, "e1/0.csv", header + "0," + row(1, 1, 0));
+    write(inbox, "e1/1.csv", header + chip + "," + row(number, number, 1));
+    write(inbox, "e1/2.csv", header);
+    write(inbox, "e1.done", "");
+    assertThat(rig.settle()).isEmpty();
+    assertThat(rig.output()).contains("chip 1");
+    write(inbox, "e1/1.csv", header + "1," + row(1, 1, 1));
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"20270105.", "2027-01-05.", "night3."})
+  void aCounterAfterADotIsACounter(String prefix) throws Exception {
+    deliver(prefix + "10.csv", table(0, 2, 0));
+    deliver(prefix + "9.csv", table(0, 1, 0));
+    deliver(prefix + "12.csv", table(0, 4, 0));
+    assertThat(rig.settle()).containsExactly(1, 2);
+    deliver(prefix + "11.csv", table(0, 3, 0));
+    assertThat(rig.settle()).containsExactly(1, 2, 3, 4);
+  }
+
   private void deliver(String name, String text) throws IOException {
     Files.move(write(dir, "next", text), inbox.resolve(name), ATOMIC_MOVE);
   }
