@@ -122,7 +122,7 @@ public final class Mirror {
                 this::heldExposures,
                 _ -> true,
                 files,
-                pages,
+                new GapPages(pages, files),
                 upstream::lastSaved),
             new SurveyFollower.Disks(register.keeper(), storage.shards(), history),
             config.tiles(),

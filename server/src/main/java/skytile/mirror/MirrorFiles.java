@@ -34,6 +34,8 @@ import skytile.save.access.Slicer;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.Stored;
+import skytile.save.register.RegisterStore;
+import skytile.store.replica.ShardCopy;
 import skytile.wire.Wire;
 import skytile.world.BoundedCache;
 import skytile.world.Disk;
@@ -50,6 +52,7 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
   private static final Logger LOG = LoggerFactory.getLogger(MirrorFiles.class);
   private static final Pattern NAME = Pattern.compile("\\d{11}-.*");
   private static final int ID_DIGITS = 11;
+  private static final int FILES_BETWEEN_GAPS = 4;
   private static final Duration LONG_POLL = Duration.ofSeconds(1);
   private static final long CACHE_BYTES = MemoryShare.FILE_CACHE.bytes();
 
@@ -176,6 +179,33 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
       return bytes;
     }
     throw new Unavailable("an exposure's file has just been found unreadable");
+  }
+
+  /**
+   * The first gap past this exposure. An upstream that is itself catching up can give that before
+   * it can give the present. Each gap costs pages of every shard, so those with few files between
+   * them count as one.
+   */
+  CompletableFuture<ShardCopy.Gap> gap(long after, Lineage now) {
+    return register
+        .rows()
+        .read(RowQuery.between(after, now.exposureId(), RegisterStore.PAGE_ROWS))
+        .thenApply(
+            exposures -> {
+              int gapRows = 1;
+              for (int row = 1;
+                  row < exposures.size() && row < gapRows + FILES_BETWEEN_GAPS;
+                  row++) {
+                gapRows = holds(exposures.get(row)) ? gapRows : row + 1;
+              }
+              boolean endsEarly = gapRows + FILES_BETWEEN_GAPS <= exposures.size();
+              List<DecidedExposure> gap = endsEarly ? exposures.subList(0, gapRows) : exposures;
+              long detections = gap.stream().mapToLong(it -> it.exposure().detections()).sum();
+              return new ShardCopy.Gap(
+                  endsEarly ? Lineage.of(gap.getLast()) : now,
+                  gap.size() < RegisterStore.PAGE_ROWS
+                      && detections / register.charter().shards() <= ShardCopy.FULL_PAGE / 8);
+            });
   }
 
   private boolean holds(DecidedExposure exposure) {

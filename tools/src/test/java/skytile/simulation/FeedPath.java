@@ -5,6 +5,7 @@ import static skytile.simulation.Timeline.SECOND;
 
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.function.UnaryOperator;
 import skytile.publish.feed.FeedNews;
 import skytile.publish.feed.FileHead;
 import skytile.publish.feed.SliceRange;
+import skytile.store.replica.ShardPages;
 
 /** What the way from its upstreams does to a mirror's feed. Upstreams go by their numbers. */
 final class FeedPath {
@@ -39,6 +41,9 @@ final class FeedPath {
   int mirrors = 1;
 
   boolean forgetsWindows;
+
+  /** If it is there, it takes every request for light curves, and none is answered. */
+  Optional<List<ShardPages.CopyCurves>> heldPages = Optional.empty();
 
   final Set<Integer> connectedTo = new HashSet<>();
   int connectionsMade;

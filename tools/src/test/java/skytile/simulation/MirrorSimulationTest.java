@@ -34,6 +34,7 @@ import skytile.publish.feed.FileHead;
 import skytile.publish.feed.SliceRange;
 import skytile.save.access.LedgerClient;
 import skytile.sky.Pointing;
+import skytile.store.replica.ShardPages;
 import skytile.verify.Verifier;
 import skytile.world.BadInput;
 import skytile.world.Futures;
@@ -251,6 +252,36 @@ class MirrorSimulationTest {
     mirror.restart();
 
     assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).as(mirror.waitingFor()).isTrue();
+  }
+
+  /** Across an ocean each round trip counts, and an upstream mirror may lack the present. */
+  @Test
+  void aShortGapIsAskedForAloneAndForAllShardsAtOnce() {
+    Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
+    Telescope telescope = new Telescope(site, 9);
+    telescope.observeUpTo(2, SECOND);
+    site.timeline.rest(Duration.ofSeconds(40));
+    SimulatedDisk earlier = mirror.shardsDisk().copy();
+    mirror.shardsDisk().fillUp(0);
+    telescope.observeUpTo(9, SECOND);
+    site.timeline.rest(Duration.ofSeconds(30));
+    mirror.kill();
+    mirror.healDisks();
+    mirror.shardsDisk().restore(earlier);
+    long lacking = telescope.exposures.get(2).id();
+    mirror.exposuresDisk().list().stream()
+        .filter(name -> name.matches("0*" + lacking + "-.*"))
+        .forEach(mirror.exposuresDisk()::delete);
+    List<ShardPages.CopyCurves> asked = new ArrayList<>();
+    mirror.path.heldPages = Optional.of(asked);
+    mirror.restart();
+    site.timeline.rest(Duration.ofSeconds(10));
+
+    assertThat(asked).hasSize(site.first.charter().shards()).allMatch(it -> it.asOf() == lacking);
+    mirror.path.heldPages = Optional.empty();
+    mirror.restart();
+    assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).isTrue();
   }
 
   @Test

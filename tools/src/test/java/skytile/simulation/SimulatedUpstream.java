@@ -84,6 +84,10 @@ final class SimulatedUpstream implements Upstream {
       @Override
       public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page) {
         onPage.run();
+        if (path.heldPages.isPresent()) {
+          path.heldPages.get().add(page);
+          return new CompletableFuture<>();
+        }
         return ask(sender -> ShardCopy.from(sender.replicas()).curves(page));
       }
 

@@ -24,6 +24,12 @@ final class CopyTurns {
   /** Copies never stop altogether, or a long backlog would starve them. */
   private static final int RESTS = 7;
 
+  /**
+   * So much of a page's time earns no rest. A short absence costs a mirror two small pages of each
+   * shard, which pass from thread to thread for longer than they compute.
+   */
+  private static final Duration SMALL_PAGE = Duration.ofMillis(10);
+
   private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(20);
   private static final Duration LONGEST_REST = Duration.ofSeconds(1);
 
@@ -51,13 +57,17 @@ final class CopyTurns {
     }
   }
 
+  static long restNanosAfter(long pageNanos) {
+    return Math.clamp(RESTS * (pageNanos - SMALL_PAGE.toNanos()), 0, LONGEST_REST.toNanos());
+  }
+
   private <T> T readAndRest(Holder client, Supplier<T> page) {
     Limiter.Permit turn = besideLive.await(client, 1, 0, WAIT_FOR_TURN);
     long startNanos = System.nanoTime();
     try {
       return page.get();
     } finally {
-      long restNanos = Math.min(RESTS * (System.nanoTime() - startNanos), LONGEST_REST.toNanos());
+      long restNanos = restNanosAfter(System.nanoTime() - startNanos);
       CompletableFuture.delayedExecutor(restNanos, TimeUnit.NANOSECONDS).execute(turn::close);
     }
   }

@@ -30,6 +30,7 @@ import skytile.world.World;
  */
 final class Repairs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
+  private static final int MAX_COPIES = 64;
   private static final Duration WAIT_FOR_APPEND = Duration.ofMinutes(1);
 
   private final World world;
@@ -38,6 +39,10 @@ final class Repairs {
   private final Store store;
   private final Shards shards;
   private final Set<Replica> copying = new HashSet<>();
+
+  /** Those copies that fill a small gap. They take round trips, and hardly any memory. */
+  private final Set<Replica> small = new HashSet<>();
+
   private int lastShard;
 
   /** Why the last copy that ended failed, if that was for the disk. */
@@ -59,7 +64,7 @@ final class Repairs {
       shards.all().stream()
           .filter(replica -> replica.needsCopy() && !isCopying(replica) && replica.isAtRest())
           .sorted(Comparator.comparing(replica -> replica.shard <= lastShard))
-          .limit(peers.copiesAtOnce() - copying.size())
+          .limit(Math.min(peers.copiesAtOnce() + small.size(), MAX_COPIES) - copying.size())
           .toList()
           .forEach(this::repair);
     }
@@ -118,8 +123,9 @@ final class Repairs {
         .filter(open -> open.applied() > 0)
         .flatMap(
             open ->
-                (was == Condition.DAMAGED ? open.damage() : missing(open, now))
-                    .map(region -> patch(replica.shard, open, region, now)))
+                was == Condition.DAMAGED
+                    ? open.damage().map(region -> patch(replica.shard, open, region, now))
+                    : fillGap(replica, open, now))
         .map(
             patching ->
                 patching.thenApplyAsync(
@@ -130,9 +136,26 @@ final class Repairs {
                     world.loop()));
   }
 
-  private static Optional<Region> missing(ShardStore open, Lineage now) {
-    return Optional.of(Region.ofExposures(open.applied(), now.exposureId()))
-        .filter(region -> region.after() < region.through());
+  private Optional<CompletableFuture<ShardStore>> fillGap(
+      Replica replica, ShardStore open, Lineage now) {
+    long after = open.applied();
+    return after >= now.exposureId()
+        ? Optional.empty()
+        : Optional.of(
+            peers
+                .gap(after, now)
+                .thenCompose(
+                    gap -> {
+                      if (gap.isSmall()) {
+                        small.add(replica);
+                        advance();
+                      }
+                      return patch(
+                          replica.shard,
+                          open,
+                          Region.ofExposures(after, gap.end().exposureId()),
+                          gap.end());
+                    }));
   }
 
   private CompletableFuture<ShardStore> patch(
@@ -204,6 +227,7 @@ final class Repairs {
 
   private void finish(Replica replica) {
     copying.remove(replica);
+    small.remove(replica);
     shards.changed();
   }
 }

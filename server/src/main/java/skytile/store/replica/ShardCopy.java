@@ -9,6 +9,7 @@ import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
+import skytile.save.ledger.Lineage;
 import skytile.store.shard.CurvePosition;
 import skytile.store.shard.Region;
 import skytile.store.shard.Store;
@@ -26,11 +27,26 @@ public final class ShardCopy {
 
     CompletableFuture<ShardPages.VisitPage> visits(ShardPages.CopyVisits page);
 
+    /**
+     * What a shard that cannot follow from this exposure needs as pages, at most up to now. For the
+     * control thread.
+     */
+    default CompletableFuture<Gap> gap(long after, Lineage now) {
+      return CompletableFuture.completedFuture(new Gap(now, false));
+    }
+
     /** A copy has one page under way, so it takes several copies to fill a link. */
     default int copiesAtOnce() {
       return 3;
     }
   }
+
+  /**
+   * Exposures that a shard lacks.
+   *
+   * @param isSmall whether a shard's share of them is a small part of a page
+   */
+  public record Gap(Lineage end, boolean isSmall) {}
 
   /** The objects in a page of light curves, at most. */
   public static final int FULL_PAGE = 1 << 15;

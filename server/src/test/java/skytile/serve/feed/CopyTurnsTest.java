@@ -29,6 +29,12 @@ class CopyTurnsTest {
     assertThat(mostAtOnce(new CopyTurns(AT_ONCE, () -> true), page)).isOne();
   }
 
+  @Test
+  void onlyALargePageEarnsARest() {
+    assertThat(CopyTurns.restNanosAfter(3_000_000)).isZero();
+    assertThat(CopyTurns.restNanosAfter(110_000_000)).isEqualTo(700_000_000);
+  }
+
   private static int mostAtOnce(CopyTurns turns, Runnable page) {
     AtomicInteger reading = new AtomicInteger();
     return IntStream.range(0, 4 * AT_ONCE)
