@@ -15,7 +15,7 @@ We also thought of knowing a copy by its folder's inode or time of birth. A snap
 before each acknowledgment would double the syncs.
 
 **Cost.** A segment that can never be read, together with a reboot of most voters, now needs `go-on`, which then loses nothing.
-`RejoinTest.aFileThatCanNeverBeReadIsMendedFromThePeers` expected no operator there, and now gives the order.
+`RejoinTest.aFileThatCanNeverBeReadIsMendedFromThePeersButASegmentOnlyByOrder` expected no operator there, and now gives the order.
 
 **Still open: a single voter.** Take one that reboots at the time of the copy, and one that reboots later and gets the copy back. Their disks are equal, and
 their memories are empty, so they act alike. Refusing both would mean that no single node starts by itself after a power cut.

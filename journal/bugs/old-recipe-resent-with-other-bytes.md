@@ -10,6 +10,6 @@ Refusing the restore itself was the other choice. That would have kept an old ba
 
 **Cost.** One more step after such a restore, also where release 1 never had a later exposure.
 
-**Not covered.** A node whose disk was replaced since the restore has no note. `go-on` gives exposures up by the operator's own order, and does not leave one.
+**Not covered.** `go-on` gives exposures up by the operator's own order, and does not leave one.
 
 **Test.** `RecipeRestoreEndToEndTest`, which had pinned the old behaviour.

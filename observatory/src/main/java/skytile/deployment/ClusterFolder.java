@@ -137,9 +137,10 @@ public record ClusterFolder(Path dir) {
   }
 
   /**
-   * The settings for one more node. An address that is already listed keeps its id. Without an
-   * address, it is the node whose adding was cut short, or else one on the next ports. Its zone and
-   * role go into the settings too, since a restore founds the cluster from those.
+   * The settings for one more node. An address that is already listed keeps its id, unless a
+   * restore has since left it out. Without an address, it is the node whose adding was cut short,
+   * or else one on the next ports. Its zone and role go into the settings too, since a restore
+   * founds the cluster from those.
    */
   public Settings draftNode(Optional<Address> given, Optional<String> zone, boolean isStreamOnly)
       throws IOException {
@@ -155,12 +156,13 @@ public record ClusterFolder(Path dir) {
       throw new BadInput(
           "a cluster's nodes are all on loopback or none is, so " + address + " cannot join");
     }
-    if (!addresses.contains(address)) {
+    int listed = addresses.lastIndexOf(address);
+    if (listed < 0 || newest.get(Setting.REMOVED_NODES).contains(listed)) {
       addresses.add(address);
     }
     Map<String, String> values = newest.values();
     values.put(Setting.NODES.key(), join(addresses));
-    int id = addresses.indexOf(address);
+    int id = addresses.lastIndexOf(address);
     Settings usual = forNode(id, values);
     if (zone.isPresent() && !zone.get().equals(usual.self().zone())) {
       BadInput.require(!zone.get().contains(","), "a zone's name cannot hold a comma");

@@ -100,6 +100,15 @@ public final class Refounding {
     if (last.embedsKafka() && last.get(Setting.FOUNDERS) < end) {
       changes.put(Setting.KAFKA_PORT.key(), String.valueOf(last.brokerAddress().port()));
     }
-    return nodes.stream().map(node -> node.with(changes)).toList();
+    return nodes.stream().map(node -> withMeantReplicas(node).with(changes)).toList();
+  }
+
+  /** With more founders, the low default of an earlier release would pass for a choice. */
+  private static Settings withMeantReplicas(Settings node) {
+    Map<String, String> values = node.values();
+    if (node.replication().mayBeUnmeant()) {
+      values.remove(Setting.REPLICAS.key());
+    }
+    return new Settings(node.file(), values);
   }
 }

@@ -31,6 +31,7 @@ import skytile.serve.api.MemberRoutes;
 import skytile.serve.api.PointingRoute;
 import skytile.serve.api.PublicApi;
 import skytile.serve.api.RejoinRoute;
+import skytile.serve.api.RestoreNote;
 import skytile.serve.backup.LoadCheck;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
@@ -78,6 +79,7 @@ final class Node {
             new FolderDisk(data.exposures()),
             _ -> log,
             Wiring.services(settings, shards));
+    RestoreNote restored = new RestoreNote(services.peers(), shards, world.queries());
     services.start(LoadCheck.start(world, services.ledger(), shards));
     frontend =
         new Frontend(
@@ -93,7 +95,7 @@ final class Node {
         settings.listenAt(self.port()),
         https,
         settings.tokens(),
-        routes(shards),
+        routes(restored),
         HttpLimits.DEFAULT);
     LOG.info("node {} listens on {}, for {}", self.id(), settings.listenHost(), settings.url());
     if (!Settings.isLoopback(settings.listenHost())) {
@@ -112,10 +114,10 @@ final class Node {
         .join();
   }
 
-  private List<Route> routes(Disk shards) {
+  private List<Route> routes(RestoreNote restored) {
     ClusterLedger ledger = services.ledger();
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
-    own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib, shards));
+    own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib, restored));
     own.add(PointingRoute.of(services.pointings()::announce));
     own.add(
         RejoinRoute.of(

@@ -31,6 +31,7 @@ import skytile.cluster.security.Tokens;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalSetup;
+import skytile.deployment.Refounding;
 import skytile.node.DiskFaults;
 import skytile.node.Ports;
 import skytile.node.Wiring;
@@ -205,6 +206,37 @@ class FolderStatesTest {
       throws IOException {
     folder.add(folder.draftNode(Optional.empty(), zone, isStreamOnly));
     folder.finishAdd();
+  }
+
+  @Test
+  void aRestoreDropsTheOneReplicaThatAnEarlierReleaseWroteDownForOneNode() throws IOException {
+    create(3);
+    ClusterFolder plan = new ClusterFolder(dir);
+    for (Settings node : plan.nodes()) {
+      PathUtils.deleteDirectory(node.path(Setting.DATA_DIR));
+      node.with(Map.of("founders", "1", "replicas", "1")).write();
+    }
+
+    assertThat(Refounding.replan(plan)).allMatch(node -> node.charter().replicas() == 3);
+  }
+
+  @Test
+  void anAddressThatWasRemovedBeforeARestoreIsAddedAsANewNode() throws IOException {
+    create(4);
+    ClusterFolder plan = new ClusterFolder(dir);
+    for (Settings node : plan.nodes()) {
+      PathUtils.deleteDirectory(node.path(Setting.DATA_DIR));
+    }
+    Address repaired = plan.node(1).get(Setting.NODES).get(1);
+    plan.remove(plan.node(1));
+    Refounding.replan(plan);
+
+    for (int time = 0; time < 2; time++) {
+      Settings node = plan.draftNode(Optional.of(repaired), Optional.empty(), false);
+      plan.add(node);
+      assertThat(node.self().port()).isEqualTo(repaired.port());
+      assertThat(plan.node(0).members()).extracting(Member::id).containsExactly(0, 2, 3, 4);
+    }
   }
 
   private void create(int nodes) throws IOException {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.alert.Recipe;
 import skytile.client.AlertStream;
 import skytile.client.Client;
+import skytile.client.Endpoints;
 import skytile.client.Outcome;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
@@ -83,11 +84,29 @@ class RecipeRestoreEndToEndTest {
         .hasMessageContaining("up to 4, that the log has lost");
   }
 
+  @Test
+  void aNodeThatHasLostItsShardsSinceTheRestoreRefusesItToo() throws Exception {
+    Path dir = restore("backup-format-1", 3);
+    start(dir).close();
+    PathUtils.deleteDirectory(dir.resolve("node-2/data/shards"));
+    try (LocalCluster _ = start(dir);
+        Client client = new Client(Endpoints.ofDirectory(dir).only(2))) {
+      assertThat(client.save(FOURTH, PATIENCE))
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class,
+              refused -> assertThat(refused.message()).contains("other alert bytes"));
+    }
+  }
+
   private Path restore(String fixture) throws IOException {
+    return restore(fixture, 1);
+  }
+
+  private Path restore(String fixture, int nodes) throws IOException {
     Path backup = Files.createDirectory(folder.resolve(fixture));
     Folders.unzip(RecipeRestoreEndToEndTest.class.getResourceAsStream(fixture + ".zip"), backup);
     Path dir = folder.resolve(fixture + "-cluster");
-    LocalSetup.create(dir, 1, Ports.freeBase(1), Map.of("warm-up", "false", "shards", "2"));
+    LocalSetup.create(dir, nodes, Ports.freeBase(nodes), Map.of("warm-up", "false", "shards", "2"));
     succeeds("restore", backup, "--dir", dir);
     return dir;
   }

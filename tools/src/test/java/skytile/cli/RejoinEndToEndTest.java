@@ -130,6 +130,8 @@ class RejoinEndToEndTest {
     int second = (first + 1) % 3;
     cluster.limitFiles(first, "0");
     cluster.limitFiles(second, "0");
+    await("the disk's fault", () -> waitingFor(first).contains("disk"));
+    await("the disk's fault", () -> waitingFor(second).contains("disk"));
     offerAnEntry((first + 2) % 3);
     await("the log's fault", () -> waitingFor(first).contains("the log's disk fails"));
     await("the log's fault", () -> waitingFor(second).contains("the log's disk fails"));

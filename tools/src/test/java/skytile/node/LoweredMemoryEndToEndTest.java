@@ -17,15 +17,15 @@ import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
 
-@Timeout(240)
+@Timeout(180)
 class LoweredMemoryEndToEndTest {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   @TempDir Path dir;
 
   @Test
   void aSavedExposurePastTheLoweredLimitIsPublished() throws Exception {
-    try (TestCluster cluster = withUndecided(200_000);
+    try (TestCluster cluster = withUndecided(200_000, 1024);
         Client client = cluster.client()) {
       restartWith(cluster, 512);
       awaitPublished(client);
@@ -33,8 +33,9 @@ class LoweredMemoryEndToEndTest {
   }
 
   @Test
+  @Timeout(240)
   void oneThatNoNodeCanCarryWaitsForMoreMemoryAndStopsNone() throws Exception {
-    try (TestCluster cluster = withUndecided(460_000);
+    try (TestCluster cluster = withUndecided(460_000, 2048);
         Client client = cluster.client()) {
       restartWith(cluster, 512);
       while (!logs().contains("exposure 1 has 460000 detections, and memory-mib=")) {
@@ -58,11 +59,12 @@ class LoweredMemoryEndToEndTest {
     }
   }
 
-  private TestCluster withUndecided(int detections) throws Exception {
+  private TestCluster withUndecided(int detections, int memoryMib) throws Exception {
     StringBuilder rows = new StringBuilder("ra,dec,flux,fluxErr\n");
     new Random(1).doubles(detections, 0, 360).forEach(ra -> rows.append(ra).append(",0,1,1\n"));
     Upload upload = new Upload(1, 61_000, "r", Upload.CSV, rows.toString().getBytes(UTF_8));
-    TestCluster cluster = TestCluster.start(dir, 3, Map.of("memory-mib", "2048", "replicas", "1"));
+    TestCluster cluster =
+        TestCluster.start(dir, 3, Map.of("memory-mib", String.valueOf(memoryMib), "replicas", "1"));
     try (Client client = cluster.client()) {
       cluster.kill(2); // Its tiles keep the exposure undecided.
       assertThat(client.save(upload, PATIENCE)).isInstanceOf(Outcome.Saved.class);

@@ -236,7 +236,7 @@ public final class Settings {
     require(!get(Setting.REMOVED_NODES).contains(nodeId()), "removed-nodes names this node");
     Address own = nodes.get(nodeId());
     require(
-        nodes.stream()
+        members().stream()
                 .filter(node -> node.host().equals(own.host()))
                 .filter(node -> Math.abs(node.port() - own.port()) < Address.PORTS_USED)
                 .count()

@@ -48,7 +48,10 @@ final class Roster {
   synchronized void save() {
     List<Member> present = mapped;
     if (!present.equals(saved)) {
-      write(merged(withoutTiles(read()), present));
+      // One that is listed past the map's last may be about to join. Those before it have left.
+      int last = present.stream().mapToInt(Member::id).max().orElse(0);
+      List<Member> earlier = settings.listed().stream().filter(it -> it.id() < last).toList();
+      write(merged(withoutTiles(merged(earlier, read())), present));
       saved = present;
     }
   }

@@ -198,7 +198,8 @@ public final class Guard {
     if (dismissal().isPresent()) {
       return dismissal().get();
     }
-    boolean sameFolder = own.promised().isPresent() && highWater.folder().equals(folder);
+    boolean sameFolder =
+        own.promised().isPresent() && highWater.folder().equals(folder) && knowsDescent();
     boolean forgotNothing = sameFolder && !own.log().isBelow(highWater.held());
     if (rivalry.isPresent()) {
       return forgotNothing && !own.isLoneVoter()
@@ -245,6 +246,12 @@ public final class Guard {
                     ? "the cluster may have gained voters since."
                     : "only all the other voters, or a leader, can vouch for it.")
                 + REMEDY);
+  }
+
+  /** A voter that has lost its own record would enter as unbroken, and so as the others' rival. */
+  private boolean knowsDescent() {
+    return silent().isEmpty()
+        || everyone().anyMatch(it -> it.starts() > 0 || !it.breaks().isEmpty());
   }
 
   /** What a voter promised within a rival history means nothing in the leader's. */

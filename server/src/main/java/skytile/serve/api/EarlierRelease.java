@@ -4,10 +4,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.JulianFields;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import skytile.alert.Recipe;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
@@ -37,13 +34,7 @@ public record EarlierRelease(long through, int recipe, double endMjd) {
         .filter(_ -> last.recipe() < Recipe.CURRENT || last.newObjects().isEmpty());
   }
 
-  /** Reads the file when it is first asked, and again only after a failure. */
-  static Supplier<Optional<EarlierRelease>> in(Disk shards) {
-    Map<String, Optional<EarlierRelease>> known = new ConcurrentHashMap<>();
-    return () -> known.computeIfAbsent(FILE, _ -> read(shards));
-  }
-
-  private static Optional<EarlierRelease> read(Disk shards) {
+  static Optional<EarlierRelease> read(Disk shards) {
     try {
       return shards.read(FILE).flatMap(it -> Envelope.decode(EarlierRelease.class, it, FILE));
     } catch (UncheckedIOException e) {

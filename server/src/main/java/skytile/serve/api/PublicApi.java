@@ -9,18 +9,15 @@ import skytile.publish.lookup.Lookups;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
 import skytile.serve.http.Route;
-import skytile.world.Disk;
 
 /** The routes of ingest, status, look-ups and the web page. */
 public final class PublicApi {
   private PublicApi() {}
 
-  public static Route ingest(ClusterLedger ledger, IntSupplier leastMemoryMib, Disk shards) {
+  public static Route ingest(
+      ClusterLedger ledger, IntSupplier leastMemoryMib, RestoreNote restored) {
     return new IngestRoute(
-            ledger::save,
-            id -> ledger.exposures(id, 0, 1),
-            leastMemoryMib,
-            EarlierRelease.in(shards))
+            ledger::save, id -> ledger.exposures(id, 0, 1), leastMemoryMib, restored::get)
         .route();
   }
 

@@ -310,7 +310,7 @@ class RejoinTest {
   }
 
   @Test
-  void aFileThatCanNeverBeReadIsMendedFromThePeers() throws IOException {
+  void aFileThatCanNeverBeReadIsMendedFromThePeersButASegmentOnlyByOrder() throws IOException {
     try (Voters voters = new Voters(root, 3)) {
       for (boolean segment : new boolean[] {true, false}) {
         voters.assertNothingLost(0, 1, 2);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.save.raft.Voters.Node;
+import skytile.save.rejoin.Voter;
 import skytile.world.Folders;
 
 /** Logs that could go on unknown to each other: from before a growth, or across two go-ons. */
@@ -100,6 +101,42 @@ class RivalHistoriesTest {
       voters.start(1);
 
       voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  @Test
+  void norIsOneThatStartsWithoutThatRecordWhileTheOthersAreAway() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.start(1);
+      voters.start(2);
+      voters.changeTo(0, 1, 2);
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(0, 1, 2);
+      Voters.flip(voters.folder(1).resolve("voter"), 10);
+      Voters.flip(voters.folder(1).resolve("descent"), 10);
+      Node alone = voters.start(1);
+      voters.await("its verdict", () -> alone.log().waitingFor().contains("waiting for"));
+      voters.start(0);
+      voters.start(2);
+
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  /** The last node may be one that is about to join. */
+  @Test
+  void aNodeThatLeftBeforeThisOneJoinedIsNoWitness() {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.list(0, 1, 2, 3);
+      Roster roster = new Roster(voters.settings(2));
+      roster.hear(Voters.members(1, 2));
+      roster.save();
+      roster.hear(Voters.members(2));
+      roster.save();
+
+      assertThat(new Roster(voters.settings(2)).witnesses())
+          .extracting(Voter::id)
+          .containsExactly(3);
     }
   }
 
