@@ -82,6 +82,10 @@ class WebPageClaimsTest {
       browser.awaitText("#figures", "Backlog\nnot known");
       browser.awaitText("#figures", "Last saved\nat least " + lastId);
       browser.awaitText("#trouble", "this mirror is catching up");
+      assertThat((String) browser.run("return performance.getEntries().map(it => it.name).join()"))
+          .as("a mirror that is behind refuses a range that ends after all that it has")
+          .contains("fromMjd")
+          .doesNotContain("untilMjd");
     }
   }
 

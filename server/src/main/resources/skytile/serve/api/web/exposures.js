@@ -46,7 +46,7 @@ export async function latestNight(known) {
   let [latest, high] = [known, LAST_NIGHT];
   let first = latest + 1;
   while (latest < high) {
-    const [one] = (await getPage({ ...timesOf(first, high), limit: 1 })).exposures;
+    const [one] = (await getPage({ fromMjd: nightStart(first), limit: 1 })).exposures;
     if (one) {
       latest = Math.max(first, nightOf(one.mjd));
     } else {

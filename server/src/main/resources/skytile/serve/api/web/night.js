@@ -30,8 +30,13 @@ const progressOf = ({ lastSaved, lastPublished }) => `${lastSaved} ${lastPublish
 const settled = (exposures) =>
   exposures.slice(0, exposures.findLastIndex((e) => e.published && e.waitSeconds !== null) + 1);
 
-async function readAfter(kept, night, lastSaved) {
+async function readAfter(kept, night, latest, lastSaved) {
   const from = (kept.at(-1)?.exposureId ?? 0) + 1;
+  if (night === latest) {
+    // A mirror that is behind refuses a range whose end it has not passed.
+    const { fromMjd, untilMjd } = timesOf(night, night);
+    return (await allExposures({ from, fromMjd })).filter((exposure) => exposure.mjd < untilMjd);
+  }
   if (night !== null) {
     return allExposures({ from, ...timesOf(night, night) });
   }
@@ -48,7 +53,7 @@ async function load({ date, span }, status) {
   const latest = await latestNight(Math.max(lastNight, shown.latest));
   const night = span ? null : date ? parseNight(date) : latest;
   const kept = night === shown.night ? settled(shown.exposures) : [];
-  const added = (await readAfter(kept, night, lastSaved)).map((exposure) => ({
+  const added = (await readAfter(kept, night, latest, lastSaved)).map((exposure) => ({
     ...exposure,
     published: exposure.exposureId <= lastPublished,
     waitedSeconds: null,
