@@ -47,16 +47,18 @@ final class ParquetPages implements PageReader {
     this.column = column;
     this.chunk = chunk;
     this.budget = budget;
-    long dictionaryStart = chunk.getDictionary_page_offset();
-    long start = chunk.getData_page_offset();
-    in =
-        new SegmentStream(
-            file.asSlice(dictionaryStart > 0 ? Math.min(start, dictionaryStart) : start));
+    in = new SegmentStream(file.asSlice(startOf(chunk)));
     next = readHeader();
     if (next.getType() == PageType.DICTIONARY_PAGE) {
       dictionary = dictionary(next);
       next = null;
     }
+  }
+
+  static long startOf(ColumnMetaData chunk) {
+    long dictionaryStart = chunk.getDictionary_page_offset();
+    long start = chunk.getData_page_offset();
+    return dictionaryStart > 0 ? Math.min(start, dictionaryStart) : start;
   }
 
   @Override

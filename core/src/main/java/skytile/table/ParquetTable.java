@@ -44,7 +44,7 @@ final class ParquetTable implements Table {
   /** What a byte of the footer can take once it is parsed. */
   private static final int FOOTER_COST = 32;
 
-  private static final ValueLayout.OfInt LENGTH =
+  static final ValueLayout.OfInt LENGTH =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private final MemorySegment bytes;
@@ -86,6 +86,7 @@ final class ParquetTable implements Table {
     this.budget = budget;
     rowGroups = footer.getRow_groups();
     checkDepth(footer.getSchema());
+    ParquetJoins.refuse(bytes, rowGroups);
     // Given the row groups, the converter would keep their columns' names for ever.
     leaves =
         new ParquetMetadataConverter()

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -82,9 +82,8 @@ class OrdinaryCellsTest {
 
   @Test
   void aNameInParquetMayBeAsLongAsTheLimit() throws IOException {
-    try (InputStream file = getClass().getResourceAsStream("long-names.parquet")) {
-      assertThat(names(file.readAllBytes())).containsExactly("a".repeat(65), "b".repeat(1024));
-    }
+    byte[] file = Files.readAllBytes(ConversionTest.DECLARED.resolve("long-names.parquet"));
+    assertThat(names(file)).containsExactly("a".repeat(65), "b".repeat(1024));
   }
 
   private static List<String> names(byte[] file) {

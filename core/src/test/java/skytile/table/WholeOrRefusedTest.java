@@ -74,6 +74,21 @@ class WholeOrRefusedTest {
   }
 
   @Test
+  void parquetFilesThatWereJoinedAreRefused() throws IOException {
+    List<String> files = new ArrayList<>();
+    for (String name : List.of("dictionary", "lz4", "delta")) {
+      Path file = ConversionTest.DECLARED.resolve("cones-" + name + ".parquet");
+      files.add(Files.readString(file, ISO_8859_1));
+    }
+    for (String first : files) {
+      for (String second : files) {
+        assertRefused(first + second, "several Parquet files");
+        assertRefused(first + second + first, "several Parquet files");
+      }
+    }
+  }
+
+  @Test
   void aFitsFileIsHeldAgainstItsSums() {
     ByteBuffer row = ByteBuffer.allocate(16).putDouble(1).putDouble(2);
     long sum = (long) row.getInt(0) + row.getInt(8);

@@ -94,3 +94,6 @@ save("cones.tbl", table, format="ascii.ipac")
 indexed = pa.Table.from_pandas(pd.DataFrame(ROW, pd.RangeIndex(101, 107, 2, name="source")))
 pq.write_table(indexed, "range-index.parquet", row_group_size=2, write_statistics=False)
 pq.write_table(indexed.slice(1), "stale-index.parquet", write_statistics=False)
+
+named = pa.table({"name": ["a" * 65, "b" * 1024], "ra": [1.0, 2.0], "dec": [1.0, 2.0]})
+pq.write_table(named, "long-names.parquet", write_statistics=False, store_schema=False)
