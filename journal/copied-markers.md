@@ -23,12 +23,11 @@ is a person's `touch`.
 | --- | --- |
 | wait some seconds after the marker | an interrupted run leaves the folder quiet for any time |
 | refuse every copied marker | it stops all who copy finished folders with a list of chips, which is safe |
-| doubt every file that came before its marker | it needs no clocks, but stops those who copy the folder and then the marker, which is the right order |
+| doubt every file that came before its marker | it lost at first, since it stops those who copy the folder and then the marker with `rsync -a`. It [won later](bugs/rsync-link-delay-hides-a-stale-chip.md) |
 | a list of sizes inside the marker | sound, but every pipeline would have to change |
 
 ## What it costs, and what remains
 
 With a plain `rsync -a` over a folder that is written in place, an exposure that was copied before its marker was made waits for the next
-exposure's files, and the night's last for a person. The doubt compares the two machines' clocks: a receiver that is ahead by more than an
-exposure takes to write sees none. The signs assume one rsync at a time. The guide's loop needs none of this, since it copies a marker only
+exposure's files, and the night's last for a person. The signs assume one rsync at a time. The guide's loop needs none of this, since it copies a marker only
 after its folder, and without its time.

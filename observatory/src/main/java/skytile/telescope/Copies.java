@@ -8,10 +8,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What files' times show of a copy that keeps them, as {@code rsync -a} does.
@@ -50,16 +53,26 @@ final class Copies {
     }
   }
 
+  /**
+   * One run may be stopped just between two subfolders. Two would have to be, at the same place.
+   */
+  private static final int ENOUGH_RUNS = 2;
+
+  /** So many of the newest subfolders are searched for the ends of runs. */
+  private static final int NEWEST = 8;
+
   private Copies() {}
 
   /**
    * Why a subfolder's marker does not yet vouch for it.
    *
    * @param isCounted whether a list of chips shows that it lacks no table
+   * @param mayBeRsyncs whether rsync may have brought the marker
    * @param others the other arrivals that wait
    */
   static Optional<String> doubt(
-      Path folder, List<Path> tables, boolean isCounted, List<Arrival> others) throws IOException {
+      Path folder, List<Path> tables, boolean isCounted, boolean mayBeRsyncs, List<Arrival> others)
+      throws IOException {
     Path markerFile = FileNames.markerOf(folder);
     Times marker = Times.of(markerFile);
     if (!marker.mayBeCopy()) {
@@ -70,18 +83,21 @@ final class Copies {
     for (Path table : tables) {
       Times file = Times.of(table);
       lastCame = file.changed.isAfter(lastCame) ? file.changed : lastCame;
+      // rsync read the file some time before it came, and nothing shows how long.
       if (file.mayBeCopy()
-          && file.came().isBefore(marker.written)
+          && (mayBeRsyncs || file.came().isBefore(marker.written))
           && file.came().isBefore(marker.came())) {
         doubt =
-            Optional.of(table + " was copied before the marker was made, and may have grown since");
+            Optional.of(
+                table + " may have been copied before the marker was made, and have grown since");
       } else if (doubt.isEmpty() && !isCounted && !file.changed.isBefore(marker.changed)) {
         doubt = Optional.of("its marker was copied before its files, and more may come");
       }
     }
     if (doubt.isEmpty()
         || (!lastCame.isBefore(marker.changed) && wasLeft(folder, lastCame))
-        || wasPassed(folder, marker.changed, others)) {
+        || wasPassed(folder, marker.changed, others)
+        || wasOutlasted(folder, marker.changed, others)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -96,6 +112,52 @@ final class Copies {
         && !own.changed.isBefore(lastCame)
         && own.changed.isBefore(lastCame.plus(AT_ONCE))
         && Listing.children(folder).stream().noneMatch(Listing::isFolder);
+  }
+
+  /**
+   * Whether runs have since finished all their other work, and found none here. No subfolder passes
+   * e9 until e90 comes, and runs that are stopped within a backlog never reach it.
+   */
+  private static boolean wasOutlasted(Path folder, Instant marked, List<Arrival> others)
+      throws IOException {
+    Map<Path, Times> folders = new LinkedHashMap<>();
+    for (Arrival other : others) {
+      Path entry = other.paths().getFirst();
+      if (Listing.isFolder(entry)) {
+        folders.put(entry, Times.of(entry));
+      }
+    }
+    // A transfer that began here and failed has changed the subfolder.
+    Instant since = Collections.max(List.of(marked, Times.of(folder).changed));
+    int runs = 0;
+    for (Path newest : List.copyOf(folders.keySet()).reversed().stream().limit(NEWEST).toList()) {
+      Instant lastCame = Instant.MIN;
+      for (Path path : Listing.children(newest)) {
+        Times file = Times.of(path);
+        lastCame = file.mayBeCopy() && file.changed.isAfter(lastCame) ? file.changed : lastCame;
+      }
+      if (lastCame.isAfter(since)
+          && wasLeft(newest, lastCame)
+          && !wasAnyUnfinished(folders, Times.of(newest).changed)) {
+        runs++;
+      }
+    }
+    return runs >= ENOUGH_RUNS;
+  }
+
+  /** rsync makes all subfolders as it begins, so those that it had yet to fill were there. */
+  private static boolean wasAnyUnfinished(Map<Path, Times> folders, Instant then)
+      throws IOException {
+    for (Map.Entry<Path, Times> each : folders.entrySet()) {
+      if (!each.getValue().born.isAfter(then)) {
+        try (Stream<Path> files = Files.list(each.getKey())) {
+          if (each.getValue().changed.isAfter(then) || files.findAny().isEmpty()) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Whether a file has since been copied into a subfolder that rsync enters after this one. */

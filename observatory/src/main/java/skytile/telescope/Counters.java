@@ -25,6 +25,7 @@ final class Counters {
               + "[0-9]+|[0-9]{8,}(?:[-_T][0-9]{6}(?![0-9]))?"
               + "|[0-9]{2,4}(?:[-:_T][0-9]{2}(?![0-9])){2,}|([0-9]+)");
 
+  private static final Pattern DATE = Pattern.compile("[0-9]{4}[-_]?[0-9]{2}[-_]?[0-9]{2}");
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
 
   /**
@@ -101,6 +102,7 @@ final class Counters {
         in(name).stream()
             .reduce((_, last) -> last)
             .filter(last -> hasGaps || last.group().matches("10+"))
+            .filter(last -> !hasGaps || !hasItsOwnTime(before, name, last.start()))
             .map(
                 last ->
                     new Rise(name.substring(0, last.start()), 0, valueOf(last), Optional.empty()));
@@ -113,6 +115,15 @@ final class Counters {
               return Optional.of(rise.prefix + nines)
                   .filter(_ -> rise.from < nines && !rise.givenUp(skips).contains(nines));
             });
+  }
+
+  /** Whether a new time of day comes before the number, so that no other name begins alike. */
+  private static boolean hasItsOwnTime(String before, String name, int numberAt) {
+    return differInTime(before, name)
+        && TIME_OR_COUNTER
+            .matcher(name.substring(0, numberAt))
+            .results()
+            .anyMatch(each -> each.group(1) == null && !DATE.matcher(each.group()).matches());
   }
 
   private static long valueOf(MatchResult counter) {

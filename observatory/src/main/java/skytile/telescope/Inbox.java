@@ -4,6 +4,7 @@ import static skytile.telescope.FileNames.isBefore;
 import static skytile.telescope.FileNames.nameOf;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -63,7 +64,7 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
   /** An interrupted rsync leaves no sign of the files that it had yet to send. */
   Optional<String> mayHaveOvertaken(Arrival arrival, boolean hasGaps) throws IOException {
     Optional<String> shorter = Counters.shorter(lastSent(), arrival.name(), skips, hasGaps);
-    if (shorter.isPresent() && !isSameWidth(arrival)) {
+    if (shorter.isPresent() && !isSameWidth(arrival) && !isMarkedHere(arrival)) {
       for (Path file : arrival.files()) {
         if (Copies.Times.of(file).isCopy()) {
           return Optional.of(
@@ -73,6 +74,17 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
       }
     }
     return Optional.empty();
+  }
+
+  /** A marker without its original's time did not come with the others, in rsync's order. */
+  private static boolean isMarkedHere(Arrival arrival) throws IOException {
+    for (Path path : arrival.written()) {
+      Path marker = FileNames.markerOf(path);
+      if (!Files.exists(marker) || Copies.Times.of(marker).mayBeCopy()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether a name has had its turn, unless the names start again with this arrival. */

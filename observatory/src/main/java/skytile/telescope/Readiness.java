@@ -145,7 +145,8 @@ public final class Readiness {
     if (trust == Trust.MARKERS && !marked) {
       return Optional.of("there is no marker " + FileNames.markerOf(entry));
     } else if (marked && Listing.isFolder(entry) && renames.of(entry) != Renames.Seen.RENAMED) {
-      return Copies.doubt(entry, tables, isCounted, others);
+      boolean mayBeRsyncs = !renames.wasMadeInPlace(FileNames.markerOf(entry));
+      return Copies.doubt(entry, tables, isCounted, mayBeRsyncs, others);
     } else if (marked || eachShowsItsEnd || hasSettled(arrival) || wasRenamed(entry)) {
       return Optional.empty();
     }

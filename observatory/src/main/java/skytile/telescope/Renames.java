@@ -17,8 +17,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,10 @@ public final class Renames implements Closeable {
   private final Path folder;
   private final Path notes;
   private final Map<String, String> entries = new HashMap<>();
+
+  /** The markers that were seen to be made under their own names, which rsync never does. */
+  private final Set<Path> markersInPlace = new HashSet<>();
+
   private final StringBuilder unsaved = new StringBuilder();
   private final Thread listener = Thread.ofPlatform().daemon().name("renames").unstarted(this::run);
   private FolderEvents events;
@@ -91,6 +97,7 @@ public final class Renames implements Closeable {
       FolderEvents fresh = new FolderEvents(folder);
       events.close();
       events = fresh;
+      markersInPlace.clear();
       identity = now;
       forgetTheAbsent();
     }
@@ -102,6 +109,11 @@ public final class Renames implements Closeable {
     return noted == null
         ? Seen.NOTHING
         : noted.equals(renamed(entry)) ? Seen.RENAMED : Seen.WRITTEN;
+  }
+
+  synchronized boolean wasMadeInPlace(Path marker) throws IOException {
+    catchUp();
+    return markersInPlace.contains(marker.getFileName());
   }
 
   private void run() {
@@ -121,6 +133,11 @@ public final class Renames implements Closeable {
     followTheFolder();
     for (FolderEvents.Event event : events.take()) {
       Path entry = event.entry();
+      if (event.change() != FolderEvents.Change.WRITTEN) {
+        markersInPlace.remove(entry.getFileName());
+      } else if (FileNames.nameOf(entry).endsWith(FileNames.DONE)) {
+        markersInPlace.add(entry.getFileName());
+      }
       if (event.change() == FolderEvents.Change.GONE) {
         if (Files.notExists(entry)) {
           entries.remove(key(entry));

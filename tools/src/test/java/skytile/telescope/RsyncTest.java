@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Chips;
+import skytile.world.KnownBug;
 
 /** The real rsync fills the folder. A filter stands for an interruption, so that no test races. */
 @EnabledOnOs(OS.LINUX)
@@ -67,8 +69,99 @@ class RsyncTest extends WatchedInbox {
     writeChips("e1", 1);
     write(dir, "out/e1.done", "");
     rsync("-a", "out/e1", "inbox/");
-    rsync("-a", "out/e1.done", "inbox/");
+    rsync("out/e1.done", "inbox/");
     assertThat(rig.settle()).containsExactly(1);
+
+    writeChips("e2", 2);
+    write(dir, "out/e2.done", "");
+    Thread.sleep(20);
+    assertThat(run("bash", "-c", "cp -a out/e2 inbox/ && sleep .02 && cp -a out/e2.done inbox/"))
+        .isZero();
+    assertThat(rig.settle()).containsExactly(1, 2);
+  }
+
+  /** The half-written copy arrives after the marker was made, as it does over a long link. */
+  @Test
+  void aMarkerDoesNotVouchForAChipThatWasOnItsWay() throws Exception {
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    writeChips("e1", 1);
+    rsync("-a", "out/", "link/");
+    Files.writeString(dir.resolve("out/e1/1.csv"), row(1, 1, 2), APPEND);
+    write(dir, "out/e1.done", "");
+    rsync("-a", "link/", "inbox/");
+    rsync("-a", "--exclude=*.csv", "out/", "inbox/");
+    assertThat(rig.settle()).isEmpty();
+    writeChips("e2", 2);
+    rsync("-a", "out/", "inbox/");
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(3);
+  }
+
+  @Test
+  void aDoubtedSubfolderThatSortsLastGoesOnceRunsHaveEndedTheirOtherWork() throws Exception {
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    writeChips("e9", 9);
+    rsync("-a", "out/", "inbox/");
+    write(dir, "out/e9.done", "");
+    for (int number = 10; number <= 12; number++) {
+      writeChips("e" + number, number);
+    }
+    // Runs that are each stopped within a backlog show nothing.
+    for (int number = 10; number <= 12; number++) {
+      rsync("-a", "--include=e" + number + "/*", "--exclude=*.csv", "out/", "inbox/");
+      assertThat(rig.settle()).isEmpty();
+    }
+    // On a busy machine, not every run is seen to end.
+    for (int number = 13; number < 90 && rig.settle().isEmpty(); number++) {
+      writeChips("e" + number, number);
+      rsync("-a", "out/", "inbox/");
+    }
+    assertThat(rig.numbers()).containsExactly(9);
+  }
+
+  @Test
+  @KnownBug("rsync-doubted-e9-waits-for-e90")
+  void aDoubtedSubfolderGoesThoughThePipelineHasAlwaysBegunTheNext() throws Exception {
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    writeChips("e9", 9);
+    rsync("-a", "out/", "inbox/");
+    write(dir, "out/e9.done", "");
+    for (int number = 10; number <= 13; number++) {
+      writeChips("e" + number, number);
+      Files.createDirectory(dir.resolve("out/e" + (number + 1)));
+      rsync("-a", "out/", "inbox/");
+    }
+    assertThat(rig.settle()).containsExactly(9);
+  }
+
+  @Test
+  void aNameWithItsOwnTimeHasOvertakenNoShorterName() throws Exception {
+    rig.allowsGaps = true;
+    rig.restart();
+    List<String> names =
+        List.of("20270105T030000_f7", "20270105T030100_f412", "20270105T030200_f38", "20270106_12");
+    for (int at = 0; at < names.size(); at++) {
+      write(dir, "out/" + names.get(at) + ".csv", table(0, at + 1, 0));
+      rsync("-a", "out/", "inbox/");
+      rig.settle();
+    }
+    assertThat(rig.numbers()).containsExactly(1, 2, 3);
+    assertThat(rig.output()).contains("20270106_9.skip");
+  }
+
+  @Test
+  void aMarkerWithoutItsOldTimeShowsThatTheSenderKeepsTheOrder() throws Exception {
+    rig.allowsGaps = true;
+    rig.restart();
+    write(dir, "out/e12.csv", table(0, 12, 0));
+    write(dir, "out/e12.csv.done", "");
+    rsync("-a", "out/", "inbox/");
+    assertThat(rig.settle()).isEmpty();
+    rsync("-I", "out/e12.csv.done", "inbox/");
+    assertThat(rig.settle()).containsExactly(12);
   }
 
   @ParameterizedTest
