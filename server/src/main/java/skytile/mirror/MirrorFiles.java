@@ -198,13 +198,14 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
                   row++) {
                 gapRows = holds(exposures.get(row)) ? gapRows : row + 1;
               }
-              boolean endsEarly = gapRows + FILES_BETWEEN_GAPS <= exposures.size();
-              List<DecidedExposure> gap = endsEarly ? exposures.subList(0, gapRows) : exposures;
+              if (exposures.isEmpty() || gapRows + FILES_BETWEEN_GAPS > RegisterStore.PAGE_ROWS) {
+                return new ShardCopy.Gap(now, false);
+              }
+              List<DecidedExposure> gap = exposures.subList(0, gapRows);
               long detections = gap.stream().mapToLong(it -> it.exposure().detections()).sum();
               return new ShardCopy.Gap(
-                  endsEarly ? Lineage.of(gap.getLast()) : now,
-                  gap.size() < RegisterStore.PAGE_ROWS
-                      && detections / register.charter().shards() <= ShardCopy.FULL_PAGE / 8);
+                  Lineage.of(gap.getLast()),
+                  detections / register.charter().shards() <= ShardCopy.FULL_PAGE / 8);
             });
   }
 

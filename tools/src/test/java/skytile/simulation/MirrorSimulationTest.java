@@ -255,8 +255,9 @@ class MirrorSimulationTest {
   }
 
   /** Across an ocean each round trip counts, and an upstream mirror may lack the present. */
-  @Test
-  void aShortGapIsAskedForAloneAndForAllShardsAtOnce() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 9})
+  void aShortGapIsAskedForAloneAndForAllShardsAtOnce(int exposures) {
     Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
     SimulatedMirror mirror = SimulatedMirror.of(site, 2);
     Telescope telescope = new Telescope(site, 9);
@@ -264,7 +265,7 @@ class MirrorSimulationTest {
     site.timeline.rest(Duration.ofSeconds(40));
     SimulatedDisk earlier = mirror.shardsDisk().copy();
     mirror.shardsDisk().fillUp(0);
-    telescope.observeUpTo(9, SECOND);
+    telescope.observeUpTo(exposures, SECOND);
     site.timeline.rest(Duration.ofSeconds(30));
     mirror.kill();
     mirror.healDisks();
