@@ -38,6 +38,7 @@ import skytile.store.replica.ShardPages;
 import skytile.verify.Verifier;
 import skytile.world.BadInput;
 import skytile.world.Futures;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /**
@@ -259,8 +260,37 @@ class MirrorSimulationTest {
   @ValueSource(ints = {4, 9})
   void aShortGapIsAskedForAloneAndForAllShardsAtOnce(int exposures) {
     Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
-    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
     Telescope telescope = new Telescope(site, 9);
+    SimulatedMirror mirror = killedWithoutTheThird(site, telescope, exposures);
+    long lacking = telescope.exposures.get(2).id();
+    List<ShardPages.CopyCurves> asked = new ArrayList<>();
+    mirror.path.heldPages = Optional.of(asked);
+    mirror.restart();
+    site.timeline.rest(Duration.ofSeconds(10));
+
+    assertThat(asked).hasSize(site.first.charter().shards()).allMatch(it -> it.asOf() == lacking);
+    mirror.path.heldPages = Optional.empty();
+    mirror.restart();
+    assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).isTrue();
+  }
+
+  /** With 256 shards those requests take seconds, which a chain under stacked faults lacks. */
+  @Test
+  @KnownBug("far-mirror-falls-behind")
+  void aGapOfAFewDetectionsDoesNotCostARequestForEachShard() {
+    Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
+    SimulatedMirror mirror = killedWithoutTheThird(site, new Telescope(site, 9), 9);
+    int before = mirror.pagesCopied();
+    mirror.restart();
+    site.timeline.runUntil(mirror::isReady, PROMISE);
+
+    assertThat(mirror.pagesCopied() - before).isLessThan(site.first.charter().shards());
+  }
+
+  /** Its shards have two exposures, and its files all later ones but the third. */
+  private static SimulatedMirror killedWithoutTheThird(
+      Site site, Telescope telescope, int exposures) {
+    SimulatedMirror mirror = SimulatedMirror.of(site, 2);
     telescope.observeUpTo(2, SECOND);
     site.timeline.rest(Duration.ofSeconds(40));
     SimulatedDisk earlier = mirror.shardsDisk().copy();
@@ -274,15 +304,7 @@ class MirrorSimulationTest {
     mirror.exposuresDisk().list().stream()
         .filter(name -> name.matches("0*" + lacking + "-.*"))
         .forEach(mirror.exposuresDisk()::delete);
-    List<ShardPages.CopyCurves> asked = new ArrayList<>();
-    mirror.path.heldPages = Optional.of(asked);
-    mirror.restart();
-    site.timeline.rest(Duration.ofSeconds(10));
-
-    assertThat(asked).hasSize(site.first.charter().shards()).allMatch(it -> it.asOf() == lacking);
-    mirror.path.heldPages = Optional.empty();
-    mirror.restart();
-    assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).isTrue();
+    return mirror;
   }
 
   @Test
