@@ -9,6 +9,6 @@
 - Heartbeats carry each replica's size and the node's spare room. `MoveRoom` lets a move begin only if the shard leaves twice `reserve-mib`, after the copies that the map already asks for. The second reserve is for uploads: a copy that stopped exactly at the first would end them.
 - Every copy, also a repair or a move that an earlier release began, fails rather than go below the reserve.
 
-**Cost.** A shard stays one replica short until some disk has room, and `remove-node` waits as long. In a rolling upgrade, a node of 3.0.0 reports no room, and so takes no shard from upgraded nodes.
+**Cost.** A shard stays one replica short until some disk has room, and `remove-node` waits as long. In a rolling upgrade, a node of 3.0.0 reports no room; see `shards-never-move-to-a-node-of-3.0.0`.
 
 **Tests.** `NodeReportsTest.aDeadNodesShardsMoveOnlyAsFarAsTheDisksHaveRoom` and `StoreCostTest.aCopyStopsAtTheReserve`.

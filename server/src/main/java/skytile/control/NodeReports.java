@@ -227,7 +227,15 @@ final class NodeReports {
 
   /** What a node has just said that more shards may take of its disk. */
   long spareBytes(int node) {
-    return fresh(node).map(last -> last.report().files().spareBytes()).orElse(0L);
+    return fresh(node).map(last -> spareBytes(last.report())).orElse(0L);
+  }
+
+  /** Release 3.0.0 reports no room, and wants 0 replicas. Only refused rows show its disk full. */
+  private static long spareBytes(NodeReport report) {
+    if (report.replicasWanted() > 0) {
+      return report.files().spareBytes();
+    }
+    return report.files().refusesRows() ? 0 : Long.MAX_VALUE;
   }
 
   /** What a node has just reported of a shard. */

@@ -182,6 +182,27 @@ class NodeReportsTest {
     }
   }
 
+  /** Release 3.0.0 sends neither its spare bytes nor the replicas that it wants. */
+  @Test
+  void aNodeThatCannotReportItsRoomTakesShardsUnlessItRefusesRows() {
+    assertThat(takesAShard(0, false)).isTrue();
+    assertThat(takesAShard(0, true)).isFalse();
+    assertThat(takesAShard(3, false)).isFalse();
+  }
+
+  private boolean takesAShard(int replicasWanted, boolean refusesRows) {
+    ClusterMap map =
+        new ClusterMap(1, new Charter(10, 2, 1, 1), List.of(), List.of(), List.of(List.of(0)), 0);
+    var files = new NodeReport.Files("", false, false, refusesRows, List.of(), 0);
+    var held = List.of(new NodeReport.Replica(0, 0, 0, true, 100));
+    nodeReports.add(
+        new NodeReport(0, 1, "", 0, NodeReport.Files.WELL, held, 1, "", 0, 0, List.of(), true, 3));
+    nodeReports.add(
+        new NodeReport(
+            1, 1, "", 0, files, List.of(), 1, "", 0, 0, List.of(), true, replicasWanted));
+    return new MoveRoom(map, nodeReports).take(0, List.of(1));
+  }
+
   private long best(ClusterMap map, int shard) {
     return map.replicas().get(shard).stream()
         .flatMap(node -> nodeReports.replica(node, shard).stream())
