@@ -1,5 +1,6 @@
 package skytile.table;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
@@ -10,7 +11,9 @@ import skytile.table.Table.Column;
 
 /** A named index of evenly spaced integers, which pandas keeps only in a Parquet file's notes. */
 record PandasIndex(Column column, long start, long step) {
-  private static final JsonMapper JSON = new JsonMapper();
+  /** Python writes NaN and Infinity bare, as in a table's attrs. */
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
 
   /** Empty if there is none, or if the file stores it as a column too. */
   static Optional<PandasIndex> of(String note, List<Column> stored, long rows) throws IOException {

@@ -228,7 +228,9 @@ final class LeaderDuties {
     Ledger ledger = stateMachine.ledger();
     boolean isShort = reports.isShortOfSpace(map);
     long synced =
-        isShort ? reports.syncedByAllOrMostVoters(map) : reports.synced(map, replicas -> replicas);
+        isShort
+            ? reports.syncedByAllOrMostVoters(map, rebalancer.stranded())
+            : reports.synced(map, replicas -> replicas);
     long lost = reports.lastWithoutFiles(map, ledger.lastPublished());
     (lost > ledger.custody().deleteWatermark() && !isShort
             ? ledger.dueWatermark(Math.min(synced, lost), 0)

@@ -20,11 +20,15 @@ final class MoveRoom {
   /** Sets room aside for a shard on all these nodes, or on none if one lacks it. */
   boolean take(int shard, List<Integer> newcomers) {
     long bytes = size(shard);
-    if (newcomers.stream().anyMatch(node -> left(node) < bytes)) {
+    if (!newcomers.stream().allMatch(node -> fits(shard, node))) {
       return false;
     }
     newcomers.forEach(node -> leftBytes.put(node, left(node) - bytes));
     return true;
+  }
+
+  boolean fits(int shard, int node) {
+    return left(node) >= size(shard);
   }
 
   private long left(int node) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -175,16 +176,20 @@ final class NodeReports {
 
   /** The lowest feature level among the members. One that has not just reported counts as 0. */
   int commonFeatureLevel(ClusterMap map) {
-    return leastOfAll(map, NodeReport::featureLevel);
+    return leastOf(map.members().stream(), NodeReport::featureLevel);
   }
 
-  /** The same for the replicas that their settings ask for. */
+  /**
+   * The same for the replicas that they ask for, but copies do not wait for one that stays away.
+   */
   int commonReplicas(ClusterMap map) {
-    return leastOfAll(map, NodeReport::replicasWanted);
+    return leastOf(
+        map.members().stream().filter(member -> !silentFor(member.id(), Timeouts.LASTING)),
+        NodeReport::replicasWanted);
   }
 
-  private int leastOfAll(ClusterMap map, ToIntFunction<NodeReport> value) {
-    return map.members().stream()
+  private int leastOf(Stream<Member> members, ToIntFunction<NodeReport> value) {
+    return members
         .mapToInt(
             member -> fresh(member.id()).map(last -> value.applyAsInt(last.report())).orElse(0))
         .min()
@@ -280,8 +285,10 @@ final class NodeReports {
   /**
    * The last exposure that each shard has freshly reported as synced on all its replicas, or on
    * most of them if those include a majority of the voters.
+   *
+   * @param givenUp nodes whose replicas count as lost, so that most replicas do without them
    */
-  long syncedByAllOrMostVoters(ClusterMap map) {
+  long syncedByAllOrMostVoters(ClusterMap map, Set<Integer> givenUp) {
     int majority = map.voters().size() / 2 + 1;
     return Math.min(
         synced(map, replicas -> replicas / 2 + 1),
@@ -297,7 +304,13 @@ final class NodeReports {
                           .sorted()
                           .toArray();
                   return Math.max(
-                      positions(map, shard, NodeReport.Replica::synced).min().orElse(0),
+                      map.replicas().get(shard).stream()
+                          .filter(node -> !givenUp.contains(node))
+                          .mapToLong(
+                              node ->
+                                  replica(node, shard).map(NodeReport.Replica::synced).orElse(0L))
+                          .min()
+                          .orElse(0),
                       rising.length < majority ? 0 : rising[rising.length - majority]);
                 })
             .min()

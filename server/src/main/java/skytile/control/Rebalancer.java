@@ -45,6 +45,8 @@ final class Rebalancer {
   /** The nodes that have been named in the log for it. */
   private final Set<Integer> lackingRoom = new HashSet<>();
 
+  private final Set<Integer> stranded = new HashSet<>();
+
   private Optional<Goal> planned = Optional.empty();
   private CompletableFuture<Plan> plan = new CompletableFuture<>();
 
@@ -56,6 +58,19 @@ final class Rebalancer {
 
   long syncThrough() {
     return moving.values().stream().max(Long::compare).orElse(0L);
+  }
+
+  /**
+   * The nodes that have been given up for dead, and whose shards wait for room to move to. The
+   * files that are kept for them may be what takes that room.
+   */
+  Set<Integer> stranded() {
+    return stranded.stream().filter(this::isDead).collect(Collectors.toSet());
+  }
+
+  private boolean isDead(int node) {
+    return reports.silentFor(node, Timeouts.LASTING)
+        && planned.stream().flatMap(it -> it.holders().stream()).noneMatch(it -> it.id() == node);
   }
 
   /** The voters to change to, if they are others, and the newcomers and most of all are up. */
@@ -78,6 +93,7 @@ final class Rebalancer {
   private Optional<ClusterMap> step(ClusterMap map, Plan target, long lastDecided) {
     List<List<Integer>> replicas = new ArrayList<>();
     MoveRoom room = new MoveRoom(map, reports);
+    stranded.clear();
     for (int shard : map.allShards()) {
       replicas.add(
           step(
@@ -104,13 +120,14 @@ final class Rebalancer {
       List<Integer> newcomers = wanted.stream().filter(node -> !now.contains(node)).toList();
       if (!newcomers.stream().allMatch(reports::isReady)
           || (moving.size() >= maxMoves && !moving.containsKey(shard))) {
-        return now;
+        return withOwedCopies(shard, now, wanted, room);
       }
       if (!room.take(shard, newcomers)) {
+        stranded.addAll(now);
         if (lackingRoom.addAll(newcomers)) {
           LOG.warn("shard {} waits to move to nodes {}, for room on a disk", shard, newcomers);
         }
-        return now;
+        return withOwedCopies(shard, now, wanted, room);
       }
       moving.put(shard, lastDecided);
       return Stream.concat(now.stream(), wanted.stream()).distinct().toList();
@@ -129,6 +146,28 @@ final class Rebalancer {
     }
     moving.remove(shard);
     return wanted;
+  }
+
+  /** A shard with too few replicas gains each that it can, without waiting for the others. */
+  private List<Integer> withOwedCopies(
+      int shard, List<Integer> now, List<Integer> wanted, MoveRoom room) {
+    if (wanted.stream().allMatch(it -> now.contains(it) || canTake(it, shard, room))) {
+      return now; // it only waits for its turn
+    }
+    List<Integer> next = new ArrayList<>(now);
+    for (int node : wanted) {
+      if (next.size() < wanted.size()
+          && !next.contains(node)
+          && reports.isReady(node)
+          && room.take(shard, List.of(node))) {
+        next.add(node);
+      }
+    }
+    return List.copyOf(next);
+  }
+
+  private boolean canTake(int node, int shard, MoveRoom room) {
+    return reports.isReady(node) && room.fits(shard, node);
   }
 
   /** Empty while it is being worked out, which takes seconds for a thousand nodes. */

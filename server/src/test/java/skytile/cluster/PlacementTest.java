@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.world.KnownBug;
 
 class PlacementTest {
   private static final Charter CHARTER = new Charter(10, 2, 256, 3);
@@ -38,6 +39,19 @@ class PlacementTest {
         assertThat(map.shardsOf(one)).containsAnyElementsOf(map.shardsOf(other));
       }
     }
+  }
+
+  @Test
+  @KnownBug("one-zone-gets-most-votes")
+  void noZoneOfThreeHasMostOfTheVotes() {
+    List<Member> members =
+        IntStream.range(0, 5)
+            .mapToObj(id -> new Member(id, "host" + id, 7400, "zone" + Math.min(id, 2), true))
+            .toList();
+
+    List<Integer> voters = new Placement(members).voters(List.of(0, 1, 2), 3, _ -> true);
+
+    assertThat(2 * voters.stream().filter(id -> id >= 2).count()).isLessThan(voters.size());
   }
 
   @Test

@@ -67,7 +67,8 @@ class MirrorFaultsEndToEndTest {
 
       assertThat(verdict.broken()).as("%s%n%s", verdict.audit(), mirror.log()).isEmpty();
       assertThat(kafka.mistakes(Selections.file(record, Selections.FULL))).isEmpty();
-      assertThat(mirror.log()).contains("tail is set aside as tail.aside-0", "is copied");
+      assertThat(mirror.log())
+          .containsSubsequence("tail is set aside as tail.aside-0", "copied from its peers");
     }
   }
 

@@ -9,7 +9,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.ClusterMap;
-import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.save.ledger.Admission;
 import skytile.world.Unavailable;
@@ -117,12 +116,7 @@ class DeadShardTest {
       drill.save(1);
       dead.forEach(node -> machines.get(node).life.kill());
       drill.rest(10);
-      Exposure allSky = Exposure.blank(2, 61_000, Band.R, 3000);
-      for (int row = 0; row < allSky.size(); row++) {
-        allSky.keys()[row] = row;
-        allSky.ra()[row] = row * 137.5 % 360;
-        allSky.dec()[row] = -80 + 160.0 * row / allSky.size();
-      }
+      Exposure allSky = Drill.allSky(2);
       assertThat(drill.ask(node -> node.ledger().save(allSky, 1, false)))
           .isEqualTo(new Admission.Saved());
       drill.rest(80);

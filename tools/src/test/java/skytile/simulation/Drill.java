@@ -58,6 +58,17 @@ final class Drill implements AutoCloseable {
     return exposure;
   }
 
+  /** It has detections in every shard. */
+  static Exposure allSky(long id) {
+    Exposure exposure = Exposure.blank(id, 61_000, Band.R, 3000);
+    for (int row = 0; row < exposure.size(); row++) {
+      exposure.keys()[row] = row;
+      exposure.ra()[row] = row * 137.5 % 360;
+      exposure.dec()[row] = -80 + 160.0 * row / exposure.size();
+    }
+    return exposure;
+  }
+
   Object send(long id) {
     return ask(node -> node.ledger().save(small(id), id - 1, false));
   }

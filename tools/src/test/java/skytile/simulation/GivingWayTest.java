@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +14,7 @@ import skytile.cluster.Duty;
 import skytile.node.Services;
 import skytile.save.access.ClusterStatus;
 import skytile.simulation.Site.Machine;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /** A node is judged by its work, and not by its heartbeat. */
@@ -168,18 +171,37 @@ class GivingWayTest {
     }
   }
 
+  @Test
+  @KnownBug("rested-voters-leave-a-sick-leader-in-place")
+  void aLeaderThatNobodyCanCallHandsOverAfterASpellInWhichAllFailedAlike() {
+    try (Drill drill = new Drill(3)) {
+      AtomicBoolean isSpell = new AtomicBoolean(true);
+      failWhileLeading(drill, Duty.Kind.LEAD, true, isSpell::get);
+      drill.rest(330);
+      isSpell.set(false);
+      drill.rest(20);
+      int sick = drill.site.log.leader().orElseThrow();
+
+      drill.site.links.dropsCalls = (_, to) -> to == sick;
+      drill.rest(30);
+
+      assertThat(drill.site.log.leader().orElseThrow()).isNotEqualTo(sick);
+    }
+  }
+
   private static void failWhileLeading(Drill drill, boolean passesTrial) {
+    failWhileLeading(drill, Duty.Kind.OUTPUT, passesTrial, () -> true);
+  }
+
+  private static void failWhileLeading(
+      Drill drill, Duty.Kind kind, boolean passesTrial, BooleanSupplier lasts) {
     for (Machine machine : drill.site.machines) {
       Duty duty =
-          machine
-              .services
-              .peers()
-              .duties()
-              .add(Duty.Kind.OUTPUT, "sing", () -> completedFuture(passesTrial));
+          machine.services.peers().duties().add(kind, "sing", () -> completedFuture(passesTrial));
       machine.life.every(
           Duration.ofSeconds(1),
           () -> {
-            if (drill.site.log.leader().orElse(-1) == machine.member.id()) {
+            if (lasts.getAsBoolean() && drill.site.log.leader().orElse(-1) == machine.member.id()) {
               duty.failed("no voice");
             }
           });

@@ -7,7 +7,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Member;
 import skytile.cluster.Replication;
+import skytile.exposure.Exposure;
 import skytile.save.access.ClusterStatus;
+import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
 import skytile.world.BadInput;
 
@@ -22,6 +24,60 @@ class ResizingTest {
       assertThat(drill.map().replicas()).allMatch(nodes -> nodes.size() == 3);
       assertThat(drill.status().problems()).isEmpty();
       assertThat(drain(drill, 2)).isInstanceOf(BadInput.class);
+    }
+  }
+
+  @Test
+  void soDoesOneWithAMemberThatIsAway() {
+    try (Drill drill = new Drill(1, 4, _ -> true)) {
+      configure(drill, new Replication(3, 1, false));
+      drill.save(1);
+      Machine away = drill.site.machines.get(3);
+      away.life.kill();
+      assertThat(drain(drill, 3)).isEqualTo(true);
+      grow(drill, 3);
+      assertThat(drill.map().replicas()).allMatch(nodes -> nodes.size() == 3);
+    }
+  }
+
+  @Test
+  void aNewNodeWithoutRoomKeepsNoCopyOffTheOthersAndLeavesTheShardsDegraded() {
+    try (Drill drill = new Drill(1, 3, _ -> true)) {
+      configure(drill, new Replication(3, 1, false));
+      Exposure allSky = Drill.allSky(1);
+      assertThat(drill.ask(node -> node.ledger().save(allSky, 0, false)))
+          .isEqualTo(new Admission.Saved());
+      drill.site.machines.get(1).exposures.fillUp(2 * drill.site.files.reserveBytes());
+      drill.rest(60);
+      grow(drill, 3);
+
+      assertThat(drill.map().replicas()).allMatch(nodes -> nodes.containsAll(List.of(0, 2)));
+      assertThat(drill.status().tiles().degraded())
+          .isPositive()
+          .isEqualTo(drill.map().replicas().stream().filter(nodes -> nodes.size() < 3).count());
+    }
+  }
+
+  @Test
+  void aDeadNodeIsRemovedThoughItsFilesHaveTakenTheRoomForItsShards() {
+    try (Drill drill =
+        new Drill(5, it -> it.deadAfter.toMinutes() > 1 && it.first.charter().shards() >= 10)) {
+      Machine dead = drill.followers.getLast();
+      for (long id = 1; id <= 4; id++) {
+        Exposure allSky = Drill.allSky(id);
+        assertThat(drill.ask(node -> node.ledger().save(allSky, allSky.id() - 1, false)))
+            .isEqualTo(new Admission.Saved());
+        drill.rest(30);
+        if (id == 1) {
+          dead.life.kill();
+        }
+      }
+      drill.site.machines.forEach(it -> it.exposures.fillUp(drill.site.files.reserveBytes()));
+      drill.rest(10);
+
+      assertThat(drain(drill, dead.member.id())).isEqualTo(true);
+      drill.rest(120);
+      assertThat(drill.map().shardsOf(dead.member.id())).isEmpty();
     }
   }
 

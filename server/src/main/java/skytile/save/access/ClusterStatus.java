@@ -126,10 +126,11 @@ public record ClusterStatus(
     public static Tiles of(ClusterMap map, BiPredicate<Integer, Integer> serves) {
       int healthy = 0;
       int unavailable = 0;
+      int owed = Math.min(map.charter().replicas(), map.holders());
       for (int shard : map.allShards()) {
         List<Integer> replicas = map.replicas().get(shard);
         long serving = replicas.stream().filter(node -> serves.test(node, shard)).count();
-        healthy += serving == replicas.size() ? 1 : 0;
+        healthy += serving == replicas.size() && serving >= owed ? 1 : 0;
         unavailable += serving == 0 ? 1 : 0;
       }
       return new Tiles(healthy, map.charter().shards() - healthy - unavailable, unavailable);
