@@ -7,7 +7,7 @@
 **Cause.** The bisection ends at the last id that both share, and the next id either differs or has not come yet. The code asked for that id a second time to tell which,
 and took any digest for another history. An upstream that had moved in between gave one.
 
-**Fix.** No id is asked for twice, so the verdict rests on the very answer that the bisection compared. Among several upstreams, one that has not come so far no longer speaks for the others.
+**Fix.** No id is asked for twice, so the verdict rests on the very answer that the bisection compared. Asking further upstreams when the first had not come so far [was a mistake](rewind-obeys-a-stale-peer.md).
 
 **Cost.** An upstream that reaches another history during the rewind stops the mirror again, and it needs a second one.
 

@@ -1,5 +1,6 @@
 """The client sends what it was given and hands on all that it gets, or else raises."""
 
+import datetime
 import io
 import itertools
 import json
@@ -18,6 +19,7 @@ import skytile
 from cluster import field
 from skytile.position import PositionFile
 from skytile.stream import Stream
+from skytile.tables import _of_columns
 
 
 def ids(stream):
@@ -103,6 +105,33 @@ def test_a_stream_goes_on_after_an_exception(client, night, monkeypatch):
         next(stream)
     monkeypatch.undo()
     assert sorted([first, *ids(stream)]) == saved
+
+
+def test_alerts_that_an_exception_took_before_their_commit_come_again(
+    client, night, monkeypatch, tmp_path
+):
+    _, saved, span = night
+    steps = Stream._steps
+
+    def failing_after_an_alert(stream, feed):
+        for item, position in steps(stream, feed):
+            yield item, position
+            if item is not None:
+                raise skytile.Unavailable("the node has gone")
+
+    monkeypatch.setattr(Stream, "_steps", failing_after_an_alert)
+    stream = client.alerts(**span, position_file=tmp_path / "position", autocommit=False)
+    with pytest.raises(skytile.Unavailable):
+        list(itertools.islice(stream, 1000))
+    monkeypatch.undo()
+    assert sorted(ids(stream)) == saved
+
+
+def test_plain_columns_beside_astropys_keep_their_digits():
+    coordinates = Table({"ra": [1.0, 2.0], "dec": [3.0, 4.0]})
+    names = [2**63 + 1, 299489677444933631]
+    sent = _of_columns(dict(coordinates.columns, name=names, seen=[datetime.date.min] * 2))
+    assert all(str(name).encode() in sent for name in names)
 
 
 def test_a_stream_that_an_exception_closed_does_not_look_whole(client, night):

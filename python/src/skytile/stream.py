@@ -71,9 +71,13 @@ class _Subscription(Iterator[T]):
 
         self._connect = connect
         self._open(found, is_live=not found and all(query.get(name) is None for name in STARTS))
+        self._committed = self._position
 
     def __next__(self) -> T:
-        """After an exception, or in a forked process, it goes on from the last item handed out."""
+        """After an exception, or in a forked process, it goes on from the last item handed out.
+
+        An exception may take uncommitted items with it, so without autocommit they come again.
+        """
         if self._is_reading:
             raise ValueError("another thread is reading this stream")
         self._is_reading = True
@@ -104,6 +108,7 @@ class _Subscription(Iterator[T]):
         if self._file is None:
             raise SkytileError("commit() needs a position_file to commit to")
         self._file.write(self._position)
+        self._committed = self._position
         if self._is_closed:
             self._file.close()
         else:
@@ -136,7 +141,8 @@ class _Subscription(Iterator[T]):
         if self._is_dismissed:
             raise SkytileError("this stream was closed before its end; open another")
         self._let_go()
-        self._open(self._position, is_live=False)
+        goes_back = self._has_failed and not self._autocommit
+        self._open(self._committed if goes_back else self._position, is_live=False)
         self._has_failed = self._is_closed = False
 
     def _let_go(self) -> None:

@@ -79,12 +79,18 @@ def _of_columns(columns: Mapping[str, Any]) -> bytes:
     def column(values: Any) -> Any:
         if _is_astropys(values):
             return values
-        cells = [_cell(value) for value in _values(values)]
+        cells = [_exact(_cell(value)) for value in _values(values)]
         filler = next((cell for cell in cells if cell is not None), 0)
         filled = [filler if cell is None else cell for cell in cells]
         return MaskedColumn(filled, mask=[cell is None for cell in cells])
 
     return _ecsv(Table({name: column(values) for name, values in columns.items()}))
+
+
+def _exact(cell: Any) -> Any:
+    """As text, if NumPy would round it or could not store it."""
+    fits = -(2**63) <= cell < 2**63 if isinstance(cell, int) else isinstance(cell, float | str)
+    return cell if fits or cell is None else str(cell)
 
 
 def _is_astropys(column: Any) -> bool:

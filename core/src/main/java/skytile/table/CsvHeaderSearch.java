@@ -166,12 +166,15 @@ final class CsvHeaderSearch {
                 >= CsvShape.ENOUGH);
   }
 
+  /** A position, a flux and its error. */
+  private static final int NEEDED_NAMES = 4;
+
   /** A remark has few known names, but a header that has as few cannot be told from it. */
   private static boolean isRival(Line line, Line header) {
     return line.isComment
         && line.shape.separator() == header.shape.separator()
         && line.shape.width() == header.shape.width()
-        && line.knownNames() >= Math.max(CsvShape.ENOUGH, header.knownNames() - 1)
+        && line.knownNames() >= Math.clamp(header.knownNames() - 1, CsvShape.ENOUGH, NEEDED_NAMES)
         && !line.shape.agreesWith(header.shape);
   }
 

@@ -114,6 +114,9 @@ final class CsvShape {
 
   /** Whether a comment could head rows of this width, and would give them another meaning. */
   boolean isContradictedBy(String comment) {
+    if (isReworded(comment)) {
+      return true;
+    }
     int enoughNames = Math.min(ENOUGH, knownNames());
     // A file may have millions of comments, so most are ruled out before they are split.
     if (StringUtils.countMatches(comment, separator) < width() - 1
@@ -125,6 +128,24 @@ final class CsvShape {
         && other.knownNames() >= enoughNames
         && (isProse() || !other.isProse())
         && !(agreesWith(other) && other.agreesWith(this));
+  }
+
+  /**
+   * Whether it has all the known names, under any separator, in another order or with new units.
+   */
+  private boolean isReworded(String comment) {
+    if (known.length < ENOUGH || !comment.contains(columns.get(known[0]).name())) {
+      return false;
+    }
+    List<String> names = Arrays.stream(known).mapToObj(at -> columns.get(at).name()).toList();
+    List<String> words = List.of(StringUtils.split(comment, "# \t,;|"));
+    List<String> named = words.stream().filter(names::contains).toList();
+    boolean addsUnits =
+        comment.contains("[") && columns.stream().noneMatch(it -> it.title().contains("["));
+    return named.size() == names.size()
+        && named.containsAll(names)
+        && words.stream().noneMatch(PROSE::contains)
+        && (addsUnits || !named.equals(names));
   }
 
   private static int letters(String text) {

@@ -5,6 +5,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 import skytile.table.Table.Piece;
+import skytile.world.BadInput;
 
 /** VizieR puts all tables of a catalogue into one text, each below a comment {@code #Table}. */
 final class VizierText {
@@ -44,6 +45,12 @@ final class VizierText {
       MemorySegment bytes, long linesAbove, Mapping mapping, ReadBudget budget) {
     budget.spend(ReadBudget.TABLE_BYTES);
     Table table = CsvTable.open(bytes, mapping, budget);
+    BadInput.require(
+        table.columns().stream()
+            .noneMatch(
+                it -> CsvShape.NUMBER.matcher(it.title()).lookingAt() && it.title().contains(".")),
+        "the rows below line %s have no header; give each '#Table' its own"
+            .formatted(linesAbove + 1));
     Piece whole =
         (row, visitor) -> {
           row.moveToLine(linesAbove);

@@ -31,6 +31,20 @@ class WholeOrRefusedTest {
   }
 
   @Test
+  void aLaterHeaderInAnotherFormIsNotPassedOver() {
+    for (String later : List.of("# dec,ra", "# Columns: dec ra", "# ra [rad] dec [rad]")) {
+      assertRefused("# ra dec\n1 2\n" + later + "\n5 6\n", "another way");
+    }
+    assertThat(ras("# ra dec\n1 2\n# the dec and ra below are new\n5 6\n")).hasSize(2);
+  }
+
+  @Test
+  void rowsBelowASecondTablesCommentAreNotTakenForItsHeader() {
+    assertRefused(
+        "#\n#Table\tone\nra\tdec\n1.5\t2.5\n#Table\ttwo\n3.5\t4.5\n5.5\t6.5\n", "no header");
+  }
+
+  @Test
   void noRunOfZerosIsPassedOver() {
     Random random = new Random(1);
     StringBuilder table = new StringBuilder("ra,dec,note\n");

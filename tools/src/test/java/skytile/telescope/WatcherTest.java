@@ -247,6 +247,17 @@ class WatcherTest extends WatchedInbox {
     assertThat(rig.settle()).containsExactly(1, 2, 3, 4);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "O.2027-01-05T03:15:00.123, O.2027-01-05T03:15:30.456",
+    "20270105T031500.123, 20270105T031530.456",
+    "20270105.031500, 20270105.031530",
+    "HI.20270105.11700, HI.20270105.11730"
+  })
+  void aTimeAfterADotIsNoCounter(String earlier, String later) {
+    assertThat(Counters.rise(earlier + ".csv", later + ".csv")).isEmpty();
+  }
+
   private void deliver(String name, String text) throws IOException {
     Files.move(write(dir, "next", text), inbox.resolve(name), ATOMIC_MOVE);
   }

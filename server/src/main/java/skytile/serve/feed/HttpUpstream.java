@@ -141,26 +141,18 @@ public final class HttpUpstream implements Upstream {
   }
 
   /**
-   * From the first upstream that has come so far, and empty if those that answer have not. It
-   * blocks, and is for a mirror that has not started.
+   * From the first upstream that answers, and empty if that has not come so far. A later one may be
+   * a mirror that holds a history which was given up. It blocks, and is for a mirror that has not
+   * started.
    */
   public Optional<HistoryDigest> digestAsOf(long exposureId) {
     IOException failure = new IOException("there is none");
-    boolean isAnswered = false;
     for (String url : urls()) {
       try (InputStream in = get(URI.create(url), "/digest/" + exposureId, QUESTION_LIMIT)) {
-        Optional<HistoryDigest> digest =
-            decode(in.readAllBytes(), FeedRoutes.DigestAsOf.class).digest();
-        if (digest.isPresent()) {
-          return digest;
-        }
-        isAnswered = true;
+        return decode(in.readAllBytes(), FeedRoutes.DigestAsOf.class).digest();
       } catch (IOException e) {
         failure = e;
       }
-    }
-    if (isAnswered) {
-      return Optional.empty();
     }
     throw cannotAsk(failure);
   }
