@@ -24,6 +24,7 @@ record Arrival(String name, List<Path> paths, long fingerprint) {
   static List<Arrival> among(List<Path> entries) throws IOException {
     Map<String, List<Path>> byName = new HashMap<>();
     Map<String, String> byStem = new HashMap<>();
+    Map<String, String> missingByStem = new HashMap<>();
     Map<Boolean, List<Path>> isCoverage =
         entries.stream()
             .filter(Arrival::isSendable)
@@ -32,11 +33,14 @@ record Arrival(String name, List<Path> paths, long fingerprint) {
     List<Path> coverage = isCoverage.getOrDefault(true, List.of());
     for (Path path : isCoverage.getOrDefault(false, List.of())) {
       String name = placeOf(path);
-      if (!coverage.isEmpty() && !byName.containsKey(name)) {
-        byStem.putIfAbsent(FileNames.stem(path), name);
-      }
       byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(path);
+      if (!coverage.isEmpty()) {
+        // The coverage goes with e7.fits, and not with the e7-chip2.fits.missing beside it.
+        (FileNames.isMissingChip(path) ? missingByStem : byStem)
+            .putIfAbsent(FileNames.stem(path), name);
+      }
     }
+    missingByStem.forEach(byStem::putIfAbsent);
     for (Path path : coverage) {
       String name = byStem.getOrDefault(FileNames.stem(path), placeOf(path));
       byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(path);

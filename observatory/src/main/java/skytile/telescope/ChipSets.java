@@ -1,7 +1,9 @@
 package skytile.telescope;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +36,9 @@ final class ChipSets {
   private final Map<String, BitSet> withoutRows;
   private final Map<Integer, Integer> exposuresInTable = new HashMap<>();
 
+  /** The names, apart from their last number, of which some file shows that this is no chip. */
+  private final Set<String> countedNames = new HashSet<>();
+
   ChipSets(Staged staged, List<Path> missingChips) {
     this.staged = staged;
     chipTables = staged.chipTables();
@@ -41,6 +46,11 @@ final class ChipSets {
     staged.groups().stream()
         .flatMap(spooled -> spooled.tables.stream())
         .forEach(table -> exposuresInTable.merge(table, 1, Integer::sum));
+    staged.groups().stream()
+        .filter(spooled -> !spooled.spansFiles && spooled.tables.size() == 1)
+        .map(staged::firstSource)
+        .filter(source -> source.chips().cardinality() > 1)
+        .forEach(source -> countedNames.add(FileNames.apartFromChip(source.file())));
   }
 
   /** The chips of these files, by {@link #setOf}. */
@@ -54,8 +64,12 @@ final class ChipSets {
   }
 
   static String describe(BitSet absent, String which) {
-    return "%s of the %s have no file yet, such as chip %s. For a chip that will not come, create an empty file named as its own, with %s added"
-        .formatted(absent.cardinality(), which, absent.nextSetBit(0), FileNames.MISSING);
+    return describe(absent, which, "as its own, with " + FileNames.MISSING + " added");
+  }
+
+  private static String describe(BitSet absent, String which, String missingName) {
+    return "%s of the %s have no file yet, such as chip %s. For a chip that will not come, create an empty file named %s"
+        .formatted(absent.cardinality(), which, absent.nextSetBit(0), missingName);
   }
 
   /** Holds each to the chips that are given, or else to the usual ones and to each other's. */
@@ -104,31 +118,67 @@ final class ChipSets {
       BitSet absent = (BitSet) given.orElse(usual).clone();
       absent.andNot(spooled.chips);
       chipTables.of(spooled).ifPresent(absent::andNot);
-      absent.andNot(
-          withoutRows.getOrDefault(setOf(staged.firstSource(spooled).file()), new BitSet()));
+      Path file = staged.firstSource(spooled).file();
+      absent.andNot(withoutRows.getOrDefault(setOf(file), new BitSet()));
+      boolean isOneFile = isOneFileOfChipTables(spooled);
+      if (isOneFile) {
+        Arrays.stream(absent.stream().toArray())
+            .filter(chip -> Files.exists(FileNames.missingFrom(file, chip)))
+            .forEach(absent::clear);
+      }
       if (!absent.isEmpty()) {
+        String which = given.isPresent() ? "--chips" : "chips of the last exposures";
+        String lack =
+            isOneFile
+                ? describe(
+                    absent,
+                    which,
+                    FileNames.nameOf(FileNames.missingFrom(file, absent.nextSetBit(0))))
+                : describe(absent, which);
         throw new BadInput(
-            "%s: %s; or send it as it is, with --chips any"
-                .formatted(
-                    spooled.stamp,
-                    describe(
-                        absent, given.isPresent() ? "--chips" : "chips of the last exposures")));
+            "%s: %s; or send it as it is, with --chips any".formatted(spooled.stamp, lack));
       }
     }
+  }
+
+  /** Then a chip has no file name of its own to which .missing could be added. */
+  private boolean isOneFileOfChipTables(SpooledExposure spooled) {
+    String name = FileNames.nameOf(staged.firstSource(spooled).file());
+    return !spooled.spansFiles
+        && name.equals(FileNames.withoutChip(name))
+        && chipTables.of(spooled).isPresent();
   }
 
   /** As a FITS file's extensions do, or files that each hold a raft. */
   private boolean statesItsChips(SpooledExposure spooled, boolean isAsked) {
     return staged.firstSource(spooled).namesItsChip()
         && chipTables.of(spooled).isPresent()
-        && (isAsked || hasItsOwnTables(spooled));
+        && (isAsked || (hasItsOwnTables(spooled) && !chipTables.mayBeByKind(spooled)));
   }
 
   /** Unasked, this leaves alone tables of several chips or exposures, such as light curves. */
   private boolean isChipFiles(SpooledExposure spooled, boolean isAsked) {
-    return (spooled.spansFiles || isNamedAsAChip(spooled, isAsked))
+    return (spooled.spansFiles
+            || isNamedAsAChip(spooled, isAsked)
+            || (isAsked && isNamedAsAPart(spooled)))
         && (isAsked
             || (spooled.chips.cardinality() <= spooled.tables.size() && hasItsOwnTables(spooled)));
+  }
+
+  /** Whether its file is a raft's, is in a chip's folder, or is numbered within its own folder. */
+  private boolean isNamedAsAPart(SpooledExposure spooled) {
+    Source first = staged.firstSource(spooled);
+    String folder = FileNames.nameOf(FileNames.folderOf(first.file()));
+    OptionalInt number = FileNames.chip(first.file());
+    return FileNames.isRaft(first.file())
+        || (!folder.equals(FileNames.withoutChip(folder)) && spooled.chips.cardinality() == 1)
+        || (Staged.isInItsOwnFolder(spooled, first.file())
+            && number.isPresent()
+            && (number.getAsInt() != spooled.stamp.id() || isOnlyOn(first, number.getAsInt())));
+  }
+
+  private static boolean isOnlyOn(Source source, int chip) {
+    return source.namesItsChip() && source.chips().stream().allMatch(own -> own == chip);
   }
 
   private boolean hasItsOwnTables(SpooledExposure spooled) {
@@ -148,8 +198,14 @@ final class ChipSets {
     } else if (!first.namesItsChip()) {
       return isOnlyANumber || (isAsked && Counters.in(name).size() > 1);
     }
-    return first.chips().stream().allMatch(own -> own == chip.getAsInt())
-        && (isOnlyANumber || Counters.in(name).size() > 1 || chip.getAsInt() != spooled.stamp.id());
+    // In n1_0003.csv the 3 can only be exposure 3's id, but in e3_003.csv the id is given before.
+    boolean isItsId =
+        chip.getAsInt() == spooled.stamp.id()
+            && !(Counters.in(name).size() > 1 && Staged.isInItsOwnFolder(spooled, first.file()))
+            && !name.matches("(.*[^0-9])?0*" + chip.getAsInt() + "[^0-9]+[0-9].*");
+    return isOnlyOn(first, chip.getAsInt())
+        && (isOnlyANumber
+            || !(isItsId || countedNames.contains(FileNames.apartFromChip(first.file()))));
   }
 
   /** Those that can give up an exposure. The others only set one chip's file aside. */

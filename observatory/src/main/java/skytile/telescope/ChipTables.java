@@ -71,6 +71,17 @@ final class ChipTables {
     return Optional.of(chips);
   }
 
+  /** Whether its tables hold several chips and differ by a word, as pos.csv and neg.csv do. */
+  boolean mayBeByKind(SpooledExposure spooled) {
+    List<Source> tables = spooled.tables.stream().map(reading.sources::get).toList();
+    return tables.stream().anyMatch(table -> table.chips().cardinality() > 1)
+        && tables.stream()
+                .map(table -> table.file().toString().replaceAll("[0-9]+", ""))
+                .distinct()
+                .count()
+            > 1;
+  }
+
   /** The chips of all tables but those that are wholly another exposure's. */
   BitSet notOfOthers(SpooledExposure spooled) {
     BitSet chips = new BitSet();

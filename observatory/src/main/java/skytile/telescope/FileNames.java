@@ -27,6 +27,8 @@ final class FileNames {
           "(?i).*\\.(csv|tsv|ecsv|tbl|ipac|ldac|avro|fits?|vot|votable|xml|parquet|parq|pq)(\\.gz)?");
   private static final Pattern CHIP =
       Pattern.compile("(?i)(?<![a-z])(?:chip|ccd|det|detector)[-_=]?([0-9]+)");
+  private static final Pattern RAFT =
+      Pattern.compile("(?<![A-Za-z])(?:R|(?i:raft)[-_=]?)[0-9]{1,2}(?![0-9])");
   private static final Pattern VALUE =
       Pattern.compile("(?i)(?<![a-z])(exposureId|mjd|band)=([0-9]+(?:\\.[0-9]+)?|[a-z]+)");
   private static final Pattern COVERAGE = Pattern.compile("(?i)(.*[-_.])?coverage");
@@ -94,6 +96,18 @@ final class FileNames {
     return nameOf(path).endsWith(MISSING);
   }
 
+  /** Such as {@code e7-chip2.fits.missing} for {@code e7.fits}. The URI keeps the name's bytes. */
+  static Path missingFrom(Path file, int chip) {
+    String named = "-chip" + chip + "$0" + MISSING;
+    return Path.of(
+        URI.create(file.toUri().toString().replaceFirst("(?i)(\\.[a-z]+(\\.gz)?)?$", named)));
+  }
+
+  /** Such as {@code R0.csv} or {@code e7-raft22.csv}. */
+  static boolean isRaft(Path file) {
+    return RAFT.matcher(nameOf(file)).find();
+  }
+
   static boolean standsForAChip(Path file) {
     return isTable(file) || isMissingChip(file);
   }
@@ -156,6 +170,12 @@ final class FileNames {
       Stream.of(Field.EXPOSURE_ID, Field.MJD, Field.BAND, Field.CHIP)
           .filter(field -> pair.size() == 2 && field.isCalled(pair.getFirst()))
           .forEach(field -> values.put(field, pair.getLast()));
+    }
+    // detector=ITL is a make, and in ccd=1/e7/3.csv the chip is 3.
+    boolean isChipsOwnFile =
+        nameOf(file).matches("[0-9]+\\.[^0-9]*") && !nameOf(folderOf(file)).contains("=");
+    if (isChipsOwnFile || values.getOrDefault(Field.CHIP, "").matches(".*[A-Za-z]")) {
+      values.remove(Field.CHIP);
     }
     return values;
   }

@@ -182,7 +182,7 @@ final class Staged implements Closeable {
     return true;
   }
 
-  private static boolean isInItsOwnFolder(SpooledExposure spooled, Path file) {
+  static boolean isInItsOwnFolder(SpooledExposure spooled, Path file) {
     return FileNames.nameOf(FileNames.folderOf(file))
         .matches("[^0-9]*0*" + spooled.stamp.id() + "[^0-9]*");
   }

@@ -347,6 +347,75 @@ class FilesTest {
         .contains("of the --chips");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "e2/R0.csv, 0 1",
+    "e2/R2.csv, 0 1",
+    "e2/half1.csv, 2 3",
+    "e2/chip3/cat.csv, 3",
+    "e2/cat_2.csv, 2",
+    "e2_002.csv, 2"
+  })
+  void aLoneFileOfSomeChipsIsHeldToTheChips(String name, String chips) throws IOException {
+    write(dir, name, onChips(2, chips));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal())
+        .contains("of the --chips", "--chips any");
+    assertThat(IngestRun.ingest("--dry-run", "--chips=any", dir).results()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"e2/cat.csv, 0 1", "e2/cat_2.csv, 0 2", "e2/e2.csv, 0 1", "n1_0002.csv, 2"})
+  void aWholeExposureMayHaveQuietChips(String name, String chips) throws IOException {
+    write(dir, name, onChips(2, chips));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e", "n1_000"})
+  void aCounterThatHappensToBeTheOnlyChipIsStillACounter(String prefix) throws IOException {
+    write(dir, prefix + "2.csv", onChips(2, "0 1 2 3").replace("exposureId", "note"));
+    write(dir, prefix + "3.csv", onChips(3, "3").replace("exposureId", "note"));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(3);
+  }
+
+  @Test
+  void filesThatAreDividedBySignAreNoRafts() throws IOException {
+    write(dir, "e1/R0.csv", onChips(1, "0 1"));
+    write(dir, "e1/R1.csv", onChips(1, "2 3"));
+    write(dir, "e2/pos.csv", onChips(2, "0 1"));
+    write(dir, "e2/neg.csv", onChips(2, "3"));
+    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
+    write(dir, "e3/R0.csv", onChips(3, "0 1"));
+    write(dir, "e3/R1.csv", onChips(3, "3"));
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("exposure 3", "chip 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"detector=ITL", "detector=E2V", "ccd=1"})
+  void aFolderThatDescribesTheCameraGivesNoChip(String folder) throws IOException {
+    write(dir, folder + "/e2/0.csv", HEADER + "2,60000,r,1,1,1,1\n");
+    write(dir, folder + "/e2/3.csv", HEADER + "2,60000,r,2,1,1,1\n");
+    assertThat(only(dir).keys()).containsExactly(Ids.key(0, 0), Ids.key(3, 0));
+  }
+
+  @Test
+  void aMissingChipDoesNotTakeItsFilesCoverage() throws IOException {
+    Path missing = write(dir, "e7-chip2.fits.missing", "");
+    Path table = write(dir, "e7.fits", "");
+    Path coverage = write(dir, "e7-coverage.csv", "");
+    assertThat(Arrival.among(List.of(missing, table, coverage)))
+        .map(Arrival::paths)
+        .containsExactly(List.of(table, coverage));
+  }
+
+  private static String onChips(int id, String chips) {
+    StringBuilder table = new StringBuilder("chip," + HEADER);
+    for (String chip : chips.split(" ", -1)) {
+      table.append("%s,%s,6000%2$s,r,1%1$s,1,1,1\n".formatted(chip, id));
+    }
+    return table.toString();
+  }
+
   @Test
   void aFileWithATableForEachChipIsHeldToTheChips() throws IOException {
     String table =

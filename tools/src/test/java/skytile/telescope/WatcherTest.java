@@ -218,6 +218,11 @@ class WatcherTest extends WatchedInbox {
         """);
     assertThat(rig.settle()).isEmpty();
     assertThat(rig.output()).contains("1 of the --chips");
+    write(inbox, "another-chip1.vot.missing", "");
+    assertThat(rig.settle()).isEmpty();
+    write(inbox, "mjd=60001 band=r-chip1.vot.missing", "");
+    assertThat(rig.settle()).hasSize(1);
+    assertThat(rig.output()).contains("mjd=60001 band=r-chip1.vot.missing");
   }
 
   @ParameterizedTest
