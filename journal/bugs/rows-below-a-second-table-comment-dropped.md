@@ -6,4 +6,6 @@
 
 **Fix.** Such a table is refused if one of its names is a decimal number.
 
+**Still open.** A first row of only integers is still taken for a header, so the script that found this still fails.
+
 **Test.** `WholeOrRefusedTest.rowsBelowASecondTablesCommentAreNotTakenForItsHeader`.
