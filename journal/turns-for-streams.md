@@ -20,6 +20,8 @@ In both, a stream now waits before it takes the memory.
 
 ## Queued blocks
 
+Eviction [later became the last resort](bugs/readers-starve-beside-stalled-ones.md), for a node whose temporary folder is full.
+
 Letting a stream replace a block that its socket had just taken would spare readers that have begun. But then slow readers that never quite stall could keep all of the memory for ever. So streams get in line, and the client that has queued the least goes first.
 
 The first version gave a turn for one block. Beside 1,000 Arrow streams that never read, at 512 MiB, a live reader from another address then took 103 s for an exposure. It was first in line each time, but the memory that its last block freed had gone to the flood before it asked again, so it got one block for each round of evictions.

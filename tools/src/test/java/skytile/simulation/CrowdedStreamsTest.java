@@ -35,6 +35,7 @@ import skytile.publish.stream.BlockWriter;
 import skytile.publish.stream.Framing;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamConnection;
+import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.StreamPart;
 import skytile.world.KnownBug;
 
@@ -53,7 +54,7 @@ class CrowdedStreamsTest {
     final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     final CompletableFuture<Void> closed = new CompletableFuture<>();
     final List<CompletableFuture<?>> unsent = new ArrayList<>();
-    final LongSupplier pauseNanos;
+    LongSupplier pauseNanos;
     String address = "one address";
     long sinceNanos;
     boolean isEnding;
@@ -147,6 +148,7 @@ class CrowdedStreamsTest {
   @ParameterizedTest
   @ValueSource(ints = {150, 1500})
   void aReaderIsNeverCutForThoseThatDoNotReadWhetherOrNotTheirStreamsAreOver(int rows) {
+    fillTheTemporaryFolder();
     expose(rows);
     byte[] alone = finish(open(1, "", () -> 0));
     List<Reader> stalled = IntStream.range(0, 10).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
@@ -156,6 +158,7 @@ class CrowdedStreamsTest {
 
   @Test
   void aReaderFromElsewhereNeedNotOutlastThoseThatDoNotRead() {
+    fillTheTemporaryFolder();
     expose(6000);
     List<Reader> stalled = IntStream.range(0, 40).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     Reader prompt = open(1, "", () -> 0);
@@ -164,6 +167,35 @@ class CrowdedStreamsTest {
     assertThat(prompt.closed).isCompleted();
     assertThat(prompt.wasCut).isFalse();
     assertThat(stalled).anyMatch(reader -> !reader.wasCut);
+  }
+
+  @Test
+  void norNeedOneFromTheirOwnAddress() {
+    expose(6000);
+    byte[] alone = finish(open(1, "", () -> 0));
+    IntStream.range(0, 60).forEach(_ -> open(1, "", () -> NEVER));
+    Reader prompt = open(1, "", () -> 0);
+    site.timeline.rest(Duration.ofSeconds(15));
+    assertThat(prompt.closed).isCompleted();
+    assertThat(finish(prompt)).isEqualTo(alone);
+  }
+
+  /** A socket's buffers hide a slow reader's progress, so it looks stalled between its writes. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 1500})
+  void nobodyIsCutForTheMemoryThatSlowAndStalledReadersWouldHold(int rows) {
+    expose(rows);
+    byte[] alone = finish(open(1, "", () -> 0));
+    List<Reader> slow =
+        IntStream.range(0, 5).mapToObj(_ -> open(1, "", () -> 3 * STALL_NANOS)).toList();
+    List<Reader> stalled = IntStream.range(0, 30).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
+    slow.forEach(reader -> assertThat(finish(reader)).isEqualTo(alone));
+    for (Reader reader : stalled) {
+      reader.pauseNanos = () -> 0;
+      reader.take();
+      assertThat(finish(reader)).isEqualTo(alone);
+    }
+    assertThat(machine.services.streams().openStreams()).isZero();
   }
 
   @Test
@@ -230,6 +262,15 @@ class CrowdedStreamsTest {
             .toList();
     site.timeline.rest(Duration.ofSeconds(60));
     assertThat(readers).allMatch(reader -> reader.closed.isDone());
+  }
+
+  private void fillTheTemporaryFolder() {
+    StreamLimits was = site.streams;
+    site.streams =
+        new StreamLimits(
+            was.streams(), was.replays(), was.filterBytes(), was.chunkBytes(), Long.MAX_VALUE, was.live(), was.replay());
+    machine.life.kill();
+    site.start(machine);
   }
 
   private void expose(int rows) {

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.buffer.ByteBuf;
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,21 +21,31 @@ import skytile.world.Unavailable;
 /**
  * Bounds the memory of all streams' unfinished blocks. A filtered stream may take a whole exposure
  * to fill one, and can neither send it early nor wait for others to finish theirs. So past the
- * budget they lie in a temporary file. Any thread may use it.
+ * budget they lie in a temporary file, as does each connection's {@link Overflow}. Any thread may
+ * use it.
  */
 final class BlockShelf {
   /** More than any block. The file is sparse. */
   private static final long PLACE_BYTES = 64 << 20;
 
+  private static final File FOLDER = new File(System.getProperty("java.io.tmpdir"));
+
   private final long budgetBytes;
+  private final long reserveBytes;
   private final AtomicLong heldBytes = new AtomicLong();
   private final BitSet taken = new BitSet();
 
   /** It exists while a place is taken. */
   private @Nullable FileChannel shared;
 
-  BlockShelf(long budgetBytes) {
+  BlockShelf(long budgetBytes, long reserveBytes) {
     this.budgetBytes = budgetBytes;
+    this.reserveBytes = reserveBytes;
+  }
+
+  /** Whether the folder has more than its reserve free, for blocks that could stay in memory. */
+  boolean hasRoomToSpare() {
+    return FOLDER.getUsableSpace() >= reserveBytes;
   }
 
   /** Notes a change in what unfinished blocks hold in memory, and says whether all of it fits. */
@@ -57,7 +68,7 @@ final class BlockShelf {
     return new Place(shared, index);
   }
 
-  /** The start of one block, for one thread. */
+  /** The start of one block, or what one connection has yet to take, for one thread. */
   final class Place implements AutoCloseable {
     private final FileChannel file;
     private final int index;
@@ -83,11 +94,15 @@ final class BlockShelf {
       }
     }
 
-    byte[] read() {
-      ByteBuffer bytes = ByteBuffer.allocate(length);
+    int length() {
+      return length;
+    }
+
+    byte[] read(int from, int count) {
+      ByteBuffer bytes = ByteBuffer.allocate(count);
       try {
         while (bytes.hasRemaining()) {
-          if (file.read(bytes, index * PLACE_BYTES + bytes.position()) < 0) {
+          if (file.read(bytes, index * PLACE_BYTES + from + bytes.position()) < 0) {
             throw new EOFException();
           }
         }

@@ -315,7 +315,7 @@ public final class BlockWriter implements Subscriber {
     outbox.add(rendered, Math.max(body.weight(), (long) format.growth() * bytes));
   }
 
-  private static byte[] join(List<ByteBuf> slices, int length) {
+  static byte[] join(List<ByteBuf> slices, int length) {
     ByteBuffer joined = ByteBuffer.allocate(length);
     slices.forEach(slice -> joined.put(slice.nioBuffer()));
     return joined.array();

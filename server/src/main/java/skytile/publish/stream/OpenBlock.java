@@ -84,7 +84,7 @@ final class OpenBlock {
     if (shelved == null) {
       return takeHeld();
     }
-    byte[] start = shelved.read();
+    byte[] start = shelved.read(0, shelved.length());
     leaveShelf();
     Body rest = takeHeld();
     rest.slices().addFirst(Unpooled.wrappedBuffer(start));

@@ -16,7 +16,8 @@ import skytile.world.Futures;
 /**
  * One connection's blocks that are being rendered or sent, in order, on its executor. It always has
  * room for one. While the node has memory, it takes enough to keep the socket busy, and to render
- * on many cores for a reader that is waiting.
+ * on many cores for a reader that is waiting. While it has little, they go through the {@link
+ * Overflow}.
  */
 final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
@@ -40,6 +41,7 @@ final class Outbox {
   private final StreamConnection connection;
   private final OpenStream stream;
   private final Executor executor;
+  private final Overflow overflow;
   private final Queue<Item> items = new ArrayDeque<>();
   private CompletableFuture<?> room = CompletableFuture.completedFuture(null);
 
@@ -57,6 +59,7 @@ final class Outbox {
     this.executor = executor;
     this.connection = connection;
     this.stream = stream;
+    overflow = new Overflow(connection, stream, executor, this::settle);
   }
 
   CompletableFuture<?> room() {
@@ -90,7 +93,7 @@ final class Outbox {
   /** Closes so that the reader sees a cut, but only after all that was added. */
   void cutOnceSent() {
     cutting = true;
-    sent(0, stream.nanoTime());
+    settle();
   }
 
   private void add(Item item) {
@@ -130,17 +133,27 @@ final class Outbox {
       weight += item.weight();
       unsent += item.wasReady() ? 0 : item.weight();
     }
-    long written = weight;
-    if (!ready.isEmpty() || written > 0) {
-      long startNanos = stream.nanoTime();
-      Futures.whenDone(
-          connection.write(ready), () -> executor.execute(() -> sent(written, startNanos)));
+    if (!ready.isEmpty() || weight > 0) {
+      write(ready, weight);
     }
-    if (ending && items.isEmpty()) {
-      ending = false;
-      connection.end();
+    settle();
+  }
+
+  private void write(List<ByteBuf> bytes, long weight) {
+    boolean overflows = overflow.isBusy() || stream.memory().isShort();
+    if (overflows && overflow.take(bytes)) {
+      mostUnsent = LEAST_UNSENT_BYTES;
+      unsent -= weight;
+      hold(-weight);
+      stream.queue().pass();
+      return;
     }
-    checkRoom();
+    long startNanos = stream.nanoTime();
+    CompletableFuture<?> written = connection.write(bytes);
+    if (overflows) {
+      stream.queue().stuckUntil(written);
+    }
+    Futures.whenDone(written, () -> executor.execute(() -> sent(weight, startNanos)));
   }
 
   private void sent(long weight, long startNanos) {
@@ -150,7 +163,15 @@ final class Outbox {
             : LEAST_UNSENT_BYTES;
     unsent -= weight;
     hold(-weight);
-    if (cutting && held == 0) {
+    settle();
+  }
+
+  private void settle() {
+    if (ending && items.isEmpty() && !overflow.isBusy()) {
+      ending = false;
+      connection.end();
+    }
+    if (cutting && held == 0 && !overflow.isBusy()) {
       connection.abort();
     }
     checkRoom();
@@ -162,8 +183,8 @@ final class Outbox {
   }
 
   private void checkRoom() {
-    if (held < OWN_BYTES
-        || (unsent < mostUnsent && held < MOST_BYTES && !stream.memory().isTight())) {
+    if (!overflow.isBusy() && (held < OWN_BYTES
+        || (unsent < mostUnsent && held < MOST_BYTES && !stream.memory().isTight()))) {
       room.complete(null);
     } else if (room.isDone()) {
       room = new CompletableFuture<>();

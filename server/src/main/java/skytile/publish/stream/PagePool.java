@@ -74,6 +74,19 @@ final class PagePool {
     return queuedBytes.get() > budgetBytes / 4;
   }
 
+  /**
+   * Whether further blocks go to the {@link Overflow}. Readers thus cannot hold the last quarter of
+   * the budget, in which blocks are made.
+   */
+  boolean isShort() {
+    return queuedBytes.get() > budgetBytes / 4 * 3;
+  }
+
+  /** What a connection holds of its overflow. The buffers of connections have room for that. */
+  int pieceBytes() {
+    return Math.clamp(budgetBytes / 4096, 16 << 10, 128 << 10);
+  }
+
   /** Whether they have queued all of the budget, so that each further block needs a turn. */
   boolean isExhausted() {
     return queuedBytes.get() > budgetBytes;

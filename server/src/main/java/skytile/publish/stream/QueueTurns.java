@@ -10,13 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import skytile.world.Futures;
 
 /**
  * Says who may queue a block once connections have filled the {@link PagePool}. Streams then wait,
- * the client that has queued the least goes first, and only those that have stalled are evicted.
- * Any thread may use it.
+ * and the client that has queued the least goes first, with its live streams. The wait is short,
+ * since a block that has been made moves to its {@link Overflow}. Only while that fails are streams
+ * evicted, and only those that have stalled. Any thread may use it.
  */
 final class QueueTurns {
   /** Time for those who were evicted to free their memory. */
@@ -33,6 +36,10 @@ final class QueueTurns {
   private final long leastTurnBytes;
   private final LongSupplier clock;
   private final Set<Account> waiting = new LinkedHashSet<>();
+
+  /** Blocks on connections for which the overflow had no room. */
+  private final AtomicInteger stuckWrites = new AtomicInteger();
+
   private volatile boolean hasWaiters;
   private long sweptNanos;
 
@@ -121,6 +128,17 @@ final class QueueTurns {
           });
     }
 
+    /** Ends its turn, since its reader may take any time over what it has been given. */
+    void pass() {
+      endIf(_ -> true);
+    }
+
+    /** Notes a write that holds memory which only its reader, or an eviction, can free. */
+    void stuckUntil(CompletableFuture<?> written) {
+      stuckWrites.incrementAndGet();
+      Futures.whenDone(written, stuckWrites::decrementAndGet);
+    }
+
     /**
      * Called each second.
      *
@@ -143,7 +161,7 @@ final class QueueTurns {
         waiting.remove(this);
         hasWaiters = !waiting.isEmpty();
       }
-      endIf(_ -> true);
+      pass();
     }
 
     private void endIf(LongPredicate isOver) {
@@ -177,9 +195,9 @@ final class QueueTurns {
     }
   }
 
-  /** Evicts some streams that have stalled, if others wait. */
+  /** Evicts some streams that have stalled, if others wait for what they may hold. */
   private void sweep() {
-    if (hasWaiters && isSweepDue()) {
+    if (hasWaiters && stuckWrites.get() > 0 && isSweepDue()) {
       slots.evictStalled(pool.excessBytes());
     }
   }
@@ -203,7 +221,8 @@ final class QueueTurns {
             Collections.min(
                 waiting,
                 comparingLong((Account it) -> queued.getOrDefault(it.slot.origin().address(), 0L))
-                    .thenComparingLong(it -> queued.getOrDefault(it.slot.origin(), 0L)));
+                    .thenComparingLong(it -> queued.getOrDefault(it.slot.origin(), 0L))
+.thenComparing(it -> !it.slot.isLive));
         waiting.remove(next);
         granted.add(next.begin());
       }

@@ -10,11 +10,13 @@ import skytile.limit.MemoryShare;
  * @param replays streams that began far back and have not caught up
  * @param filterBytes of heap for all watchlists and regions
  * @param chunkBytes how many bytes of alerts are built together
+ * @param tempReserveBytes what connections' blocks leave free in the temporary folder, for large
+ *     uploads and for a data folder on the same disk
  * @param live for subscribers that keep up
  * @param replay for the others
  */
 public record StreamLimits(
-    int streams, int replays, long filterBytes, int chunkBytes, Budget live, Budget replay) {
+    int streams, int replays, long filterBytes, int chunkBytes, long tempReserveBytes, Budget live, Budget replay) {
 
   /** For a node with this {@code memory-mib}. */
   public static StreamLimits at(int memoryMib) {
@@ -24,6 +26,7 @@ public record StreamLimits(
         64,
         MemoryShare.FILTERS.bytesAt(memoryMib),
         2 << 20,
+        1L << 30,
         new Budget(
             MemoryShare.LIVE_ALERTS.bytesAt(memoryMib),
             MemoryShare.LIVE_COLUMNS.bytesAt(memoryMib),

@@ -22,7 +22,7 @@ class ChunkBytesTest {
       Alerts alerts = randomAlerts(random);
       ChunkBytes chunk = join(alerts, random.nextBoolean(), pool);
       int tagBytes = random.nextInt(2);
-      OpenBlock block = new OpenBlock(pool, new BlockShelf(1 << 20));
+      OpenBlock block = new OpenBlock(pool, new BlockShelf(1 << 20, 0));
       ByteArrayOutputStream expected = new ByteArrayOutputStream();
       for (int from = random.nextInt(3), to; from < alerts.size(); from = to + random.nextInt(3)) {
         to = Math.min(alerts.size(), from + random.nextInt(1, 12));
@@ -55,7 +55,7 @@ class ChunkBytesTest {
     for (int tagBytes = 0; tagBytes < 2; tagBytes++) {
       ChunkBytes chunk = join(alerts, tagBytes == 1, pool);
       long before = pool.takenBytes();
-      OpenBlock block = new OpenBlock(pool, new BlockShelf(1 << 20));
+      OpenBlock block = new OpenBlock(pool, new BlockShelf(1 << 20, 0));
       block.add(chunk, 0, alerts.size(), tagBytes);
       assertThat(pool.takenBytes()).isEqualTo(before);
       block.take().slices().forEach(ByteBuf::release);
@@ -67,7 +67,7 @@ class ChunkBytesTest {
   @Test
   void aSmallBlockKeepsNoPageAndWeighsItsOwnBytes() {
     PagePool pool = new PagePool(1 << 16, 1 << 20);
-    OpenBlock block = new OpenBlock(pool, new BlockShelf(1 << 20));
+    OpenBlock block = new OpenBlock(pool, new BlockShelf(1 << 20, 0));
     block.add(new byte[] {1, 2, 3}, 1);
 
     OpenBlock.Body body = block.take();

@@ -16,7 +16,7 @@ class OpenBlockTest {
   @Test
   void unfinishedBlocksStayWithinTheirBudgetAndKeepTheirBytes() {
     PagePool pool = new PagePool(4096, 1 << 20);
-    BlockShelf shelf = new BlockShelf(BUDGET_BYTES);
+    BlockShelf shelf = new BlockShelf(BUDGET_BYTES, 0);
     List<OpenBlock> blocks = Stream.generate(() -> new OpenBlock(pool, shelf)).limit(40).toList();
     List<ByteArrayOutputStream> added =
         Stream.generate(ByteArrayOutputStream::new).limit(40).toList();
