@@ -1,7 +1,7 @@
 package skytile.world;
 
 /** A passing fault: the same request may succeed later, or on another node. */
-public final class Unavailable extends RuntimeException {
+public class Unavailable extends RuntimeException {
   public Unavailable(String message) {
     super(message, null, false, false);
   }

@@ -83,6 +83,7 @@ public final class Controller {
    *
    * @param deadAfter a node that is silent this long has its shards and its vote moved to others
    * @param slackBytes this much of the newest files stays after every replica has synced them
+   * @param tooDense why this node lacks the memory for the next exposure's field, if it does
    */
   public Controller(
       World world,
@@ -96,9 +97,10 @@ public final class Controller {
       Supplier<Founding> founding,
       Replication replication,
       Duration deadAfter,
-      long slackBytes) {
+      long slackBytes,
+      Supplier<Optional<String>> tooDense) {
     this.peers = peers;
-    this.ownDuties = new OwnDuties(peers.duties(), stateMachine, this::reachesMajority);
+    this.ownDuties = new OwnDuties(peers.duties(), stateMachine, this::reachesMajority, tooDense);
     this.files = files;
     this.slackBytes = slackBytes;
 

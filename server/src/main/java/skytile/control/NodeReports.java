@@ -78,6 +78,11 @@ final class NodeReports {
         .isPresent();
   }
 
+  /** As it last reported; 0 if it has not. */
+  int memoryMib(int node) {
+    return Optional.ofNullable(heard.get(node)).map(last -> last.report().memoryMib()).orElse(0);
+  }
+
   /** Whether the node has just reported that its disk has been failing for this long. */
   boolean diskFailsFor(int node, Duration duration) {
     return fresh(node).stream()

@@ -13,17 +13,27 @@ import skytile.save.ledger.LedgerStateMachine;
 
 /** The duties that a leader can judge at a glance. The control thread owns this. */
 final class OwnDuties {
+  private static final String DECIDE = "decide";
+
   private final LedgerStateMachine stateMachine;
+  private final Supplier<Optional<String>> tooDense;
   private final Duty inTouch;
   private final Duty fits;
 
   OwnDuties(
       Duties duties,
       LedgerStateMachine stateMachine,
-      Supplier<CompletableFuture<Boolean>> reachesMajority) {
+      Supplier<CompletableFuture<Boolean>> reachesMajority,
+      Supplier<Optional<String>> tooDense) {
+    this.tooDense = tooDense;
     this.stateMachine = stateMachine;
     inTouch = duties.add(Duty.Kind.LEAD, "stay in touch with a majority", reachesMajority);
-    fits = duties.add(Duty.Kind.LEAD, "decide", () -> completedFuture(lackOfMemory().isEmpty()));
+    fits = duties.add(Duty.Kind.LEAD, DECIDE, () -> completedFuture(lackOfMemory().isEmpty()));
+  }
+
+  /** Whether only a node with more memory could do better. */
+  static boolean isForMemory(Duty.Failure failure) {
+    return failure.job().equals(DECIDE);
   }
 
   /** On the leader, at each tick. */
@@ -41,6 +51,7 @@ final class OwnDuties {
     return ledger.held(ledger.lastDecided(), Long.MAX_VALUE, 1, 0).stream()
         .findFirst()
         .flatMap(
-            next -> MemoryShare.tooLittleFor(next.exposure().id(), next.exposure().detections()));
+            next -> MemoryShare.tooLittleFor(next.exposure().id(), next.exposure().detections()))
+        .or(tooDense);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
@@ -54,7 +55,15 @@ final class Succession {
   }
 
   private CompletableFuture<Boolean> giveWay(ClusterMap map, Duty.Failure failure) {
-    return heir(map, new Controller.HasAll(List.of(), List.of(), Optional.of(failure.kind())))
+    // A voter learns that a field is too dense for it only by leading, so its yes is not enough.
+    IntPredicate hasTheMemory =
+        node ->
+            !OwnDuties.isForMemory(failure)
+                || reports.memoryMib(node) > reports.memoryMib(peers.self());
+    return heir(
+            map,
+            new Controller.HasAll(List.of(), List.of(), Optional.of(failure.kind())),
+            hasTheMemory)
         .thenComposeAsync(
             asked -> {
               Optional<Integer> heir = asked.or(() -> heirThatCannotBeAsked(map));
@@ -108,7 +117,8 @@ final class Succession {
     return peers
         .call(peers.self(), needs, Timeouts.ANSWER)
         .thenComposeAsync(
-            own -> own ? completedFuture(Optional.<Integer>empty()) : heir(map, needs), loop)
+            own -> own ? completedFuture(Optional.<Integer>empty()) : heir(map, needs, _ -> true),
+            loop)
         .thenCompose(
             heir -> {
               if (heir.isEmpty()) {
@@ -125,11 +135,12 @@ final class Succession {
   }
 
   /** The first other voter that says yes. One that is not heard from may still hear the leader. */
-  private CompletableFuture<Optional<Integer>> heir(ClusterMap map, Controller.HasAll needs) {
+  private CompletableFuture<Optional<Integer>> heir(
+      ClusterMap map, Controller.HasAll needs, IntPredicate fits) {
     CompletableFuture<Optional<Integer>> first = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> answers =
         map.voters().stream()
-            .filter(node -> node != peers.self())
+            .filter(node -> node != peers.self() && fits.test(node))
             .filter(
                 node ->
                     reports.isReady(node)

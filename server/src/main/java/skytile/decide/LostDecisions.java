@@ -25,10 +25,11 @@ public final class LostDecisions {
   private final Proposals proposals;
   private long triedNanos;
 
-  public LostDecisions(World world, LedgerStateMachine stateMachine, ReplicaCalls replicas) {
+  public LostDecisions(
+      World world, LedgerStateMachine stateMachine, ReplicaCalls replicas, int memoryMib) {
     this.world = world;
     this.stateMachine = stateMachine;
-    this.proposals = new Proposals(world, replicas);
+    this.proposals = new Proposals(world, replicas, memoryMib);
     this.triedNanos = world.loop().nanoTime();
   }
 

@@ -32,11 +32,18 @@ final class NearbyObjects {
     private static final long BYTES_A_DETECTION = 200;
 
     /** Rather than leave an exposure waiting, a decision takes most of the heap from the caches. */
-    static Room ofProcess(long detections) {
-      long heapBytes = Runtime.getRuntime().maxMemory();
+    static Room at(int memoryMib, long detections) {
+      long heapBytes = (long) memoryMib << 19;
       return new Room(
           (int) (MemoryShare.BULK_WORK.statedBytes() / PIECE_BYTES_AN_OBJECT),
           (heapBytes / 5 * 4 - detections * BYTES_A_DETECTION) / BYTES_AN_OBJECT);
+    }
+  }
+
+  /** Only a node with more memory could decide the batch. */
+  static final class TooDense extends Unavailable {
+    private TooDense(String message) {
+      super(message);
     }
   }
 
@@ -90,8 +97,8 @@ final class NearbyObjects {
     KnownObjects piece = KnownObjects.sum(answers);
     kept.add(kept.isEmpty() && rest.isEmpty() ? piece : batch.thinned(piece));
     if (kept.stream().mapToLong(KnownObjects::size).sum() > room.whole()) {
-      throw new Unavailable(
-          "its %s detections lie near over %s objects, which is more than memory-mib=%s can decide. Start the voters with more"
+      throw new TooDense(
+          "%s detections lie near over %s objects, which is more than memory-mib=%s can decide. Start the voters with more"
               .formatted(batch.detections(), room.whole(), MemoryShare.PROCESS_MIB));
     }
     return rest;

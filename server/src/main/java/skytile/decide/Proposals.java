@@ -26,11 +26,13 @@ final class Proposals {
 
   private final World world;
   private final ReplicaCalls replicas;
+  private final int memoryMib;
 
   /** The shards of the last request for objects that failed, until they answer again. */
   private volatile List<Integer> unanswered = List.of();
 
-  Proposals(World world, ReplicaCalls replicas) {
+  Proposals(World world, ReplicaCalls replicas, int memoryMib) {
+    this.memoryMib = memoryMib;
     this.world = world;
     this.replicas = replicas;
   }
@@ -100,7 +102,7 @@ final class Proposals {
             batch,
             world.workers(),
             (patches, limit) -> propose(List.copyOf(patches.keySet()), patches::get, asOf, limit),
-            NearbyObjects.Room.ofProcess(batch.detections()))
+            NearbyObjects.Room.at(memoryMib, batch.detections()))
         .read()
         .thenCombineAsync(added, batch::decide, world.workers());
   }

@@ -74,6 +74,9 @@ public final class Resolver {
   /** Good only if these very rows are the next to be saved after its exposure. */
   private record Early(Batch batch, FileName rows, CompletableFuture<Command.Decide> decide) {}
 
+  /** Why this node cannot decide what follows that exposure. */
+  private record Shortage(long after, int cuts, String why) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
   private static final int MAX_EXPOSURES = 256;
   private static final int MAX_DETECTIONS = 100_000;
@@ -92,6 +95,7 @@ public final class Resolver {
   private Optional<Early> early = Optional.empty();
   private Optional<Batch> current = Optional.empty();
   private Optional<Batch> ahead = Optional.empty();
+  private Optional<Shortage> shortage = Optional.empty();
   private volatile double lastSeconds = Double.NaN;
 
   public Resolver(
@@ -99,10 +103,11 @@ public final class Resolver {
       LedgerStateMachine stateMachine,
       ReplicaCalls replicas,
       FieldIndex index,
-      PayloadWrites writes) {
+      PayloadWrites writes,
+      int memoryMib) {
     this.world = world;
     this.stateMachine = stateMachine;
-    this.proposals = new Proposals(world, replicas);
+    this.proposals = new Proposals(world, replicas, memoryMib);
     this.index = index;
     this.writes = writes;
     stateMachine.onChange(this::advance);
@@ -134,6 +139,14 @@ public final class Resolver {
    */
   public double lastDecisionSeconds() {
     return stateMachine.term() == 0 ? Double.NaN : lastSeconds;
+  }
+
+  /** Why the next exposure needs more memory than this node has, if it has found that. */
+  public Optional<String> lackOfMemory() {
+    Ledger ledger = stateMachine.ledger();
+    return shortage
+        .filter(it -> it.after() == ledger.lastDecided() && it.cuts() == ledger.cuts())
+        .map(Shortage::why);
   }
 
   private void advance() {
@@ -220,6 +233,11 @@ public final class Resolver {
   }
 
   private void failed(Batch batch, Throwable failure) {
+    if (failure instanceof NearbyObjects.TooDense) {
+      shortage =
+          Optional.of(
+              new Shortage(batch.after(), batch.cuts(), String.valueOf(failure.getMessage())));
+    }
     if (failure instanceof Unavailable) {
       LOG.warn("exposures past {} wait: {}", batch.after(), failure.getMessage());
     } else {

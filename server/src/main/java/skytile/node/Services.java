@@ -68,7 +68,8 @@ public final class Services {
       FileSettings files,
       Duration deadAfter,
       TileSettings tiles,
-      StreamLimits streams) {}
+      StreamLimits streams,
+      int memoryMib) {}
 
   private final World world;
   private final Peers peers;
@@ -99,7 +100,13 @@ public final class Services {
     ClusterClock clock = new ClusterClock(world.loop(), world.random().nextLong());
     heartbeat =
         new Heartbeat(
-            world.loop(), peers, log, clock, Version.NUMBER, config.replication().wanted());
+            world.loop(),
+            peers,
+            log,
+            clock,
+            Version.NUMBER,
+            config.replication().wanted(),
+            config.memoryMib());
     files = new LocalFiles(world, peers, exposures, config.files(), heartbeat::goOns);
     FileReads reads = new FileReads(world.loop(), peers, files, heartbeat::map);
     QuorumWrites writes = new QuorumWrites(world.loop(), peers);
@@ -121,7 +128,8 @@ public final class Services {
         new PayloadWrites(
             world, stateMachine, files, writes, peers.duties(), config.files().inlineBytes());
     FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
-    resolver = new Resolver(world, stateMachine, replicas, fieldIndex, payloads);
+    resolver =
+        new Resolver(world, stateMachine, replicas, fieldIndex, payloads, config.memoryMib());
     files.onArrival(resolver::foresee);
     new SaveRequests(
         world.loop(), stateMachine, peers, clock, payloads, config.maxBacklog(), resolver::foresee);
@@ -153,7 +161,7 @@ public final class Services {
             stateMachine,
             files,
             reads,
-            new LostDecisions(world, stateMachine, replicas)::redo,
+            new LostDecisions(world, stateMachine, replicas, config.memoryMib())::redo,
             follower.tiles());
     controller =
         new Controller(
@@ -168,7 +176,8 @@ public final class Services {
             config.founding(),
             config.replication(),
             config.deadAfter(),
-            config.files().slackBytes());
+            config.files().slackBytes(),
+            resolver::lackOfMemory);
     new Membership(stateMachine, peers, config.replication(), controller::logHasTheMapsVoters);
   }
 

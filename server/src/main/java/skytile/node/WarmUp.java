@@ -27,6 +27,7 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
 import skytile.filter.Filter;
 import skytile.filter.Where;
+import skytile.limit.MemoryShare;
 import skytile.publish.stream.AvroContainer;
 import skytile.publish.stream.BlockWriter;
 import skytile.publish.stream.Framing;
@@ -158,7 +159,8 @@ final class WarmUp {
             FileSettings.USUAL_INLINE_BYTES, Long.MAX_VALUE, 0, 0), // no file is deleted
         LIMIT,
         new TileSettings(2 << 20, LIMIT, 1 << 20), // small, so that histories are read from disk
-        StreamLimits.at(128));
+        StreamLimits.at(128),
+        MemoryShare.PROCESS_MIB);
   }
 
   /** A connection that takes everything at once. */

@@ -91,7 +91,8 @@ public final class Wiring {
             settings.get(Setting.FLUSH_MIB) * MIB,
             Duration.ofSeconds(settings.get(Setting.FLUSH_SECONDS)),
             settings.get(Setting.SCRUB_MIB_PER_SECOND) * MIB),
-        StreamLimits.at(MemoryShare.PROCESS_MIB));
+        StreamLimits.at(MemoryShare.PROCESS_MIB),
+        MemoryShare.PROCESS_MIB);
   }
 
   static long reserveBytes(Settings settings) {

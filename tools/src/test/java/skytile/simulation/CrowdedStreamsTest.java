@@ -268,7 +268,13 @@ class CrowdedStreamsTest {
     StreamLimits was = site.streams;
     site.streams =
         new StreamLimits(
-            was.streams(), was.replays(), was.filterBytes(), was.chunkBytes(), Long.MAX_VALUE, was.live(), was.replay());
+            was.streams(),
+            was.replays(),
+            was.filterBytes(),
+            was.chunkBytes(),
+            Long.MAX_VALUE,
+            was.live(),
+            was.replay());
     machine.life.kill();
     site.start(machine);
   }

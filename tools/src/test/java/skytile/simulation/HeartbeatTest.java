@@ -37,7 +37,8 @@ class HeartbeatTest {
             new ModelLog(timeline, links, List.of()).of(0, life),
             clock,
             "2.0.0",
-            3);
+            3,
+            4096);
     heartbeat.start(List::of, _ -> NodeReport.Files.WELL, () -> false, () -> Duration.ZERO);
     life.every(Duration.ofMillis(100), heartbeat::reportSoon);
     timeline.rest(Duration.ofSeconds(1));

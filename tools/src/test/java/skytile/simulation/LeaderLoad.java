@@ -181,7 +181,8 @@ public final class LeaderLoad {
                 new FileSettings(FileSettings.USUAL_INLINE_BYTES, 0, 200, 1 << 20),
                 DEAD_AFTER,
                 new TileSettings(1 << 20, Duration.ofSeconds(3), 1 << 20),
-                new StreamLimits(64, 64, 1 << 20, 1 << 14, 0, budget, budget)));
+                new StreamLimits(64, 64, 1 << 20, 1 << 14, 0, budget, budget),
+                4096));
     services.start();
     timeline.after(
         timeline.random.nextLong(2 * SECOND),

@@ -2,7 +2,9 @@ package skytile.simulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,6 +20,7 @@ import skytile.cluster.Placement;
 import skytile.cluster.Replication;
 import skytile.control.Controller;
 import skytile.exposure.RegisterRow;
+import skytile.limit.MemoryShare;
 import skytile.node.Services;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.files.FileSettings;
@@ -75,6 +78,9 @@ final class Site {
 
   /** What the settings of a node ask for when it next starts. */
   Replication replication;
+
+  /** By node, for those that next start with another memory than this process's. */
+  final Map<Integer, Integer> memoryMib = new HashMap<>();
 
   private final Function<Member, Services.Config> config;
 
@@ -134,7 +140,8 @@ final class Site {
                 files,
                 deadAfter,
                 tiles,
-                streams);
+                streams,
+                memoryMib.getOrDefault(self.id(), MemoryShare.PROCESS_MIB));
     timeline.note(
         "%s of %s machines found %s, backlog %s, dead after %s"
             .formatted(founders, machines.size(), charter, maxBacklog, deadAfter));

@@ -183,8 +183,9 @@ final class Outbox {
   }
 
   private void checkRoom() {
-    if (!overflow.isBusy() && (held < OWN_BYTES
-        || (unsent < mostUnsent && held < MOST_BYTES && !stream.memory().isTight()))) {
+    if (!overflow.isBusy()
+        && (held < OWN_BYTES
+            || (unsent < mostUnsent && held < MOST_BYTES && !stream.memory().isTight()))) {
       room.complete(null);
     } else if (room.isDone()) {
       room = new CompletableFuture<>();

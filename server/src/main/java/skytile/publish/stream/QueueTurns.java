@@ -222,7 +222,7 @@ final class QueueTurns {
                 waiting,
                 comparingLong((Account it) -> queued.getOrDefault(it.slot.origin().address(), 0L))
                     .thenComparingLong(it -> queued.getOrDefault(it.slot.origin(), 0L))
-.thenComparing(it -> !it.slot.isLive));
+                    .thenComparing(it -> !it.slot.isLive));
         waiting.remove(next);
         granted.add(next.begin());
       }

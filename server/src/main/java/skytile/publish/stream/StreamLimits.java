@@ -16,7 +16,13 @@ import skytile.limit.MemoryShare;
  * @param replay for the others
  */
 public record StreamLimits(
-    int streams, int replays, long filterBytes, int chunkBytes, long tempReserveBytes, Budget live, Budget replay) {
+    int streams,
+    int replays,
+    long filterBytes,
+    int chunkBytes,
+    long tempReserveBytes,
+    Budget live,
+    Budget replay) {
 
   /** For a node with this {@code memory-mib}. */
   public static StreamLimits at(int memoryMib) {

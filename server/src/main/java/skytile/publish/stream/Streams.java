@@ -43,7 +43,10 @@ public final class Streams implements AutoCloseable {
     owners = new TileOwners(replicas, ledger::map, waits);
     slots = new StreamSlots(limits);
     pool = new PagePool(limits.chunkBytes() / PAGES_A_CHUNK, limits.live().alertCacheBytes());
-    shelf = new BlockShelf(Math.max(LEAST_UNFINISHED_BYTES, limits.live().alertCacheBytes() / 4), limits.tempReserveBytes());
+    shelf =
+        new BlockShelf(
+            Math.max(LEAST_UNFINISHED_BYTES, limits.live().alertCacheBytes() / 4),
+            limits.tempReserveBytes());
     queues = new QueueTurns(pool, slots, limits.chunkBytes() / 4, world.loop()::nanoTime);
     Limiter turns = new Limiter("steps of slow streams", limits.live().renders());
     someSenders =

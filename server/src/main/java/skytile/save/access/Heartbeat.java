@@ -52,6 +52,7 @@ public final class Heartbeat implements Supervision {
   private final ClusterClock clock;
   private final String version;
   private final int replicasWanted;
+  private final int memoryMib;
   private final Set<Integer> awaited = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final NodeLag lag = new NodeLag();
@@ -84,7 +85,9 @@ public final class Heartbeat implements Supervision {
       ReplicatedLog log,
       ClusterClock clock,
       String version,
-      int replicasWanted) {
+      int replicasWanted,
+      int memoryMib) {
+    this.memoryMib = memoryMib;
     this.replicasWanted = replicasWanted;
     this.loop = loop;
     this.peers = peers;
@@ -338,7 +341,7 @@ public final class Heartbeat implements Supervision {
             replicas,
             FeatureLevel.OWN,
             version,
-            MemoryShare.PROCESS_MIB,
+            memoryMib,
             alertWait.get().toMillis() / 1e3,
             peers.duties().leftToPeers(),
             log.waitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD),
