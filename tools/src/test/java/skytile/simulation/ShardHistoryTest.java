@@ -96,12 +96,39 @@ class ShardHistoryTest {
   }
 
   @Test
-  @KnownBug("format-1-shard-proved-by-counts")
   void anUnstampedShardOfAnotherHistoryWithTheSameCountsIsFoundToo() {
     SimulatedDisk other = unstamp(machineOfAnotherHistory(70, 1).disk.copy());
     node.life.kill();
     node.disk.restore(other);
     site.start(node);
+    assertStopsWith("exposure", other);
+  }
+
+  @Test
+  void unstampedReplicasThatDisagreeServeNothingUntilOneIsTakenAway() {
+    SimulatedDisk other = machineOfAnotherHistory(70, 1).disk.copy();
+    site.machines.forEach(it -> it.life.kill());
+    node.disk.restore(other);
+    site.machines.forEach(it -> unstamp(it.disk));
+    site.machines.forEach(site::start);
+    rest(30);
+    assertThat(site.machines)
+        .allMatch(it -> it.services.shards().reports().stream().anyMatch(r -> !r.current()));
+
+    node.life.kill();
+    rest(30);
+    for (Site.Machine sound : site.machines.subList(0, 2)) {
+      assertThat(sound.services.shards().reports()).allMatch(NodeReport.Replica::current);
+    }
+  }
+
+  @Test
+  @KnownBug("format-1-shard-proved-by-counts")
+  void unstampedShardsOfAnotherHistoryOnEveryNodeAreFound() {
+    SimulatedDisk other = unstamp(machineOfAnotherHistory(70, 1).disk.copy());
+    site.machines.forEach(it -> it.life.kill());
+    site.machines.forEach(it -> it.disk.restore(other));
+    site.machines.forEach(site::start);
     assertStopsWith("exposure", other);
   }
 

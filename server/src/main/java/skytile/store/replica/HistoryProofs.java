@@ -1,5 +1,8 @@
 package skytile.store.replica;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
+import skytile.cluster.Peers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,7 +29,7 @@ import skytile.world.Scheduler;
 /**
  * Proves that each shard which is opened holds the log's history, and stops the node if it holds
  * another. A stamped shard is proved by its digest. An unstamped one is proved by format 1's
- * lineage file or else by a {@link RegisterAudit}, and its next flush stamps it.
+ * lineage file or else by a {@link RegisterAudit} and a {@link ReplicaComparison}, and its next flush stamps it.
  *
  * <p>A proof outlasts its epoch. A shard is proved only within what this node knows to be decided,
  * and {@link HistoryCheck} confirms that in each new epoch. The control thread owns this.
@@ -37,7 +40,11 @@ final class HistoryProofs {
 
   private static final Logger LOG = LoggerFactory.getLogger(HistoryProofs.class);
 
+  private static final String ADVICE =
+      "%s, so some shards hold another history. If they are this node's, move its 'shards' folder away, and it will copy them from its peers.";
+
   private final int self;
+  private final ReplicaComparison comparison;
   private final Scheduler loop;
   private final LedgerClient ledger;
   private final ReplicaCalls replicas;
@@ -53,13 +60,14 @@ final class HistoryProofs {
    * @param confirmed what the leader confirms before this node knows anything to be decided
    */
   HistoryProofs(
-      int self,
+      Peers peers,
       Scheduler loop,
       LedgerClient ledger,
       ReplicaCalls replicas,
       Shards shards,
       StoredHistory confirmed) {
-    this.self = self;
+    this.self = peers.self();
+    this.comparison = new ReplicaComparison(loop, peers);
     this.loop = loop;
     this.ledger = ledger;
     this.replicas = replicas;
@@ -124,46 +132,82 @@ final class HistoryProofs {
     auditing = true;
     long through =
         claims.values().stream().mapToLong(it -> it.inLog().exposureId()).max().orElseThrow();
-    Runnable rest =
-        () ->
-            loop.schedule(
-                Timeouts.LATE,
-                () -> {
-                  auditing = false;
-                  advance();
-                });
     Futures.listen(
         loop,
         new RegisterAudit(self, loop, ledger, replicas, through).run(),
         finding -> {
-          judge(claims, finding);
-          rest.run();
+          Queue<Map.Entry<Replica, Claim>> counted = new ArrayDeque<>();
+          if (finding.mismatch().isPresent()) {
+            refuse(finding.mismatch().get(), finding.conclusive());
+          } else {
+            claims.entrySet().stream()
+                .filter(it -> finding.ownShards().contains(it.getKey().shard))
+                .forEach(counted::add);
+          }
+          compareEach(counted);
         },
         failure -> {
-          LOG.warn("unstamped shards cannot be checked yet: {}", failure.getMessage());
-          rest.run();
+          postpone(failure);
+          rest();
         });
   }
 
-  private void judge(Map<Replica, Claim> claims, RegisterAudit.Finding finding) {
-    if (finding.mismatch().isPresent()) {
-      String problem =
-          "%s, so some shards hold another history. If they are this node's, move its 'shards' folder away, and it will copy them from its peers."
-              .formatted(finding.mismatch().get());
-      if (finding.conclusive()) {
-        throw new BadInput(problem);
-      }
-      LOG.error("unstamped shards serve nothing: {}", problem);
+  /** One shard at a time, since each is read whole on all of its replicas. */
+  private void compareEach(Queue<Map.Entry<Replica, Claim>> counted) {
+    if (counted.isEmpty()) {
+      rest();
       return;
     }
-    claims.forEach(
-        (replica, claim) -> {
-          if (finding.ownShards().contains(replica.shard) && isOpen(replica, claim.store())) {
-            toAudit.remove(replica);
-            accept(replica, claim);
+    Replica replica = counted.element().getKey();
+    Claim claim = counted.remove().getValue();
+    Futures.listen(
+        loop,
+        comparison.compare(ledger.map().orElseThrow(), replica.shard, claim.inLog().exposureId()),
+        difference -> {
+          if (isOpen(replica, claim.store())) {
+            judge(replica, claim, difference);
           }
+          compareEach(counted);
+        },
+        failure -> {
+          postpone(failure);
+          compareEach(counted);
         });
-    shards.changed();
+  }
+
+  private void judge(
+      Replica replica, Claim claim, Optional<ReplicaComparison.Difference> difference) {
+    if (difference.isPresent()) {
+      refuse(
+          "node %s has other detections in shard %s, of the exposures up to %s"
+              .formatted(difference.get().node(), replica.shard, claim.inLog().exposureId()),
+          difference.get().proved());
+    } else {
+      toAudit.remove(replica);
+      accept(replica, claim);
+      shards.changed();
+    }
+  }
+
+  private static void refuse(String mismatch, boolean surelyOwn) {
+    String problem = ADVICE.formatted(mismatch);
+    if (surelyOwn) {
+      throw new BadInput(problem);
+    }
+    LOG.error("unstamped shards serve nothing: {}", problem);
+  }
+
+  private static void postpone(Throwable failure) {
+    LOG.warn("unstamped shards cannot be checked yet: {}", failure.getMessage());
+  }
+
+  private void rest() {
+    loop.schedule(
+        Timeouts.LATE,
+        () -> {
+          auditing = false;
+          advance();
+        });
   }
 
   /** An append that is under way, or that came first, brings a digest of its own. */

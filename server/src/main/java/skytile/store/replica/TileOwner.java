@@ -56,7 +56,7 @@ public final class TileOwner implements LocalTiles {
             settings.maxUnflushedBytes(),
             heartbeat::isLastReplica);
     HistoryProofs proofs =
-        new HistoryProofs(peers.self(), world.loop(), ledger, replicas, shards, history);
+        new HistoryProofs(peers, world.loop(), ledger, replicas, shards, history);
     heartbeat.onAnswer(() -> heartbeat.map().filter(_ -> started).ifPresent(assignments::follow));
     ledger.decided().onAdvance(() -> maintenance.onDecided(ledger.decided().last()));
     ledger.decided().onAdvance(proofs::advance);
@@ -68,6 +68,7 @@ public final class TileOwner implements LocalTiles {
     shards.onChange(heartbeat::reportSoon);
     AnchorService.serve(world, peers, shards);
     RegisterAudit.serve(world, peers, shards);
+    ReplicaComparison.serve(world, peers, shards);
     ShardPages.serve(world, peers, shards);
   }
 

@@ -1,0 +1,140 @@
+package skytile.store.replica;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.exposure.DetectionCodec;
+import skytile.exposure.LightCurves;
+import skytile.store.shard.CurvePosition;
+import skytile.store.shard.Region;
+import skytile.store.shard.ShardStore;
+import skytile.wire.Checksum;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+import skytile.world.World;
+
+/**
+ * Holds an unstamped shard's light curves against those of its other replicas, since counts cannot
+ * tell two exposures with one id and size apart. Each replica gives a sum over its detections,
+ * which does not depend on where its pages end.
+ */
+public final class ReplicaComparison {
+  /** Asks for the sum over one page of a shard's light curves, as of an exposure. */
+  public record SumCurves(int shard, long asOf, CurvePosition from) implements Request<Summed> {}
+
+  /** The sum up to a place, and whether the replica is proved. */
+  public record Summed(boolean proved, long sum, CurvePosition next) {}
+
+  /**
+   * Another replica with other content.
+   *
+   * @param proved whether that one is known to be right
+   */
+  record Difference(int node, boolean proved) {}
+
+  private record Answer(int node, Summed total) {}
+
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final Scheduler loop;
+  private final Peers peers;
+
+  ReplicaComparison(Scheduler loop, Peers peers) {
+    this.loop = loop;
+    this.peers = peers;
+  }
+
+  static void serve(World world, Peers peers, Shards shards) {
+    peers.handle(
+        SumCurves.class,
+        ask ->
+            shards.inspect(
+                ask.shard(),
+                ask.asOf(),
+                world.background(),
+                (store, proved) -> {
+                  ShardStore.Page page =
+                      store.page(Region.ofExposures(0, ask.asOf()), ask.from(), Integer.MAX_VALUE);
+                  return new Summed(proved, sum(page.curves()), page.next());
+                }));
+  }
+
+  private static long sum(LightCurves curves) {
+    long sum = 0;
+    for (int object = 0; object < curves.objectIds().length; object++) {
+      DetectionCodec.Reader record = curves.reader(object);
+      while (record.next()) {
+        int check = Checksum.of(curves.bytes(), record.start(), record.end() - record.start());
+        sum += HashCommon.murmurHash3(HashCommon.murmurHash3(curves.objectIds()[object]) + check);
+      }
+    }
+    return sum;
+  }
+
+  /**
+   * Empty if this node's replica agrees with a proved one, or else with all that answer. Without a
+   * proved one it fails unless a majority of the replicas answers.
+   */
+  CompletableFuture<Optional<Difference>> compare(ClusterMap map, int shard, long asOf) {
+    List<Integer> others =
+        map.replicas().get(shard).stream().filter(node -> node != peers.self()).toList();
+    if (others.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return Futures.all(others.stream().map(node -> ifItAnswers(node, shard, asOf)).toList())
+        .thenCompose(
+            heard -> {
+              List<Answer> answers = heard.stream().flatMap(Optional::stream).toList();
+              List<Answer> proved = answers.stream().filter(it -> it.total().proved()).toList();
+              if (proved.isEmpty() && 2 * answers.size() < others.size()) {
+                return Futures.unavailable("too few replicas of shard " + shard + " answer");
+              }
+              return total(peers.self(), shard, asOf)
+                  .thenApply(own -> difference(own, proved.isEmpty() ? answers : proved));
+            });
+  }
+
+  private static Optional<Difference> difference(Summed own, List<Answer> others) {
+    return others.stream()
+        .filter(it -> it.total().sum() != own.sum())
+        .map(it -> new Difference(it.node(), it.total().proved()))
+        .findFirst();
+  }
+
+  private CompletableFuture<Optional<Answer>> ifItAnswers(int node, int shard, long asOf) {
+    return total(node, shard, asOf)
+        .thenApply(total -> Optional.of(new Answer(node, total)))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private CompletableFuture<Summed> total(int node, int shard, long asOf) {
+    CompletableFuture<Summed> total = new CompletableFuture<>();
+    addPages(node, shard, asOf, new Summed(true, 0, CurvePosition.at(0)), total);
+    return total;
+  }
+
+  private void addPages(
+      int node, int shard, long asOf, Summed before, CompletableFuture<Summed> total) {
+    if (before.next().equals(CurvePosition.END)) {
+      total.complete(before);
+      return;
+    }
+    Futures.listen(
+        loop,
+        peers.call(node, new SumCurves(shard, asOf, before.next()), PATIENCE),
+        page ->
+            addPages(
+                node,
+                shard,
+                asOf,
+                new Summed(
+                    before.proved() && page.proved(), before.sum() + page.sum(), page.next()),
+                total),
+        total::completeExceptionally);
+  }
+}
