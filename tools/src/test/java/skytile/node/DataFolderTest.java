@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.deployment.ClusterFolder;
 import skytile.node.settings.Address;
 import skytile.node.settings.Setting;
@@ -36,19 +38,20 @@ class DataFolderTest {
     Settings node = clusterSharingOneFolder().get(0);
     Files.createFile(
         Files.createDirectories(node.path(Setting.DATA_DIR))
-            .resolve("skytile-format-4-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
+            .resolve("skytile-format-5-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
     assertThatThrownBy(() -> DataFolder.open(node))
-        .hasMessageContaining("format 4, and this release reads formats 1 to 3");
+        .hasMessageContaining("format 5, and this release reads formats 1 to 4");
   }
 
-  @Test
-  void aFolderOfAnEarlierFormatOpensAndIsClosedToItsOldRelease() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aFolderOfAnEarlierFormatOpensAndIsClosedToItsOldRelease(int format) throws IOException {
     Settings node = clusterSharingOneFolder().get(0);
     Path root = Files.createDirectories(node.path(Setting.DATA_DIR));
     String owner = "-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0";
-    Files.createFile(root.resolve("skytile-format-1" + owner));
+    Files.createFile(root.resolve("skytile-format-" + format + owner));
     DataFolder.open(node).close();
-    assertThat(root.resolve("skytile-format-3" + owner)).exists();
+    assertThat(root.resolve("skytile-format-4" + owner)).exists();
   }
 
   private List<Settings> clusterSharingOneFolder() {

@@ -1,18 +1,18 @@
 package skytile.store.replica;
 
-import java.util.Queue;
 import java.util.ArrayDeque;
-import skytile.cluster.Peers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Timeouts;
 import skytile.exposure.HistoryDigest;
@@ -29,7 +29,8 @@ import skytile.world.Scheduler;
 /**
  * Proves that each shard which is opened holds the log's history, and stops the node if it holds
  * another. A stamped shard is proved by its digest. An unstamped one is proved by format 1's
- * lineage file or else by a {@link RegisterAudit} and a {@link ReplicaComparison}, and its next flush stamps it.
+ * lineage file or else by a {@link RegisterAudit} and a {@link ReplicaComparison}, and its next
+ * flush stamps it.
  *
  * <p>A proof outlasts its epoch. A shard is proved only within what this node knows to be decided,
  * and {@link HistoryCheck} confirms that in each new epoch. The control thread owns this.
@@ -41,7 +42,8 @@ final class HistoryProofs {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryProofs.class);
 
   private static final String ADVICE =
-      "%s, so some shards hold another history. If they are this node's, move its 'shards' folder away, and it will copy them from its peers.";
+      "%s, so some shards hold another history. If they are this node's, move its 'shards' folder"
+          + " away, and it will copy them from its peers.";
 
   private final int self;
   private final ReplicaComparison comparison;
