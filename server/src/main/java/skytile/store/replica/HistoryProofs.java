@@ -41,10 +41,6 @@ final class HistoryProofs {
 
   private static final Logger LOG = LoggerFactory.getLogger(HistoryProofs.class);
 
-  private static final String ADVICE =
-      "%s, so some shards hold another history. If they are this node's, move its 'shards' folder"
-          + " away, and it will copy them from its peers.";
-
   private final int self;
   private final ReplicaComparison comparison;
   private final Scheduler loop;
@@ -192,7 +188,9 @@ final class HistoryProofs {
   }
 
   private static void refuse(String mismatch, boolean surelyOwn) {
-    String problem = ADVICE.formatted(mismatch);
+    String problem =
+        "%s, so some shards hold another history. If they are this node's, move its 'shards' folder away, and it will copy them from its peers."
+            .formatted(mismatch);
     if (surelyOwn) {
       throw new BadInput(problem);
     }
