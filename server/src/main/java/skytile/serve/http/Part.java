@@ -63,7 +63,7 @@ public record Part(String name, String mediaType, ByteBuffer content) {
     }
     MimeTokenStream tokens = new MimeTokenStream(STRICT);
     tokens.setRecursionMode(RecursionMode.M_NO_RECURSE);
-    tokens.parseHeadless(body, contentType);
+    tokens.parseHeadless(new BoundaryLines(body, boundary), contentType);
     List<Part> parts = new ArrayList<>();
     String name = "";
     String type = "";

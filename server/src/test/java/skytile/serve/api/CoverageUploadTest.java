@@ -152,6 +152,22 @@ class CoverageUploadTest {
   }
 
   @Test
+  void noRowIsLostOnTheLineOfABoundary() throws IOException {
+    String body = new String(Bodies.multipart(List.of(part("1", ROWS), part("2", NO_ROWS))), UTF_8);
+    for (String glued :
+        List.of(
+            body.stripTrailing() + "1,2,0,1,1\n",
+            body.stripTrailing() + "1,2,0,1,1",
+            body.replaceFirst("here\r\n", "here 1,2,0,1,1\r\n"),
+            body.replace("\n--cut here\r\n", "\n--cut here-1,2,0,1,1\r\n"))) {
+      assertRefused(send("", glued), 400, "line of a boundary");
+    }
+    assertThat(saved).isNull();
+    String padded = body.replace("here\r\n", "here \t\r\n").stripTrailing();
+    assertThat(hash(send("", padded))).isEqualTo(hash(send("", body)));
+  }
+
+  @Test
   void aChipThatLosesARowGivesNoLimitsAndNoneDoesIfTheChipIsUnknown() throws IOException {
     assertThat(chips(covered(SKIP, ROWS + "2,oops,0,1,1\n", ONE + TWO))).containsExactly(1);
     assertThat(ContentHash.of(saved)).isEqualTo(hash(covered("", ROWS, ONE)));
