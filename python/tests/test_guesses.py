@@ -19,7 +19,7 @@ import skytile
 from cluster import field
 from skytile.position import PositionFile
 from skytile.stream import Stream
-from skytile.tables import _of_columns
+from skytile.tables import _of_columns, table_bytes
 
 
 def ids(stream):
@@ -50,6 +50,18 @@ def test_rows_that_have_lost_their_names_are_refused(client):
     rows = pandas.DataFrame({"_RAJ2000": [1.0], "_DEJ2000": [2.0]}).itertuples()
     with pytest.raises(ValueError, match="lost some names"):
         client.alerts(watchlist=list(rows), radius=1)
+
+
+def test_a_lost_name_matters_only_if_it_may_be_one_that_is_read():
+    def sent(**more):
+        frame = pandas.DataFrame({"ra": [1.0], "dec": [2.0], **more})
+        return table_bytes(list(frame.itertuples()))
+
+    assert b'"Vega"' in sent(name="Vega", **{"class": "CV"})
+    assert b"3.5" in sent(radius=3.5, **{"g mag": 19.5})
+    for lost in ({"radius [deg]": 0.5, "name": "Vega"}, {"target name": "Vega", "radius": 1}):
+        with pytest.raises(ValueError, match="lost some names"):
+            sent(**lost)
 
 
 def test_a_row_without_a_position_is_refused(client):

@@ -47,6 +47,8 @@ class ArrowTable(Protocol):
 Table: TypeAlias = DataFrame | AstropyTable | ArrowTable | Mapping[str, Any] | Cones
 
 _CONE = ("ra", "dec", "radius", "name")
+_RADII = ("radius", "radiusarcsec", "radiusarcmin", "radiusdeg")
+_NAMES = ("name", "targetname", "mainid", "designation")
 _ROW = "skytile_row"
 """A first column, so that no row is blank or begins as a comment does."""
 
@@ -154,11 +156,23 @@ def _of_fits(records: Any) -> Any:
 def _by_name(row: Any) -> dict[str, Any]:
     """Empty unless the row has names, as a dict, a pandas Series and a database's row have."""
     if hasattr(row, "_asdict"):
-        if any(re.fullmatch(r"_\d+", field) for field in row._fields):
+        cells = dict(row._asdict())
+        lost = [cell for name, cell in cells.items() if re.fullmatch(r"_\d+", name)]
+        if any(_may_be_read(_cell(cell), cells) for cell in lost):
             raise ValueError(f"these rows have lost some names, {row._fields}: give their table")
-        return dict(row._asdict())
+        return cells
     names = row.keys() if hasattr(row, "keys") else _field_names(row)
     return {name: row[name] for name in names if isinstance(name, str)}
+
+
+def _may_be_read(cell: Any, names: Iterable[str]) -> bool:
+    """Whether a value that has lost its name could be the radius or the name that its row lacks."""
+    keys = {name.lower().replace("_", "") for name in names}
+    if cell is None or isinstance(cell, bool | numpy.bool_):
+        return False
+    is_real = isinstance(cell, float | numpy.floating)
+    may_be_radius = re.match(r"\s*[-+.\d]", str(cell)) is not None
+    return (may_be_radius and keys.isdisjoint(_RADII)) or (not is_real and keys.isdisjoint(_NAMES))
 
 
 def _field_names(records: Any) -> Sequence[str]:
