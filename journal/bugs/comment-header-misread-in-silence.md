@@ -6,6 +6,6 @@
 
 **Fix.** A comment that has all the known names, in another order or with new units in brackets, is refused unless it is prose. Four known names make a rival.
 
-**What it leaves.** Units in round brackets, beside names in the same order, still pass as a remark. So does a header in capitals with another separator (`later-header-in-capitals-misread`), since names are compared by case.
+**What it left.** Capitals and round brackets, which [a later fix](later-header-in-capitals-misread.md) mends.
 
 **Test.** `WholeOrRefusedTest.aLaterHeaderInAnotherFormIsNotPassedOver`.

@@ -4,8 +4,8 @@
 
 **Cause.** Their first row was taken for the header, and a table with no known names is passed over.
 
-**Fix.** Such a table is refused if one of its names is a decimal number.
+**Fix.** The comment begins a table only if a header is shown to follow: names that suggest a position, or names that are no numbers above VizieR's dashes. Otherwise the table above goes on, as in 3.0.0. If that table is one that is passed over, the file is refused. So is a zero byte in such a table, since it could hide a mark.
 
-**Still open.** A first row of only integers is still taken for a header, so the script that found this still fails.
+**Wrong guess.** The first fix refused a header with a decimal number in it. That missed a row of integers, and refused VizieR's column `3.6mag`.
 
-**Test.** `WholeOrRefusedTest.rowsBelowASecondTablesCommentAreNotTakenForItsHeader`.
+**Tests.** `TextRowsTest.viziersMarksAmongRowsLoseNone` is seeded, and mixes headers, notes and bare rows. `WholeOrRefusedTest.rowsBelowASecondTablesCommentAreNotTakenForItsHeader` asserted the refusal, and now asserts every row.

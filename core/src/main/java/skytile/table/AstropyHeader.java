@@ -192,8 +192,11 @@ final class AstropyHeader {
     }
   }
 
-  /** Astropy writes an equinox as a Time, whose two numbers add up to a Julian date. */
+  /** A Quantity in years, or a Time, whose two numbers add up to a Julian date. */
   private String equinox(@Nullable Node time) {
+    if (text(entries(time).get("unit"), "unit").matches("yr|a")) {
+      return Double.toString(part(time, "value"));
+    }
     double date = part(time, "jd1") + part(time, "jd2");
     if (Double.isNaN(date)) {
       return time == null ? "" : "not readable";

@@ -216,7 +216,15 @@ public final class Binding {
       inPath.ifPresent(value -> constants.put(field, value));
       return;
     }
-    constants.put(field, found.get().value());
+    String value = found.get().value();
+    if (field == Field.CHIP
+        && value.chars().anyMatch(Character::isLetter)
+        && Double.isNaN(Conversion.number(value))) {
+      throw new BadInput(
+          "the keyword %s is %s, which is not a chip's number; correct it, or pass it over with --column chip="
+              .formatted(Row.quote(found.get().column().title()), Row.quote(value)));
+    }
+    constants.put(field, value);
     // A keyword of the file's header is in that header's scale, whatever the table's own is.
     List<Declaration> around =
         metadata.own().contains(found.get())
@@ -233,13 +241,28 @@ public final class Binding {
         around.stream().filter(each -> each.aspect() != Aspect.TIME_ORIGIN).toList());
   }
 
+  /** An id such as MC_O_20270105_7 is the observatory's own, and WFC is a whole camera. */
+  private static boolean isName(Parameter parameter, Field field) {
+    return parameter.values().stream()
+        .allMatch(
+            value ->
+                value.chars().anyMatch(Character::isLetter)
+                    && switch (field) {
+                      case EXPOSURE_ID -> Double.isNaN(Conversion.number(value));
+                      case CHIP -> value.chars().noneMatch(Character::isDigit);
+                      default -> false;
+                    });
+  }
+
   private static boolean isMiddle(Parameter time) {
     return Field.MJD.aliasKeys().contains(ColumnNames.key(time.column().name()));
   }
 
   private static Optional<Parameter> parameter(List<Parameter> parameters, Field field) {
     Map<String, Parameter> byTitle = new LinkedHashMap<>();
-    parameters.forEach(each -> byTitle.putIfAbsent(each.column().title(), each));
+    parameters.stream()
+        .filter(each -> !isName(each, field))
+        .forEach(each -> byTitle.putIfAbsent(each.column().title(), each));
     List<Parameter> distinct = List.copyOf(byTitle.values());
     List<Parameter> named =
         distinct.stream().filter(each -> field.isCalled(each.column().name())).toList();

@@ -24,7 +24,7 @@ record CsvHeader(CsvShape shape, long line, List<Column> columns) {
   static final int MAX_OFFSET_BYTES = 128 << 10;
 
   private static final int MAX_FIELD_CHARS = 1 << 20;
-  private static final Pattern RULE = Pattern.compile("(?=.*---)[- ]+");
+  static final Pattern RULE = Pattern.compile("(?=.*---)[- ]+");
   private static final Pattern NUMBER = Pattern.compile("[-+ ]*+[0-9.][-+0-9.:eE hdms]*+");
 
   static CsvHeader find(MemorySegment bytes, Predicate<Column> isKnown) {

@@ -25,20 +25,25 @@ import skytile.world.BadInput;
  */
 final class CsvHeaderSearch {
   private static final int MAX_LINE = 4096;
-  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|', ' ');
+  static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|', ' ');
 
   /** SExtractor names each column on a numbered line. */
   private static final Pattern SEXTRACTOR = Pattern.compile("# +1 +[A-Z]");
 
   private static final Pattern DECIMAL = Pattern.compile("[-+]?+[0-9]*+\\.?+[0-9]*+([eE].{1,4})?");
 
-  /** Of two that have as many known names, the first. */
+  /** A remark loses to any other line. Of two that have as many known names, the first. */
   private static final BinaryOperator<Line> BETTER =
-      BinaryOperator.maxBy(Comparator.comparingInt(Line::knownNames));
+      BinaryOperator.maxBy(
+          Comparator.comparing((Line line) -> !line.isRemark()).thenComparingInt(Line::knownNames));
 
   private record Line(long number, boolean isComment, List<String> cells, CsvShape shape) {
     int knownNames() {
       return shape.knownNames();
+    }
+
+    boolean isRemark() {
+      return isComment && CsvComments.isRemark(shape);
     }
   }
 
@@ -166,15 +171,14 @@ final class CsvHeaderSearch {
                 >= CsvShape.ENOUGH);
   }
 
-  /** A position, a flux and its error. */
-  private static final int NEEDED_NAMES = 4;
-
   /** A remark has few known names, but a header that has as few cannot be told from it. */
   private static boolean isRival(Line line, Line header) {
     return line.isComment
         && line.shape.separator() == header.shape.separator()
         && line.shape.width() == header.shape.width()
-        && line.knownNames() >= Math.clamp(header.knownNames() - 1, CsvShape.ENOUGH, NEEDED_NAMES)
+        && line.knownNames()
+            >= Math.clamp(header.knownNames() - 1, CsvShape.ENOUGH, CsvShape.NEEDED_NAMES)
+        && (header.isRemark() || !line.isRemark())
         && !line.shape.agreesWith(header.shape);
   }
 

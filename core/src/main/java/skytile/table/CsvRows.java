@@ -42,7 +42,12 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private final CsvShape shape;
   private final BitSet jsonColumns;
   private final List<LongValue> longValues = new ArrayList<>();
+  private final CsvComments comments;
+  private final Totals totals;
   private boolean isBelowARow;
+
+  /** Of a comment that would give any row below it another meaning; or 0. */
+  private long otherHeaderLine;
 
   /** Why rows may be missing or misread, which no skipping of bad rows can mend. */
   private @Nullable String damage;
@@ -52,6 +57,8 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   CsvRows(CsvHeader header, BitSet jsonColumns, long linesToSkip, Row row) {
     this.jsonColumns = jsonColumns;
     shape = header.shape();
+    comments = new CsvComments(shape);
+    totals = new Totals(shape, row);
     separator = header.separator();
     width = header.columns().size();
     this.linesToSkip = linesToSkip;
@@ -102,6 +109,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     if (skipping) {
       return;
     }
+    totals.see(column, chars, offset, length);
     int slot = row.slotOf(column);
     if (slot != Row.ABSENT && jsonColumns.get(column)) {
       row.parse(slot, fromJson(new String(chars, offset, length)));
@@ -135,9 +143,10 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     }
     if (text.stripLeading().startsWith("%ECSV")) {
       damage("another ECSV table begins here; send the tables apart");
-    } else if (isBelowARow && shape.isContradictedBy(text)) {
-      damage(OTHER_HEADER);
-    } else if (error.reset(text).lookingAt()) {
+    } else if (otherHeaderLine == 0 && comments.contradicts(text, isBelowARow)) {
+      otherHeaderLine = line;
+    }
+    if (error.reset(text).lookingAt()) {
       commentProblem = "its first value is a spreadsheet's error; correct it, or remove the row";
     } else if (row.takesAnyText(0) && mayBeARow("#" + text)) { // such as one with the name #1
       commentProblem = "it may be a comment or a row; remove it, or quote its first value";
@@ -152,6 +161,14 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   void requireWhole(LongSupplier linesAbove) {
     if (damage != null) {
       throw new BadInput("line " + (linesAbove.getAsLong() + damagedLine) + ": " + damage);
+    }
+  }
+
+  /** Says that a row has come, or that another piece of the file follows. */
+  void noteMoreRows() {
+    if (otherHeaderLine > 0 && damage == null) {
+      damage = OTHER_HEADER;
+      damagedLine = otherHeaderLine;
     }
   }
 
@@ -188,7 +205,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
         if (!row.isText(slot)) {
           return;
         }
-        hasName |= shape.isKnownName(row.text(slot));
+        hasName |= shape.mayBeAName(row.text(slot));
         differs |= !shape.isNameOf(column, row.text(slot));
       }
     }
@@ -243,10 +260,12 @@ final class CsvRows extends CsvCallbackHandler<Row> {
       return null;
     }
     isBelowARow = true;
+    noteMoreRows();
     noteOtherHeader();
+    boolean isTotal = totals.endRow();
     if (fields < width || lastFilledField > width) {
       return row.complete("the header names " + width + " columns, and this row has " + fields);
     }
-    return row.complete(null);
+    return row.complete(isTotal ? "it holds the totals of the rows above; remove it" : null);
   }
 }

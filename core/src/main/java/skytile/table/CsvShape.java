@@ -3,7 +3,6 @@ package skytile.table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,14 +20,18 @@ final class CsvShape {
   /** A table with a position has two known names in its header, and two numbers in each row. */
   static final int ENOUGH = 2;
 
-  /** Words that mark a remark, which between spaces may have as many words as a header. */
-  private static final Set<String> PROSE = Set.of("and", "are", "is", "of", "the", "were", "with");
+  /** A position, a flux and its error. */
+  static final int NEEDED_NAMES = 4;
+
+  private static final Pattern DATE =
+      Pattern.compile("\"?([0-9]{4}-[0-9]{1,2}-|[0-9]{1,4}[/.][0-9]{1,2}[/.])[0-9]");
 
   private final char separator;
   private final List<Column> columns;
   private final Predicate<Column> isKnown;
   private final int[] known;
   private final int[] numeric;
+  private final int ra;
 
   CsvShape(char separator, List<String> cells, Predicate<Column> isKnown) {
     this.separator = separator;
@@ -37,11 +40,24 @@ final class CsvShape {
     known = IntStream.range(0, width()).filter(at -> isKnown.test(columns.get(at))).toArray();
     numeric =
         Arrays.stream(known).filter(at -> !Field.BAND.isCalled(columns.get(at).name())).toArray();
+    ra = columnOf(Field.RA);
+  }
+
+  /** The first that has one of the field's names, or {@link Row#ABSENT}. */
+  private int columnOf(Field field) {
+    return Arrays.stream(known)
+        .filter(at -> field.isCalled(columns.get(at).name()))
+        .findFirst()
+        .orElse(Row.ABSENT);
   }
 
   static CsvShape ofComment(char separator, String comment, Predicate<Column> isKnown) {
     String names = StringUtils.stripStart(comment, "#");
     return new CsvShape(separator, cellsOf(separator, names), isKnown);
+  }
+
+  CsvShape ofComment(char separator, String comment) {
+    return ofComment(separator, comment, isKnown);
   }
 
   /** The number of cells up to the last that is not blank. */
@@ -77,12 +93,16 @@ final class CsvShape {
   private boolean hasNumbers(List<String> cells) {
     int numbers = 0;
     int words = 0;
+    boolean isAfterADate = false;
     for (int at = 0; at < numeric.length && numeric[at] < cells.size(); at++) {
       String cell = cells.get(numeric[at]).strip();
-      if (NUMBER.matcher(cell).lookingAt()) {
+      boolean isTimeOfDay = isAfterADate && cell.contains(":");
+      isAfterADate = DATE.matcher(cell).lookingAt();
+      if (NUMBER.matcher(cell).lookingAt() && !isAfterADate && !isTimeOfDay) {
         numbers++;
       } else if (!cell.isEmpty() && !Row.meansNoValue(cell)) {
-        words++;
+        // A row can do without anything but its position.
+        words += numeric[at] == ra ? 2 : 1;
       }
     }
     return numbers > words && numbers >= Math.min(ENOUGH, numeric.length);
@@ -95,6 +115,9 @@ final class CsvShape {
    * @param isWidthInDoubt whether the record has more or fewer cells than the header
    */
   boolean holdsRows(String value, int column, boolean isWidthInDoubt) {
+    if (breaksOnlyInBrackets(value)) {
+      return false;
+    }
     String[] lines = value.split("\r\n?|\n", -1);
     for (int at = 1; at < lines.length - 1; at++) {
       if (mayBeARow(cellsOf(separator, lines[at]))) {
@@ -112,56 +135,27 @@ final class CsvShape {
     return (isWidthInDoubt || start.size() + end.size() > width()) && hasNumbers(spliced);
   }
 
-  /** Whether a comment could head rows of this width, and would give them another meaning. */
-  boolean isContradictedBy(String comment) {
-    if (isReworded(comment)) {
-      return true;
+  /** As a printed matrix, list or dict does. Rows that a stray quote took in would not close it. */
+  private static boolean breaksOnlyInBrackets(String value) {
+    int depth = 0;
+    for (int at = 0; at < value.length(); at++) {
+      char next = value.charAt(at);
+      depth += "([{".indexOf(next) >= 0 ? 1 : ")]}".indexOf(next) >= 0 ? -1 : 0;
+      if (depth <= 0 && (next == '\n' || next == '\r')) {
+        return false;
+      }
     }
-    int enoughNames = Math.min(ENOUGH, knownNames());
-    // A file may have millions of comments, so most are ruled out before they are split.
-    if (StringUtils.countMatches(comment, separator) < width() - 1
-        || letters(comment) < enoughNames) {
-      return false;
-    }
-    CsvShape other = ofComment(separator, comment, isKnown);
-    return other.width() == width()
-        && other.knownNames() >= enoughNames
-        && (isProse() || !other.isProse())
-        && !(agreesWith(other) && other.agreesWith(this));
+    return depth == 0;
   }
 
-  /**
-   * Whether it has all the known names, under any separator, in another order or with new units.
-   */
-  private boolean isReworded(String comment) {
-    if (known.length < ENOUGH || !comment.contains(columns.get(known[0]).name())) {
-      return false;
-    }
-    List<String> names = Arrays.stream(known).mapToObj(at -> columns.get(at).name()).toList();
-    List<String> words = List.of(StringUtils.split(comment, "# \t,;|"));
-    List<String> named = words.stream().filter(names::contains).toList();
-    boolean addsUnits =
-        comment.contains("[") && columns.stream().noneMatch(it -> it.title().contains("["));
-    return named.size() == names.size()
-        && named.containsAll(names)
-        && words.stream().noneMatch(PROSE::contains)
-        && (addsUnits || !named.equals(names));
+  boolean isKnown(Column column) {
+    return isKnown.test(column);
   }
 
-  private static int letters(String text) {
-    int count = 0;
-    for (int at = 0; at < text.length(); at++) {
-      count += Character.isLetter(text.charAt(at)) ? 1 : 0;
-    }
-    return count;
-  }
-
-  private boolean isProse() {
-    return columns.stream().anyMatch(column -> PROSE.contains(column.title()));
-  }
-
-  boolean isKnownName(String cell) {
-    return isKnown.test(Column.titled(cell));
+  /** Whether it is a known name, or one that suggests a position. */
+  boolean mayBeAName(String cell) {
+    Column column = Column.titled(cell);
+    return isKnown(column) || (!cell.contains(" ") && NameHints.isPosition(column));
   }
 
   boolean isNameOf(int column, String cell) {

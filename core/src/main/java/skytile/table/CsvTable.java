@@ -147,6 +147,9 @@ final class CsvTable implements Table {
         rows.requireWhole(linesAbove);
         visitor.accept(read);
       }
+      if (piece.address() + piece.byteSize() < bytes.address() + bytes.byteSize()) {
+        rows.noteMoreRows();
+      }
       rows.requireWhole(linesAbove);
     } catch (CsvParseException e) {
       throw FormatErrors.of("CSV", e.getCause() instanceof CsvParseException cause ? cause : e);

@@ -203,18 +203,23 @@ final class FitsTable implements Table {
   private void requireNoZeroedRows() throws IOException {
     long width = header.getRequiredLongValue("NAXIS1");
     long end = width * header.getRequiredLongValue("NAXIS2");
-    long zeros = 0;
     for (long at = 0; at < end; at += width) {
-      long filled = at;
-      while (filled < at + width && data.get(ValueLayout.JAVA_BYTE, filled) == 0) {
-        filled++;
+      long to = at;
+      while (to < end && data.get(ValueLayout.JAVA_BYTE, to) == 0) {
+        to++;
       }
-      zeros = filled == at + width ? zeros + width : 0;
-      if (zeros >= SECTOR_BYTES) {
+      long rows = (to - at) / width;
+      long from = at;
+      while (rows > 0 && from > 0 && data.get(ValueLayout.JAVA_BYTE, from - 1) == 0) {
+        from--;
+      }
+      // The rest of a table's last sector is padding.
+      if ((rows > 0 && to - from >= SECTOR_BYTES) || (rows > 1 && to == end)) {
         throw new BadInput(
             "the FITS file is damaged: its table holds only zeros in rows %s to %s"
-                .formatted((at - zeros) / width + 2, at / width + 1));
+                .formatted(at / width + 1, at / width + rows));
       }
+      at += Math.max(0, rows - 1) * width;
     }
   }
 

@@ -73,12 +73,22 @@ public final class TableFile {
         return;
       }
       List<Table> all = FileFormat.open(bytes, mapping, ReadBudget.unlimited());
+      // Beside detections with fluxes, a table with no brightness is of pointings or the like.
+      boolean hasFluxes =
+          all.size() > 1
+              && all.stream()
+                  .anyMatch(
+                      each ->
+                          Binding.hasPositions(each, mapping) && Binding.hasFlux(each, mapping));
       for (Table table :
           TableChoice.of(
               all,
               each ->
                   Binding.hasPositions(each, mapping) || CoverageReader.isCoverage(each, mapping),
-              _ -> false)) {
+              each ->
+                  hasFluxes
+                      && !Binding.hasFlux(each, mapping)
+                      && !NameHints.hasBrightness(each.columns()))) {
         reader.accept(all.size() == 1 ? name : name + "#" + (all.indexOf(table) + 1), table);
       }
     }

@@ -61,6 +61,50 @@ class MeaningTest {
   }
 
   @Test
+  void noSectorOfZerosIsTakenForRowsWhereverItFalls() {
+    double[] cells = new Random(1).doubles(5 * 200, 1, 80).toArray();
+    String file = primary(STAMP) + table(COLUMNS + ",x", "", cells);
+    int end = 2 * 2880 + cells.length * Double.BYTES;
+    for (int from = 2 * 2880; from <= end - 80; from += 8) {
+      String damaged = file.substring(0, from) + "\0".repeat(512) + file.substring(from + 512);
+      assertRefused(() -> cones(damaged), "zeros");
+    }
+  }
+
+  @Test
+  void aTableOfQualityFiguresIsPassedOver() throws IOException {
+    String first = primary(STAMP) + CHIP;
+    for (String names : List.of("ra_rms,maglim", "RA_PNT,DEC_PNT", "l,b")) {
+      assertThat(read(first + table(names, "", 1, 2))).as(names).hasSize(1);
+    }
+    assertThat(cones(first + table("ra_rms,decErr", "", 1, 2))).hasSize(1);
+    for (String names :
+        List.of("l,b,flux", "raMean,y,gPSFMag", "alpha,delta,uJy", "lon,lat,flux")) {
+      assertRefused(() -> read(first + table(names, "", 1, 2, 3)), "table 2");
+    }
+  }
+
+  @Test
+  void aKeywordThatIsANameIsNoIdOrChip() throws IOException {
+    List<Read> plain = read(primary(STAMP) + CHIP);
+    assertThat(read(primary(STAMP) + chip("HIERARCH exposure_id = 'MC_O_20270105_000007'")))
+        .isEqualTo(plain);
+    assertThat(read(ecsv("band: r, mjd: 61409.25, keywords: {detector: {value: WFC}}")))
+        .isEqualTo(plain);
+    String both = "HIERARCH exposure_id = 'MC_O_7'|VISIT   = 9";
+    assertThat(read(primary(STAMP) + chip(both)).getFirst().stamp.id()).isEqualTo(9);
+    assertRefused(() -> read(primary(STAMP) + chip("DETECTOR= 'S17'")), "--column chip=");
+  }
+
+  @Test
+  void anEquinoxMayBeInYears() {
+    String equinox =
+        "equinox: !astropy.units.Quantity {unit: !astropy.units.Unit {unit: yr}, value: %s}";
+    assertThat(cones(ecsv(equinox.formatted("2000.0")))).hasSize(1);
+    assertRefused(() -> cones(ecsv(equinox.formatted("1950.0"))), "equinox '1950.0'");
+  }
+
+  @Test
   void joinedFitsFilesKeepTheirOwnKeywords() throws IOException {
     assertThat(read(primary(STAMP) + CHIP + primary(STAMP.replace("'r'", "'g'")) + CHIP))
         .extracting(each -> each.stamp.band())

@@ -6,18 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.gzip.ExtraField;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.exposure.Exposure;
@@ -30,7 +35,20 @@ import skytile.world.BadInput;
 class TextRowsTest {
   private static final int SEEDS = 1500;
   private static final List<String> REMARKS =
-      List.of("# chip 2", "#", "", "# a 5\" box", "# ra and dec are in degrees, as is usual here");
+      List.of(
+          "# chip 2",
+          "#",
+          "",
+          "# a 5\" box",
+          "# ra and dec are in degrees, as is usual here",
+          "# flux and fluxErr are in nJy, ra and dec in degrees",
+          "# ra dec in decimal degrees",
+          "# note: ra dec recomputed today",
+          "# visit 7 chip 3 done",
+          "# chip 3 flux recalibrated today",
+          "# visit 7 band r mjd 61409.25",
+          "# visit 7 band r mjd 61409.25 chip 3",
+          "# sorted by dec, ra");
 
   /** Rows whose ra is their number, in a random layout. */
   private static final class Sheet {
@@ -142,13 +160,106 @@ class TextRowsTest {
   }
 
   @Test
+  void aLaterHeaderIsRefusedInAnyFormIfItsMeaningDiffers() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed).header().rows(1);
+      int flux = sheet.names.indexOf("flux");
+      List<String> names = new ArrayList<>(sheet.names);
+      boolean differs = sheet.random.nextInt(3) > 0;
+      if (differs && sheet.random.nextBoolean()) {
+        Collections.swap(names, flux, (flux + 1) % names.size());
+      } else if (differs) {
+        names.set(
+            flux, sheet.oneOf(List.of("flux (Jy)", "flux [Jy]", "flux(Jy)", "flux_Jy", "psfMag")));
+      }
+      String header = String.join(sheet.oneOf(List.of(",", ", ", ";", "\t", " | ", " ")), names);
+      sheet.lines.add(
+          sheet.oneOf(List.of("#", "# ", "## ", "# Columns: ", "# night 2: ", "# columns are "))
+              + sheet.oneOf(List.of(header, header.toUpperCase(Locale.ROOT))));
+      int line = sheet.lines.size();
+      sheet.remarks().rows(1);
+      if (differs) {
+        sheet.assertRefused("line " + line + ": it names the columns in another");
+      } else {
+        sheet.assertWhole();
+      }
+    }
+  }
+
+  @Test
+  void aHeaderJustBelowThatOfAnEmptyFileIsHeeded() {
+    refused("# ra dec flux fluxErr\n# DEC,RA,FLUX,FLUXERR\n1 2 3 4\n", "line 2: it names");
+  }
+
+  @Test
+  void aCommentWithNoRowBelowItIsNoHeader() {
+    byte[] file = "ra dec flux fluxErr\n1 2 3 4\n# flux fluxErr look odd\n".getBytes(UTF_8);
+    assertThat(uploaded(file)).containsExactly(1.0);
+  }
+
+  @Test
+  void viziersMarksAmongRowsLoseNone(@TempDir Path dir) {
+    for (int seed = 0; seed < SEEDS / 3; seed++) {
+      Sheet sheet = new Sheet(seed);
+      sheet.lines.addAll(List.of("#", "#Table\tfirst"));
+      sheet.header().rows(1);
+      boolean isBelowNotes = false;
+      boolean areRowsAstray = false;
+      for (int mark = sheet.random.nextInt(1, 4); mark > 0; mark--) {
+        sheet.lines.add("#Table\t" + sheet.oneOf(List.of("next", "chip", "2")));
+        int kind = sheet.random.nextInt(4);
+        if (kind == 0) {
+          sheet.lines.addAll(List.of("Ref\t3.6mag", "\tmag", "---\t---", "1\t2"));
+        } else {
+          (kind == 1 ? sheet.header() : sheet).rows(1);
+        }
+        areRowsAstray |= isBelowNotes && kind > 1;
+        isBelowNotes = kind == 0 || (isBelowNotes && kind > 1);
+      }
+      String text = String.join("\n", sheet.lines) + "\n";
+      byte[] file = (seed % 2 == 0 ? text : text.replaceAll("\\.[05]", "")).getBytes(UTF_8);
+      if (areRowsAstray) {
+        refused(text, () -> ingested(dir, file), "no header");
+      } else {
+        assertThat(ingested(dir, file)).as(text).isEqualTo(sheet.written());
+      }
+    }
+  }
+
+  @Test
+  void aTitleMayHaveADateOrAPosition() {
+    for (String title :
+        List.of("2027-01-05 03:15:00 30s r", "05/01/2027 03:15 30 1.2", "Centre 10.5 -20.2 ")) {
+      for (String separator : List.of(" ", ",")) {
+        String text = (title + "\nra dec flux fluxErr\n1 2 3 4\n").replace(" ", separator);
+        assertThat(uploaded(text.getBytes(UTF_8))).as(text).containsExactly(1.0);
+      }
+    }
+    refused("A,1.5,2.5,3,4\nra,dec,flux,fluxErr\n", "line 1 looks like a row");
+    refused("1,5;2,5;3,0;4,0\nra;dec;flux;fluxErr\n", "line 1 looks like a row");
+  }
+
+  @Test
+  void aNoteMayHoldAMatrix() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed).header().rows(0);
+      String numbers =
+          String.join(sheet.separator, Collections.nCopies(sheet.random.nextInt(2, 14), "1.5"));
+      sheet.row("\"array([[%1$s],\n [%1$s],\n%1$s\n [%1$s]])\"".formatted(numbers));
+      sheet.rows(0).assertWhole();
+    }
+    refused("ra,dec,flux,fluxErr,n\n1,2,3,4,\"(a)\n1,2,3,4,b\n1,2,3,4,(c)\"\n", "further rows");
+  }
+
+  @Test
   void damageInALaterPieceIsNamedByItsLineInTheFile() {
     String rows =
         IntStream.range(0, 40_000)
             .mapToObj(n -> n / 200.0 + " 2 3 4\r\n")
             .collect(Collectors.joining());
     refused(
-        "# ra dec flux fluxErr\r\n" + rows + "# dec ra flux fluxErr\r\n", "line 40002: it names");
+        "# ra dec flux fluxErr\r\n" + rows + "# dec ra flux fluxErr\r\n2 1 3 4\r\n",
+        "line 40002: it names");
   }
 
   @Test
@@ -241,6 +352,37 @@ class TextRowsTest {
         assertThat(e).hasMessageContaining("gzip");
       }
     }
+  }
+
+  @Test
+  void aGzipFileMayBePaddedToWholeBlocks(@TempDir Path dir) throws IOException {
+    Sheet sheet = new Sheet(1).header().rows(9);
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream member = new GZIPOutputStream(packed)) {
+      member.write(sheet.bytes());
+    }
+    byte[] padded = Arrays.copyOf(packed.toByteArray(), 10_240);
+    assertThat(ingested(dir, padded)).isEqualTo(sheet.written());
+    // A second member that was appended, and never reached the disk.
+    refused("", () -> ingested(dir, Arrays.copyOf(padded, 2 * packed.size())), "zeros");
+    System.arraycopy(padded, 0, padded, 9000, packed.size());
+    refused("", () -> ingested(dir, padded), "zeros");
+  }
+
+  @Test
+  void aBgzipFileEndsWithItsEmptyBlock(@TempDir Path dir) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    GzipParameters block = new GzipParameters();
+    block.setExtraField(new ExtraField().addSubField("BC", new byte[2]));
+    for (String text : List.of("ra,dec\n1,2\n", "3,4\n", "")) {
+      if (packed.size() > 0) {
+        refused("", () -> ingested(dir, packed.toByteArray()), "bgzip");
+      }
+      try (OutputStream member = new GzipCompressorOutputStream(packed, block)) {
+        member.write(text.getBytes(UTF_8));
+      }
+    }
+    assertThat(ingested(dir, packed.toByteArray())).containsExactly(1.0, 3.0);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 /** A reader gives every row that was written, or refuses the file. */
 class WholeOrRefusedTest {
@@ -32,16 +33,67 @@ class WholeOrRefusedTest {
 
   @Test
   void aLaterHeaderInAnotherFormIsNotPassedOver() {
-    for (String later : List.of("# dec,ra", "# Columns: dec ra", "# ra [rad] dec [rad]")) {
+    for (String later :
+        List.of(
+            "# dec,ra",
+            "# Columns: dec ra",
+            "# ra [rad] dec [rad]",
+            "# DEC,RA",
+            "# ra (rad) dec (rad)",
+            "# DEJ2000;RAJ2000",
+            "# glon glat",
+            "# l b",
+            "# 1 dec 2 ra")) {
       assertRefused("# ra dec\n1 2\n" + later + "\n5 6\n", "another way");
     }
     assertThat(ras("# ra dec\n1 2\n# the dec and ra below are new\n5 6\n")).hasSize(2);
+    assertThat(ras("ra,dec\n1,2\n# RA (deg), Dec (J2000)\n5,6\n")).hasSize(2);
   }
 
   @Test
   void rowsBelowASecondTablesCommentAreNotTakenForItsHeader() {
-    assertRefused(
-        "#\n#Table\tone\nra\tdec\n1.5\t2.5\n#Table\ttwo\n3.5\t4.5\n5.5\t6.5\n", "no header");
+    String first = "#\n#Table\tone\nra\tdec\n1.5\t2.5\n#Table\ttwo\n";
+    assertThat(ras(first + "3.5\t4.5\n5.5\t6.5\n")).containsExactly(1.5, 3.5, 5.5);
+    assertThat(ras(first + "3\t4\n5\t6\n")).containsExactly(1.5, 3.0, 5.0);
+    assertRefused(first + "3\t4\n---\t---\n5\t6\n", "line 7");
+    assertRefused(first + "Ref\n---\n" + "a\n".repeat(70_000) + "\0\0", "zero byte");
+  }
+
+  @Test
+  void aRowOfTotalsIsNoCone() {
+    String rows = "label,ra,dec\na,10.5,-2\nb,20.25,7\n";
+    for (String label : List.of("Total", "TOTAL:", "Grand Total", "Sum")) {
+      assertRefused(rows + label + ",30.75,5\n", "totals");
+      assertRefused(rows.replace("label", "name") + label + ",30.75,5\n", "totals");
+    }
+    assertThat(ras(rows + "Total,31,5\n")).hasSize(3);
+    assertThat(ras(rows + "c,30.75,5\n")).hasSize(3);
+  }
+
+  @Test
+  @KnownBug("damage-that-leaves-a-sound-file")
+  void aTextThatIsCutAtALinesEndIsRefused() {
+    assertRefused("ra,dec\n1,2\n3,4\n".substring(0, 11), "cut");
+  }
+
+  @Test
+  @KnownBug("damage-that-leaves-a-sound-file")
+  void aTextThatIsCutInItsLastValueIsRefused() {
+    assertRefused("ra,dec\n1,2.75\n".substring(0, 12), "cut");
+  }
+
+  @Test
+  @KnownBug("damage-that-leaves-a-sound-file")
+  void aFitsValueThatIsZeroedIsRefused() {
+    byte[] file = fits("").getBytes(ISO_8859_1);
+    Arrays.fill(file, 2 * 2880, 2 * 2880 + Double.BYTES, (byte) 0);
+    assertThatThrownBy(() -> ras(file)).isInstanceOf(BadInput.class);
+  }
+
+  @Test
+  @KnownBug("table-with-no-hint-of-positions")
+  void aFurtherTableWithPositionsUnderAnyNamesIsRefused() {
+    assertRefused(fits("") + FitsText.table("col1,col2", "", 3, 4), "table 2");
   }
 
   @Test

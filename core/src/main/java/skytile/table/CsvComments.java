@@ -1,0 +1,218 @@
+package skytile.table;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
+import skytile.table.Table.Column;
+
+/**
+ * Tells a remark below a table's header from the header of other rows. A header is a list of names,
+ * in any letter case and with any separator. A remark has numbers or little words among its names.
+ */
+final class CsvComments {
+  private static final Set<String> LITTLE_WORDS =
+      Set.of(
+          "after", "and", "are", "as", "at", "be", "before", "by", "for", "from", "has", "have",
+          "in", "is", "not", "now", "of", "on", "or", "the", "then", "to", "was", "were", "with");
+
+  /** A word with the brackets that follow it, or a colon. */
+  private static final Pattern WORD =
+      Pattern.compile("([^\\s,;|:#\"(\\[]++)((?: ?[(\\[][^()\\[\\]]{0,64}+[)\\]]){0,3})|:");
+
+  private static final Pattern NUMBER = Pattern.compile("[-+]?+[0-9][-+0-9.:]*+");
+
+  /** Round brackets hold an aside as often as they hold a unit, a frame or a time scale. */
+  private static final Pattern FRAME_OR_SCALE =
+      Pattern.compile("(?i)gal|ecl|fk4|\\bb?19[0-9]{2}\\b|\\b(utc|tt|tdb|[bh]?jd)\\b");
+
+  /** The shortest pair of names is "l b". */
+  private static final int SHORT_LETTERS = 4;
+
+  private final CsvShape header;
+  private final List<Column> known;
+  private final Set<String> knownKeys;
+  private final Set<String> keys;
+  private final Set<String> headerWords;
+  private final boolean hasUnits;
+  private final int enoughNames;
+  private final int enoughLetters;
+
+  CsvComments(CsvShape header) {
+    this.header = header;
+    known = header.columns().stream().filter(header::isKnown).toList();
+    knownKeys = keys(known);
+    keys = keys(header.columns());
+    headerWords =
+        header.columns().stream()
+            .flatMap(column -> words(column).stream())
+            .collect(Collectors.toSet());
+    hasUnits =
+        known.stream()
+            .anyMatch(
+                it -> it.declarations().stream().anyMatch(unit -> !isUsual(it, unit.value())));
+    enoughNames = Math.min(CsvShape.ENOUGH, known.size());
+    enoughLetters =
+        Math.min(SHORT_LETTERS, known.stream().mapToInt(it -> letters(it.name())).sum());
+  }
+
+  /** Whether a comment that names known columns is likelier a remark than a header. */
+  static boolean isRemark(CsvShape comment) {
+    List<String> words = comment.columns().stream().flatMap(it -> words(it).stream()).toList();
+    // A header may name an aperture or a wavelength by its number.
+    return words.stream().anyMatch(LITTLE_WORDS::contains)
+        || (words.stream().anyMatch(CsvComments::isProse)
+            && NameHints.measurements(comment.columns()) < CsvShape.NEEDED_NAMES);
+  }
+
+  /**
+   * Whether a comment would give the rows below it another meaning than the header does.
+   *
+   * @param isBelowARow false where a table's columns are often explained
+   */
+  boolean contradicts(String comment, boolean isBelowARow) {
+    // A file may have millions of comments, so most are ruled out before they are split.
+    if (known.isEmpty() || (letters(comment) < enoughLetters && comment.indexOf('l') < 0)) {
+      return false;
+    }
+    for (char separator : CsvHeaderSearch.SEPARATORS) {
+      if ((separator != ' ' || header.separator() == ' ')
+          && StringUtils.countMatches(comment, separator) >= header.width() - 1) {
+        // Between spaces, what follows a label such as "note:" is as likely a sentence.
+        String names =
+            separator == ' ' ? comment : comment.substring(comment.lastIndexOf(": ") + 1);
+        CsvShape other = header.ofComment(separator, names);
+        if (isListOfNames(other) && agrees(other)) {
+          return false;
+        } else if (isListOfNames(other) && isBelowARow) {
+          return true;
+        }
+      }
+    }
+    return known.size() >= CsvShape.ENOUGH && hasOtherRun(comment);
+  }
+
+  private boolean isListOfNames(CsvShape other) {
+    return other.width() == header.width()
+        && (other.knownNames() >= enoughNames
+            || NameHints.measurements(
+                    other.columns().stream().filter(it -> words(it).size() == 1).toList())
+                >= CsvShape.ENOUGH)
+        && other.columns().stream()
+            .flatMap(column -> words(column).stream())
+            .noneMatch(word -> isProse(word) && !headerWords.contains(word));
+  }
+
+  private boolean agrees(CsvShape other) {
+    return IntStream.range(0, header.width())
+        .allMatch(
+            at -> {
+              Column own = header.columns().get(at);
+              Column theirs = other.columns().get(at);
+              return (!header.isKnown(own) && !header.isKnown(theirs))
+                  || meaning(own, false).equals(meaning(theirs, false));
+            });
+  }
+
+  /**
+   * Finds the names behind a label, numbered, or in a sentence: between colons and little words.
+   */
+  private boolean hasOtherRun(String comment) {
+    List<List<Column>> runs = new ArrayList<>(List.of(new ArrayList<>()));
+    boolean isSentence = false;
+    for (Matcher match = WORD.matcher(comment); match.find(); ) {
+      String word = match.group().toLowerCase(Locale.ROOT);
+      boolean isLittle = LITTLE_WORDS.contains(word) && !keys.contains(word);
+      isSentence |= isLittle;
+      if (isLittle || word.equals(":")) {
+        runs.add(new ArrayList<>());
+      } else {
+        runs.getLast().add(Column.titled(match.group()));
+      }
+    }
+    // A sentence such as "sorted by dec, ra" has two names in a row.
+    int fewest = Math.max(known.size(), CsvShape.ENOUGH + (isSentence ? 1 : 0));
+    return runs.stream().anyMatch(run -> run.size() >= fewest && isOtherRun(run, fewest));
+  }
+
+  private boolean isOtherRun(List<Column> run, int fewest) {
+    List<Column> own = run.stream().filter(word -> keys.contains(key(word))).toList();
+    if (own.size() >= fewest && keys(own).equals(keys) && !holds(own, header.columns())) {
+      return true;
+    }
+    List<Column> names =
+        run.stream()
+            .filter(
+                word ->
+                    keys.contains(key(word))
+                        ? knownKeys.contains(key(word))
+                        : NameHints.isMeasurement(word) && !word.name().equals("nJy"))
+            .toList();
+    return names.size() >= fewest
+        && (keys(names).containsAll(knownKeys) || NameHints.position(names).isPresent())
+        && !holds(names, known);
+  }
+
+  private boolean holds(List<Column> run, List<Column> names) {
+    return Collections.indexOfSubList(
+            run.stream().map(word -> meaning(word, true)).toList(),
+            names.stream().map(name -> meaning(name, true)).toList())
+        >= 0;
+  }
+
+  /** The name, and those of its brackets that would change how it is read. */
+  private String meaning(Column column, boolean mayHaveAsides) {
+    return key(column)
+        + column.declarations().stream()
+            .map(Declaration::value)
+            .filter(unit -> header.isKnown(column) && (hasUnits || !isUsual(column, unit)))
+            .filter(unit -> !mayHaveAsides || column.title().contains("[") || isUnit(unit))
+            .toList();
+  }
+
+  private static boolean isUnit(String text) {
+    return Units.scale(Field.RA, text) != null
+        || NameHints.isBrightness(text)
+        || FRAME_OR_SCALE.matcher(text).find();
+  }
+
+  private static boolean isUsual(Column column, String unit) {
+    return unit.equalsIgnoreCase("J2000")
+        || unit.equalsIgnoreCase("ICRS")
+        || List.of(Field.RA, Field.DEC, Field.FLUX, Field.FLUX_ERR, Field.RADIUS).stream()
+            .anyMatch(
+                field ->
+                    field.isCalled(column.name())
+                        && Double.valueOf(1).equals(Units.scale(field, unit)));
+  }
+
+  private static boolean isProse(String word) {
+    return LITTLE_WORDS.contains(word) || word.endsWith(":") || NUMBER.matcher(word).matches();
+  }
+
+  private static List<String> words(Column column) {
+    return List.of(StringUtils.split(column.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private static String key(Column column) {
+    return ColumnNames.key(column.name());
+  }
+
+  private static Set<String> keys(List<Column> columns) {
+    return columns.stream().map(CsvComments::key).collect(Collectors.toSet());
+  }
+
+  private static int letters(String text) {
+    int count = 0;
+    for (int at = 0; at < text.length(); at++) {
+      count += Character.isLetter(text.charAt(at)) ? 1 : 0;
+    }
+    return count;
+  }
+}

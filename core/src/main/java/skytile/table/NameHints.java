@@ -1,0 +1,79 @@
+package skytile.table;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import skytile.table.Declaration.Aspect;
+import skytile.table.Table.Column;
+
+/** What a column seems to hold, though it is not read. A hint can only get a file refused. */
+final class NameHints {
+  /** A word of a column's name. */
+  private static final Pattern COORDINATE =
+      Pattern.compile(
+          "(ra|dec)([bj]?[0-9]+|h|hms|dms|deg|rad|mean|stack|icrs)?|de([bj][0-9]+|icrs)|ascension"
+              + "|(alpha|delta)(win|peak|psf|model)|[ge]l(on|at)");
+
+  /** These say nothing one by one. */
+  private static final List<List<String>> PAIRS =
+      List.of(List.of("l", "b"), List.of("lon", "lat"), List.of("alpha", "delta"));
+
+  private static final Set<String> STATISTICS =
+      Set.of("e", "err", "error", "rms", "sig", "sigma", "std", "offset", "resid", "scatter");
+
+  private static final Pattern POSITION_UCD =
+      Pattern.compile("(?i)pos[._](eq|gal(actic)?|ec(liptic)?)[._](ra|dec|lon|lat)");
+
+  private static final Pattern BRIGHTNESS =
+      Pattern.compile(
+          "(?i)flux|flx|(?<![ia])mag|jy|jansky|mgy|counts|cts|adu\\b|electrons|^phot\\.");
+
+  private NameHints() {}
+
+  /** The first column that seems to give places on the sky. */
+  static Optional<Column> position(List<Column> columns) {
+    List<String> names = columns.stream().map(column -> ColumnNames.key(column.name())).toList();
+    List<String> paired = PAIRS.stream().filter(names::containsAll).flatMap(List::stream).toList();
+    return columns.stream()
+        .filter(column -> isPosition(column) || paired.contains(ColumnNames.key(column.name())))
+        .findFirst();
+  }
+
+  /** How many of the columns seem to give a position or a brightness. */
+  static long measurements(List<Column> columns) {
+    long plain = columns.stream().filter(NameHints::isMeasurement).count();
+    return plain == 0 && position(columns).isPresent() ? 2 : plain;
+  }
+
+  static boolean isMeasurement(Column column) {
+    return isPosition(column) || isBrightness(column.name());
+  }
+
+  static boolean isPosition(Column column) {
+    List<String> words = NameDeclarations.words(column.name());
+    return words.stream().noneMatch(STATISTICS::contains)
+        && (words.stream().anyMatch(COORDINATE.asMatchPredicate())
+            || Field.RA.isCalled(column.name())
+            || Field.DEC.isCalled(column.name())
+            || column.declarations().stream()
+                .anyMatch(
+                    each ->
+                        each.aspect() == Aspect.FRAME
+                            || (each.aspect() == Aspect.UCD
+                                && POSITION_UCD.matcher(each.value()).lookingAt())));
+  }
+
+  static boolean hasBrightness(List<Column> columns) {
+    return columns.stream()
+        .anyMatch(
+            column ->
+                isBrightness(column.name())
+                    || column.declarations().stream().anyMatch(each -> isBrightness(each.value())));
+  }
+
+  /** Of a name, a unit or a UCD. */
+  static boolean isBrightness(String text) {
+    return BRIGHTNESS.matcher(text).find();
+  }
+}
