@@ -8,6 +8,10 @@
 
 **What lost.** Counting later markers or subfolders: runs that are each stopped within a backlog bring those, and never reach `e9`.
 
-**What remains.** This is no proof. Two runs that are both stopped after their last other file, and before the first byte of the stale one, would pass it; rsync leaves no sign of its end. And if the pipeline has always begun the next subfolder when a run comes, no run is seen to end, and `e9` still waits. Padded numbers or the guide's loop avoid both.
+**The rest.** If the pipeline had always begun the next subfolder, no run was seen to end. Where that subfolder had some files, each run did end there, but the next erased the sign,
+so the watcher now remembers it. Where it was empty, it looked like work left undone. It is excused if all its files were written after that run, and came with a later one.
+The first alone would trust the sender's clock, and the second alone would pass runs that are each stopped one subfolder short.
 
-**Test.** `RsyncTest.aDoubtedSubfolderThatSortsLastGoesOnceRunsHaveEndedTheirOtherWork`. `aDoubtedSubfolderGoesThoughThePipelineHasAlwaysBegunTheNext` shows the wait that remains, and is expected to fail.
+**What remains.** This is no proof. Two runs that are both stopped after their last other file, and before the first byte of the stale one, would pass it; rsync leaves no sign of its end. Padded numbers or the guide's loop avoid that.
+
+**Test.** `RsyncTest.aDoubtedSubfolderThatSortsLastGoesOnceRunsHaveEndedTheirOtherWork`, `aDoubtedSubfolderGoesThoughThePipelineHasAlwaysBegunTheNext` and `runsThatAreEachStoppedBeforeTheNewestSubfolderShowNothing`.

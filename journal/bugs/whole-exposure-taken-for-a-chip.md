@@ -9,7 +9,10 @@
 of several chips are rafts only if their paths differ in numbers alone. A folder gives no chip if its value ends in a letter, or if a
 file below it, in a plain folder, is named only by a number.
 
-**What stays.** A lone `e3.csv` with no id and all rows on chip 3 may be either, and is refused with a message that gives `--chips any`.
+**The rest.** A lone `e3.csv` with no id and all rows on chip 3 was still refused. A number after `e`, `exp`, `exposure`, `visit` or a date now counts exposures.
+Taking the id that the file would get for evidence lost: `sensor3.csv` would pass as every survey's third exposure. Such names stay refused, with `--chips any` as the remedy.
+
+The watcher, given the rafts' numbers as `--chips`, also looked for chip 1 in `R1.csv`, and waited for ever if that chip was quiet. A raft's file now counts for the number in its name.
 
 **Test.** `FilesTest.aCounterThatHappensToBeTheOnlyChipIsStillACounter`, `filesThatAreDividedBySignAreNoRafts` and
-`aFolderThatDescribesTheCameraGivesNoChip`.
+`aFolderThatDescribesTheCameraGivesNoChip`; `aLoneFileThatIsNamedAsAnExposureIsNoChip`; `WatcherTest.aRaftsFileCountsThoughTheChipWithItsNumberIsQuiet`.

@@ -386,9 +386,24 @@ public final class Binding {
     return constants.containsKey(field);
   }
 
-  /** Whether a keyword or a parameter gives the field. */
-  public boolean isFromHeader(Field field) {
-    return isConstant(field) && sources.containsKey(field);
+  /** Whether a keyword, a parameter or the path gives the field. */
+  public boolean isFromHeaderOrPath(Field field) {
+    return isConstant(field) && !mapping.values().containsKey(field);
+  }
+
+  /** All the times that the headers and the path give, unconverted, if one of them is used. */
+  public List<Double> statedTimes(Map<Field, String> pathValues) {
+    if (!isFromHeaderOrPath(Field.MJD)) {
+      return List.of();
+    }
+    return Stream.concat(
+            table.metadata().parameters().stream()
+                .filter(each -> Field.MJD.isCalled(each.column().name()))
+                .flatMap(each -> each.values().stream()),
+            Stream.ofNullable(pathValues.get(Field.MJD)))
+        .map(Conversion::number)
+        .filter(Double::isFinite)
+        .toList();
   }
 
   /** Whether the table says which exposure it is even if it has no rows. */

@@ -33,6 +33,7 @@ final class ChipSets {
 
   private final Staged staged;
   private final ChipTables chipTables;
+  private final LoneFiles loneFiles;
   private final Map<String, BitSet> withoutRows;
   private final Map<Integer, Integer> exposuresInTable = new HashMap<>();
 
@@ -42,6 +43,7 @@ final class ChipSets {
   ChipSets(Staged staged, List<Path> missingChips) {
     this.staged = staged;
     chipTables = staged.chipTables();
+    loneFiles = new LoneFiles(staged);
     withoutRows = bySet(Stream.concat(staged.emptyFiles().stream(), missingChips.stream()));
     staged.groups().stream()
         .flatMap(spooled -> spooled.tables.stream())
@@ -79,6 +81,7 @@ final class ChipSets {
         fresh,
         spooled ->
             statesItsChips(spooled, given.isPresent()) || isChipFiles(spooled, given.isPresent()),
+        step -> loneFiles.mayBeAPart(step, given.orElseGet(BitSet::new)),
         given,
         client);
   }
@@ -86,7 +89,12 @@ final class ChipSets {
   /** The same for a watched file that is not named as a chip's, but says that it holds some. */
   void checkStated(List<Step> fresh, Optional<BitSet> given, Client client)
       throws InterruptedException {
-    check(fresh, spooled -> statesItsChips(spooled, given.isPresent()), given, Optional.of(client));
+    check(
+        fresh,
+        spooled -> statesItsChips(spooled, given.isPresent()),
+        step -> loneFiles.isRaft(step.group()),
+        given,
+        Optional.of(client));
   }
 
   /** For files whose names show all the chips, but which may hold another chip or exposure. */
@@ -105,40 +113,75 @@ final class ChipSets {
   private void check(
       List<Step> fresh,
       Predicate<SpooledExposure> isByChip,
+      Predicate<Step> mayBeAPart,
       Optional<BitSet> given,
       Optional<Client> client)
       throws InterruptedException {
     List<SpooledExposure> sets = fresh.stream().map(Step::group).filter(isByChip).toList();
+    List<SpooledExposure> unclear =
+        fresh.stream()
+            .filter(step -> hasItsOwnTables(step.group()) && !isByChip.test(step.group()))
+            .filter(mayBeAPart)
+            .map(Step::group)
+            .toList();
     BitSet usual =
-        given.isEmpty() && client.isPresent() && !sets.isEmpty()
+        given.isEmpty() && client.isPresent() && !(sets.isEmpty() && unclear.isEmpty())
             ? recent(client.get())
             : new BitSet();
     sets.forEach(spooled -> usual.or(spooled.chips));
+    BitSet camera = given.orElse(usual);
+    String which = given.isPresent() ? "--chips" : "chips of the last exposures";
     for (SpooledExposure spooled : sets) {
-      BitSet absent = (BitSet) given.orElse(usual).clone();
-      absent.andNot(spooled.chips);
-      chipTables.of(spooled).ifPresent(absent::andNot);
-      Path file = staged.firstSource(spooled).file();
-      absent.andNot(withoutRows.getOrDefault(setOf(file), new BitSet()));
       boolean isOneFile = isOneFileOfChipTables(spooled);
-      if (isOneFile) {
-        Arrays.stream(absent.stream().toArray())
-            .filter(chip -> Files.exists(FileNames.missingFrom(file, chip)))
-            .forEach(absent::clear);
-      }
+      BitSet absent = absent(spooled, camera, isOneFile);
       if (!absent.isEmpty()) {
-        String which = given.isPresent() ? "--chips" : "chips of the last exposures";
         String lack =
             isOneFile
-                ? describe(
-                    absent,
-                    which,
-                    FileNames.nameOf(FileNames.missingFrom(file, absent.nextSetBit(0))))
+                ? describe(absent, which, missingName(spooled, absent))
                 : describe(absent, which);
         throw new BadInput(
             "%s: %s; or send it as it is, with --chips any".formatted(spooled.stamp, lack));
       }
     }
+    if (!unclear.isEmpty()) {
+      checkUnclear(unclear, given, usual, which);
+    }
+  }
+
+  private void checkUnclear(
+      List<SpooledExposure> unclear, Optional<BitSet> given, BitSet usual, String which) {
+    staged.groups().stream().filter(each -> each.spansFiles).forEach(each -> usual.or(each.chips));
+    BitSet camera = given.orElse(usual);
+    for (SpooledExposure spooled : unclear) {
+      BitSet absent = absent(spooled, camera, true);
+      if (!LoneFiles.isNearlyAll(absent, camera) && !loneFiles.isNamedAsAWhole(spooled, camera)) {
+        throw new BadInput(
+            "%s: %s may be only a part of it, since %s. If it has other files, put them all into one subfolder; if its chips are merely quiet, send it with --chips any"
+                .formatted(
+                    spooled.stamp,
+                    staged.firstSource(spooled).file(),
+                    describe(absent, which, missingName(spooled, absent))));
+      }
+    }
+  }
+
+  private BitSet absent(SpooledExposure spooled, BitSet camera, boolean isOneFile) {
+    BitSet absent = (BitSet) camera.clone();
+    absent.andNot(spooled.chips);
+    chipTables.of(spooled).ifPresent(absent::andNot);
+    Path file = staged.firstSource(spooled).file();
+    absent.andNot(withoutRows.getOrDefault(setOf(file), new BitSet()));
+    if (isOneFile) {
+      Arrays.stream(absent.stream().toArray())
+          .filter(chip -> Files.exists(FileNames.missingFrom(file, chip)))
+          .forEach(absent::clear);
+    }
+    return absent;
+  }
+
+  private String missingName(SpooledExposure spooled, BitSet absent) {
+    return FileNames.nameOf(
+        FileNames.missingFrom(staged.firstSource(spooled).file(), absent.nextSetBit(0)));
   }
 
   /** Then a chip has no file name of its own to which .missing could be added. */
@@ -205,7 +248,10 @@ final class ChipSets {
             && !name.matches("(.*[^0-9])?0*" + chip.getAsInt() + "[^0-9]+[0-9].*");
     return isOnlyOn(first, chip.getAsInt())
         && (isOnlyANumber
-            || !(isItsId || countedNames.contains(FileNames.apartFromChip(first.file()))));
+            || !(isItsId
+                || (FileNames.countsExposures(first.file())
+                    && !Staged.isInItsOwnFolder(spooled, first.file()))
+                || countedNames.contains(FileNames.apartFromChip(first.file()))));
   }
 
   /** Those that can give up an exposure. The others only set one chip's file aside. */

@@ -82,12 +82,21 @@ final class ChipTables {
             > 1;
   }
 
-  /** The chips of all tables but those that are wholly another exposure's. */
+  /**
+   * The chips of all tables but those that are wholly another exposure's. The number in the name of
+   * a raft's file is no chip, and counts as it is.
+   */
   BitSet notOfOthers(SpooledExposure spooled) {
     BitSet chips = new BitSet();
+    boolean isByRaft = spooled.tables.stream().anyMatch(table -> chipsOf(table).cardinality() > 1);
     for (int table = 0; table < reading.sources.size(); table++) {
       if (spooled.tables.contains(table) || exposuresInTable.getOrDefault(table, 0L) != 1) {
         chips.or(chipsOf(table));
+        Path file = reading.sources.get(table).file();
+        String name = FileNames.nameOf(file);
+        if ((isByRaft || FileNames.isRaft(file)) && name.equals(FileNames.withoutChip(name))) {
+          FileNames.chip(file).ifPresent(chips::set);
+        }
       }
     }
     return chips;

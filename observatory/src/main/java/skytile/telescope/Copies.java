@@ -9,6 +9,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +62,11 @@ final class Copies {
   /** So many of the newest subfolders are searched for the ends of runs. */
   private static final int NEWEST = 8;
 
-  private Copies() {}
+  /** The subfolder that was last in doubt. */
+  private Optional<Path> doubted = Optional.empty();
+
+  /** When runs left their last subfolder before it. The next run that adds to one erases that. */
+  private final Map<Path, Instant> ends = new HashMap<>();
 
   /**
    * Why a subfolder's marker does not yet vouch for it.
@@ -70,7 +75,7 @@ final class Copies {
    * @param mayBeRsyncs whether rsync may have brought the marker
    * @param others the other arrivals that wait
    */
-  static Optional<String> doubt(
+  Optional<String> doubt(
       Path folder, List<Path> tables, boolean isCounted, boolean mayBeRsyncs, List<Arrival> others)
       throws IOException {
     Path markerFile = FileNames.markerOf(folder);
@@ -118,7 +123,7 @@ final class Copies {
    * Whether runs have since finished all their other work, and found none here. No subfolder passes
    * e9 until e90 comes, and runs that are stopped within a backlog never reach it.
    */
-  private static boolean wasOutlasted(Path folder, Instant marked, List<Arrival> others)
+  private boolean wasOutlasted(Path folder, Instant marked, List<Arrival> others)
       throws IOException {
     Map<Path, Times> folders = new LinkedHashMap<>();
     for (Arrival other : others) {
@@ -129,7 +134,11 @@ final class Copies {
     }
     // A transfer that began here and failed has changed the subfolder.
     Instant since = Collections.max(List.of(marked, Times.of(folder).changed));
-    int runs = 0;
+    if (!doubted.equals(Optional.of(folder))) {
+      doubted = Optional.of(folder);
+      ends.clear();
+    }
+    Map<Path, Instant> runs = new HashMap<>(ends);
     for (Path newest : List.copyOf(folders.keySet()).reversed().stream().limit(NEWEST).toList()) {
       Instant lastCame = Instant.MIN;
       for (Path path : Listing.children(newest)) {
@@ -139,19 +148,26 @@ final class Copies {
       if (lastCame.isAfter(since)
           && wasLeft(newest, lastCame)
           && !wasAnyUnfinished(folders, Times.of(newest).changed)) {
-        runs++;
+        runs.put(newest, lastCame);
+        if (folders.keySet().stream().noneMatch(other -> isEnteredAfter(other, newest))) {
+          ends.put(newest, lastCame);
+        }
       }
     }
-    return runs >= ENOUGH_RUNS;
+    return runs.values().stream().filter(since::isBefore).count() >= ENOUGH_RUNS;
   }
 
   /** rsync makes all subfolders as it begins, so those that it had yet to fill were there. */
   private static boolean wasAnyUnfinished(Map<Path, Times> folders, Instant then)
       throws IOException {
+    Optional<Instant> nextRun =
+        folders.values().stream().map(Times::born).filter(then::isBefore).min(Instant::compareTo);
     for (Map.Entry<Path, Times> each : folders.entrySet()) {
       if (!each.getValue().born.isAfter(then)) {
         try (Stream<Path> files = Files.list(each.getKey())) {
-          if (each.getValue().changed.isAfter(then) || files.findAny().isEmpty()) {
+          if (files.findAny().isEmpty()
+              || (each.getValue().changed.isAfter(then)
+                  && !(nextRun.isPresent() && hadNothing(each.getKey(), then, nextRun.get())))) {
             return true;
           }
         }
@@ -160,12 +176,27 @@ final class Copies {
     return false;
   }
 
+  /** Whether all its files were written since then, and came with a later run. */
+  private static boolean hadNothing(Path folder, Instant then, Instant nextRun) throws IOException {
+    for (Path path : Listing.children(folder)) {
+      Times file = Times.of(path);
+      if (!file.written.isAfter(then) || file.came().isBefore(nextRun)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isEnteredAfter(Path folder, Path other) {
+    return (nameOf(folder) + "/").compareTo(nameOf(other) + "/") > 0;
+  }
+
   /** Whether a file has since been copied into a subfolder that rsync enters after this one. */
   private static boolean wasPassed(Path folder, Instant since, List<Arrival> others)
       throws IOException {
     for (Arrival other : others) {
       Path entry = other.paths().getFirst();
-      if ((nameOf(entry) + "/").compareTo(nameOf(folder) + "/") > 0 && Listing.isFolder(entry)) {
+      if (isEnteredAfter(entry, folder) && Listing.isFolder(entry)) {
         for (Path path : Listing.below(entry).named()) {
           Times file = Times.of(path);
           if (file.mayBeCopy() && file.came().isAfter(since)) {

@@ -29,6 +29,8 @@ final class FileNames {
       Pattern.compile("(?i)(?<![a-z])(?:chip|ccd|det|detector)[-_=]?([0-9]+)");
   private static final Pattern RAFT =
       Pattern.compile("(?<![A-Za-z])(?:R|(?i:raft)[-_=]?)[0-9]{1,2}(?![0-9])");
+  private static final Pattern EXPOSURE =
+      Pattern.compile("(?i)(?:e|exp|exposure|visit|20[0-9]{2}[01][0-9][0-3][0-9][-_.])[-_]?[0-9]+");
   private static final Pattern VALUE =
       Pattern.compile("(?i)(?<![a-z])(exposureId|mjd|band)=([0-9]+(?:\\.[0-9]+)?|[a-z]+)");
   private static final Pattern COVERAGE = Pattern.compile("(?i)(.*[-_.])?coverage");
@@ -106,6 +108,16 @@ final class FileNames {
   /** Such as {@code R0.csv} or {@code e7-raft22.csv}. */
   static boolean isRaft(Path file) {
     return RAFT.matcher(nameOf(file)).find();
+  }
+
+  /** Such as {@code e7.csv}, {@code exp_007.csv} or {@code 20270105_0007.csv}. */
+  static boolean countsExposures(Path file) {
+    return EXPOSURE.matcher(bare(file)).matches();
+  }
+
+  /** Its name without the ending of its format. */
+  static String bare(Path file) {
+    return ENDINGS.matcher(nameOf(file)).replaceFirst("");
   }
 
   static boolean standsForAChip(Path file) {
@@ -187,7 +199,7 @@ final class FileNames {
 
   /** What the chip files of one exposure share: their path without the number of {@link #chip}. */
   static String apartFromChip(Path file) {
-    String name = ENDINGS.matcher(nameOf(file)).replaceFirst("");
+    String name = bare(file);
     String named = withoutChip(name);
     return folderOf(file)
         + "/"

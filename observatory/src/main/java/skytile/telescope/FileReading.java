@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.DoubleUnaryOperator;
 import skytile.exposure.BadRow;
 import skytile.exposure.CheckedExposure;
 import skytile.exposure.Detection;
@@ -69,8 +68,7 @@ final class FileReading {
   private final IngestSettings settings;
   private final Skipped skipped;
   private long rows;
-  private DoubleUnaryOperator toTai = DoubleUnaryOperator.identity();
-  private boolean hasIdInHeader;
+  private EarlierReadings earlier = EarlierReadings.NONE;
 
   /** The file or table that a fault would be in. */
   private String reading = "";
@@ -102,9 +100,9 @@ final class FileReading {
       coverage.read(file, name, table);
       return;
     }
-    Binding binding = Binding.ofFile(table, settings.mapping(), FileNames.values(file));
-    toTai = binding.toTai();
-    hasIdInHeader = binding.isFromHeader(Field.EXPOSURE_ID);
+    Map<Field, String> pathValues = FileNames.values(file);
+    Binding binding = Binding.ofFile(table, settings.mapping(), pathValues);
+    earlier = EarlierReadings.of(binding, pathValues);
     sources.add(Source.of(name, file, binding));
     DetectionReader reader = new DetectionReader(binding, OptionalInt.empty());
     Row cursor = binding.newRow();
@@ -170,7 +168,7 @@ final class FileReading {
   private SpooledExposure groupOf(ExposureStamp stamp) {
     Object key = stamp.id() == ExposureStamp.NO_ID ? stamp : Long.valueOf(stamp.id());
     return groups.computeIfAbsent(
-        key, _ -> new SpooledExposure(stamp, sources.size() - 1, toTai, hasIdInHeader));
+        key, _ -> new SpooledExposure(stamp, sources.size() - 1, earlier));
   }
 
   private Spool.Entry append(SpooledExposure spooled, Row row, boolean bad, Detection detection) {

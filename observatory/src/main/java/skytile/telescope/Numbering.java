@@ -30,6 +30,9 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
   /** Time scales differ by less. */
   private static final double MINUTE_DAYS = 60 * SpooledExposure.SAME_TIME_DAYS;
 
+  /** These reach back by more than that, so that a new exposure needs no more of the register. */
+  private static final int RECENT_IDS = 100;
+
   record Step(SpooledExposure group, long id, long previous) {
     boolean keepsItsId() {
       return group.stamp.id() == id;
@@ -43,24 +46,27 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
   /** The lowest id of the register that planning these groups needs. */
   static long firstIdNeeded(List<SpooledExposure> spooled) {
     return spooled.stream()
-        .mapToLong(g -> g.stamp.id() > Ids.MAX_EXPOSURE ? 1 : Math.max(1, g.stamp.id()))
+        .mapToLong(
+            group ->
+                group.stamp.id() > Ids.MAX_EXPOSURE
+                    ? 1
+                    : Math.max(
+                        1, group.stamp.id() - (group.earlier.mayHaveMissedId() ? RECENT_IDS : 0)))
         .min()
         .orElse(1);
   }
 
   /**
-   * Release 3.0.0 passed over the id in some headers, and numbered those files on. Sent again, they
-   * would skip ids and go back in time.
+   * Release 3.0.0 passed over some files' ids, and numbered them on. Returns whether one of these
+   * may so have been saved before all of the given exposures.
    */
-  static boolean mayBeSavedUnderOtherIds(
+  static boolean mayBeSavedEarlier(
       List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved) {
     return !saved.isEmpty()
         && spooled.stream()
-            .anyMatch(
-                group ->
-                    group.hasIdInHeader
-                        && group.stamp.id() > saved.lastKey() + 1
-                        && group.stamp.mjd() < saved.lastEntry().getValue().mjd() + MINUTE_DAYS);
+            .filter(group -> group.earlier.mayHaveMissedId() && group.stamp.id() > saved.lastKey())
+            .flatMapToDouble(group -> group.earlier.times(group.stamp.mjd()))
+            .anyMatch(mjd -> mjd < saved.firstEntry().getValue().mjd() + MINUTE_DAYS);
   }
 
   static Numbering of(
@@ -71,14 +77,11 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     long lastSaved = saved.isEmpty() ? 0 : saved.lastKey();
     if (keepsIds(spooled)) {
       plan.keepIds(spooled, saved, lastSaved);
-      if (mayBeSavedUnderOtherIds(spooled, saved)) {
-        plan.checkNoneIsSavedOtherwise(saved);
-      }
     } else {
       plan.numberOn(spooled, saved, lastSaved);
       plan.checkApartInTime(saved);
-      plan.checkNoneIsSavedOtherwise(saved);
     }
+    plan.checkNoneIsSavedOtherwise(saved);
     if (!settings.partialCoverage()) {
       plan.fresh.forEach(step -> step.group().checkCoverageFits());
     }
@@ -181,33 +184,55 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     }
   }
 
-  /** An earlier release may have read a file's time in another scale, or passed over its id. */
+  /** An earlier release may have read another time from a file, or passed over its id. */
   private void checkNoneIsSavedOtherwise(Map<Long, SavedExposure> saved) {
-    if (fresh.isEmpty()) {
+    List<Step> steps =
+        fresh.stream()
+            .filter(step -> !step.keepsItsId() || step.group().earlier.mayHaveMissedId())
+            .toList();
+    if (steps.isEmpty()) {
       return;
     }
+    Set<Long> ofOthers = repeats.stream().map(Step::id).collect(Collectors.toSet());
     NavigableMap<Double, List<SavedExposure>> byTime =
-        new TreeMap<>(saved.values().stream().collect(Collectors.groupingBy(SavedExposure::mjd)));
-    for (Step step : fresh) {
-      ExposureStamp stamp = step.group().stamp;
-      for (List<SavedExposure> near :
-          byTime.subMap(stamp.mjd() - MINUTE_DAYS, stamp.mjd() + MINUTE_DAYS).values()) {
-        near.forEach(each -> checkIsNot(step, each));
+        new TreeMap<>(
+            saved.values().stream()
+                .filter(each -> !ofOthers.contains(each.exposureId()))
+                .collect(Collectors.groupingBy(SavedExposure::mjd)));
+    for (Step step : steps) {
+      for (double mjd : step.group().earlier.times(step.group().stamp.mjd()).toArray()) {
+        for (List<SavedExposure> near :
+            byTime.subMap(mjd - MINUTE_DAYS, mjd + MINUTE_DAYS).values()) {
+          near.forEach(each -> checkIsNot(step, each));
+        }
       }
     }
   }
 
   private static void checkIsNot(Step step, SavedExposure saved) {
-    ExposureStamp stamp = step.group().stamp;
-    Optional<TimeScale> scale = step.group().scaleAsSaved(saved);
-    if (scale.isPresent() && step.keepsItsId()) {
+    SpooledExposure group = step.group();
+    ExposureStamp stamp = group.stamp;
+    if (saved.alerts() != group.detections || !saved.band().equals(stamp.band().letter())) {
+      return;
+    }
+    Optional<TimeScale> scale = group.earlier.scale(stamp.mjd(), saved.mjd());
+    if (scale.isEmpty() && !group.earlier.states(saved.mjd())) {
+      return;
+    }
+    String twin =
+        "%s seems to be saved already as exposure %s".formatted(stamp, saved.exposureId());
+    if (step.keepsItsId()) {
       throw new BadInput(
-          "%s seems to be saved already as exposure %s, by a release that passed over its id. Leave it out; if it is another exposure, send it alone with --id %s"
-              .formatted(stamp, saved.exposureId(), stamp.id()));
-    } else if (scale.isPresent() && saved.mjd() != stamp.mjd()) {
+          "%s, by a release that passed over its id. Leave it out; if it is another exposure, send it alone with --id %s"
+              .formatted(twin, stamp.id()));
+    } else if (scale.isEmpty()) {
       throw new BadInput(
-          "%s seems to be saved already as exposure %s, with its time taken for %s. To compare it with that, add --unit mjd=%3$s; if it is another exposure, give it an exposureId"
-              .formatted(stamp, saved.exposureId(), scale.get()));
+          "%s, under another of the times that its file gives. To compare it with that, send it alone with --mjd %s; if it is another exposure, with --mjd %s"
+              .formatted(twin, saved.mjd(), stamp.mjd()));
+    } else if (saved.mjd() != stamp.mjd()) {
+      throw new BadInput(
+          "%s, with its time taken for %s. To compare it with that, add --unit mjd=%2$s; if it is another exposure, give it an exposureId"
+              .formatted(twin, scale.get()));
     }
   }
 

@@ -24,7 +24,7 @@ final class SavedExposures {
   NavigableMap<Long, SavedExposure> toNumber(List<SpooledExposure> spooled)
       throws InterruptedException {
     NavigableMap<Long, SavedExposure> saved = from(Numbering.firstIdNeeded(spooled));
-    return Numbering.mayBeSavedUnderOtherIds(spooled, saved) ? from(1) : saved;
+    return Numbering.mayBeSavedEarlier(spooled, saved) ? from(1) : saved;
   }
 
   /** The exposures from this id on, and in any case the last saved. */

@@ -179,6 +179,7 @@ final class SentLog {
               .filter(
                   next ->
                       next.id != step.id()
+                          || next.mjd != step.group().stamp.mjd()
                           || !(next.hash.equals(Long.toString(fingerprint))
                               || next.hash.equals(
                                   Content.of(arrival, staged.exposure(step.group(), step.id()))

@@ -6,13 +6,9 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.DoubleUnaryOperator;
-import java.util.stream.Stream;
-import skytile.client.Client.SavedExposure;
 import skytile.exposure.Assembly;
 import skytile.exposure.Exposure;
 import skytile.table.ExposureStamp;
-import skytile.table.TimeScale;
 import skytile.world.BadInput;
 
 /** The rows of one exposure, as a chain of entries in the {@link Spool}. */
@@ -40,19 +36,15 @@ final class SpooledExposure {
   /** The chips that have a table, if the rows come as a table for each chip. */
   Optional<BitSet> chipTables = Optional.empty();
 
-  /** From the time scale of its first table. */
-  private final DoubleUnaryOperator toTai;
-
-  final boolean hasIdInHeader;
+  /** Of its first table. */
+  final EarlierReadings earlier;
 
   SpooledExposure(ExposureStamp stamp, int firstTable) {
-    this(stamp, firstTable, DoubleUnaryOperator.identity(), false);
+    this(stamp, firstTable, EarlierReadings.NONE);
   }
 
-  SpooledExposure(
-      ExposureStamp stamp, int firstTable, DoubleUnaryOperator toTai, boolean hasIdInHeader) {
-    this.hasIdInHeader = hasIdInHeader;
-    this.toTai = toTai;
+  SpooledExposure(ExposureStamp stamp, int firstTable, EarlierReadings earlier) {
+    this.earlier = earlier;
     this.stamp = stamp;
     latestMjd = stamp.mjd();
     tables.add(firstTable);
@@ -68,21 +60,6 @@ final class SpooledExposure {
     stamp = earliest;
     latestMjd = latest;
     return true;
-  }
-
-  /** The scale in which an earlier release took this time, if it seems to have saved this so. */
-  Optional<TimeScale> scaleAsSaved(SavedExposure saved) {
-    if (saved.alerts() != detections || !saved.band().equals(stamp.band().letter())) {
-      return Optional.empty();
-    } else if (saved.mjd() == stamp.mjd() || toTai.applyAsDouble(saved.mjd()) == stamp.mjd()) {
-      return Optional.of(TimeScale.TAI);
-    }
-    // Release 3.0.0 gave a FITS file's primary keyword the scale of its extension.
-    return Stream.of(TimeScale.values())
-        .filter(
-            scale -> scale != TimeScale.UTC || stamp.mjd() >= TimeScale.FIRST_LEAP_SECOND_ERA_MJD)
-        .filter(scale -> scale.toTai(stamp.mjd()) == saved.mjd())
-        .findFirst();
   }
 
   void checkCoverageFits() {

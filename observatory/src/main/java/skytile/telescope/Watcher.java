@@ -335,11 +335,12 @@ public final class Watcher implements Closeable {
       } else if (lost.isPresent()) {
         throw Hold.forAPerson(
             arrival,
-            ("the cluster has lost exposure %s, which was sent from %s, and this is not what was"
-                 + " saved. Put those files back as they were.%nTo issue other alerts under the"
+            ("the cluster has lost exposure %s, which was sent from %s with mjd %s, and this is not"
+                 + " what was saved. Put those files back as they were, or, if an earlier release"
+                 + " read them otherwise, send them with that.%nTo issue other alerts under the"
                  + " same ids, which stops subscribers and mirrors that have the old ones, delete"
                  + " %s and restart the watcher.")
-                .formatted(lost.get().id(), lost.get().name(), log));
+                .formatted(lost.get().id(), lost.get().name(), lost.get().mjd(), log));
       }
       if (!plan.fresh().isEmpty() && !sent.wasLost(plan)) {
         delivery.awaitStatedChips(readiness.chips());

@@ -36,6 +36,7 @@ import skytile.table.Field;
 import skytile.table.Fuzz;
 import skytile.table.Mapping;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 /** What ingest makes of files, before any cluster is involved. */
 class FilesTest {
@@ -354,7 +355,13 @@ class FilesTest {
     "e2/half1.csv, 2 3",
     "e2/chip3/cat.csv, 3",
     "e2/cat_2.csv, 2",
-    "e2_002.csv, 2"
+    "e2_002.csv, 2",
+    "e2/north.csv, 0 1",
+    "e2/cat.csv, 0 1 2",
+    "20270105T0300/north.csv, 0 1",
+    "e2_north.csv, 0 1",
+    "e2_half1.csv, 2 3",
+    "north.csv, 0 1"
   })
   void aLoneFileOfSomeChipsIsHeldToTheChips(String name, String chips) throws IOException {
     write(dir, name, onChips(2, chips));
@@ -364,10 +371,75 @@ class FilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"e2/cat.csv, 0 1", "e2/cat_2.csv, 0 2", "e2/e2.csv, 0 1", "n1_0002.csv, 2"})
+  @CsvSource({
+    "e2.csv, 0 1",
+    "e2_r.csv, 0 1",
+    "20270105_0007.csv, 0 1",
+    "2027-01-05T03-02-00.csv, 0 1",
+    "e2/cat_2.csv, 0 2",
+    "e2/e2.csv, 0 1",
+    "n1_0002.csv, 2"
+  })
   void aWholeExposureMayHaveQuietChips(String name, String chips) throws IOException {
     write(dir, name, onChips(2, chips));
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "e1/north.csv, e1/south.csv, e2/north.csv",
+    "e1/R0.csv, e1/R1.csv, e2/R0.csv",
+    "e1-R0.csv, e1-R1.csv, e2-R0.csv",
+    "e1_north.csv, e1_south.csv, e2_north.csv"
+  })
+  void unaskedALonePartIsHeldToTheChipsOfTheOthers(String one, String other, String lone)
+      throws IOException {
+    write(dir, one, onChips(1, "0 1"));
+    write(dir, other, onChips(1, "2 3"));
+    write(dir, lone, onChips(2, "0 1"));
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal())
+        .contains("exposure 2", "chip 2", "--chips any");
+    write(dir, other.replaceFirst("e1", "e2"), onChips(2, "2 3"));
+    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
+  }
+
+  @Test
+  void aFileThatMayBeAPartGoesOnceItsOtherChipsAreSaidToBeMissing() throws IOException {
+    write(dir, "e2/north.csv", onChips(2, "0 1 2"));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal())
+        .contains("north.csv may be only a part", "north-chip3.csv.missing");
+    write(dir, "e2/north-chip3.csv.missing", "");
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e%s/cat.csv", "e%s_dia.csv"})
+  void aFileIsWholeIfOneThatIsNamedAlikeHasItsQuietChips(String name) throws IOException {
+    write(dir, name.formatted(1), onChips(1, "0 1 2 3"));
+    write(dir, name.formatted(2), onChips(2, "0 1"));
+    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(3);
+  }
+
+  @Test
+  void aFileWithNearlyTheWholeCameraIsNoPartOfIt() throws IOException {
+    write(dir, "e2/cat.csv", onChips(2, "0 1 2 3 4 5 6 7 9"));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-9", dir).results()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e3.csv", "exp_003.csv", "20270105_0003.csv"})
+  void aLoneFileThatIsNamedAsAnExposureIsNoChip(String name) throws IOException {
+    write(dir, name, onChips(3, "3").replace("exposureId", "note"));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+  }
+
+  @Test
+  @KnownBug("first-exposure-lacks-chips-unseen")
+  void aSurveysFirstExposureIsNotSavedWithoutItsLastChips() throws IOException {
+    write(dir, "e1/0.csv", onChips(1, "0"));
+    write(dir, "e1/1.csv", onChips(1, "1"));
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("--chips");
   }
 
   @ParameterizedTest
@@ -521,6 +593,36 @@ class FilesTest {
     Path inTai = write(dir, "b.ecsv", table.formatted("timesys: TAI"));
     assertThatThrownBy(() -> planAfter(inTai, 61000.25 + 37 / 86_400.0))
         .hasMessageContainingAll("exposure 1", "--unit mjd=UTC");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          e.ecsv              | mjd: 61000.25, midpointMjdTai: 61000.2502 | --mjd 61000.25
+          e.ecsv              | mjd: 61000.25, mjd_mid: 61000.26          | --mjd 61000.25
+          mjd=61000.25/e.ecsv | midpointMjdTai: 61000.2502                | --mjd 61000.25
+          e.ecsv              | mjd: 61000.25, exposureId: 2              | --id 2
+          e.ecsv              | mjd: 61000.25, mjd_mid: 61000.26, visit: 2 | --id 2
+          e.ecsv              | mjd: 61000.25, mjd_mid: 61000.26, visit: 9 | --id 9
+          visit=2/e.ecsv      | mjd: 61000.25                             | --id 2
+          """)
+  void aFileThatWasSavedByAnotherOfItsTimesOrWithoutItsIdIsNoNewExposure(
+      String name, String meta, String remedy) throws IOException {
+    String table =
+        """
+        # %%ECSV 1.0
+        # datatype: [{name: ra}, {name: dec}, {name: flux}, {name: fluxErr}]
+        # meta: {band: r, %s}
+        ra dec flux fluxErr
+        1 1 1 1
+        """
+            .formatted(meta);
+    Path file = write(dir, name, table);
+    assertThatThrownBy(() -> planAfter(file, 61000.25))
+        .hasMessageContainingAll("saved already as exposure 1", remedy);
+    assertThat(planAfter(file, 61000.2499).fresh()).hasSize(1);
   }
 
   @ParameterizedTest

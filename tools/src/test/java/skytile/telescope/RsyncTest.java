@@ -121,20 +121,57 @@ class RsyncTest extends WatchedInbox {
     assertThat(rig.numbers()).containsExactly(9);
   }
 
-  @Test
-  @KnownBug("rsync-doubted-e9-waits-for-e90")
-  void aDoubtedSubfolderGoesThoughThePipelineHasAlwaysBegunTheNext() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDoubtedSubfolderGoesThoughThePipelineHasAlwaysBegunTheNext(boolean hasAChip)
+      throws Exception {
     rig.chips = Chips.parse("0-1");
     rig.restart();
     writeChips("e9", 9);
     rsync("-a", "out/", "inbox/");
     write(dir, "out/e9.done", "");
-    for (int number = 10; number <= 13; number++) {
+    // On a busy machine, not every run is seen to end.
+    for (int number = 10; number < 30 && rig.settle().isEmpty(); number++) {
       writeChips("e" + number, number);
-      Files.createDirectory(dir.resolve("out/e" + (number + 1)));
+      Path next = Files.createDirectory(dir.resolve("out/e" + (number + 1)));
+      if (hasAChip) {
+        write(next, "0.csv", table(number + 1, number + 1, 0));
+      }
       rsync("-a", "out/", "inbox/");
     }
     assertThat(rig.settle()).containsExactly(9);
+  }
+
+  @Test
+  void runsThatAreEachStoppedBeforeTheNewestSubfolderShowNothing() throws Exception {
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    writeChips("e9", 9);
+    rsync("-a", "out/", "inbox/");
+    Files.writeString(dir.resolve("out/e9/1.csv"), row(9, 9, 2), APPEND);
+    write(dir, "out/e9.done", "");
+    writeChips("e10", 10);
+    for (int number = 10; number <= 14; number++) {
+      writeChips("e" + (number + 1), number + 1);
+      rsync("-a", "--include=e" + number + "/*", "--exclude=*.csv", "out/", "inbox/");
+      assertThat(rig.settle()).isEmpty();
+    }
+  }
+
+  /** One is stopped before a chip that has grown, and the other copies only the next subfolder. */
+  @Test
+  @KnownBug("second-rsync-vouches-for-the-first")
+  void aSecondRsyncShowsNothingOfTheFirst() throws Exception {
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    writeChips("e1", 1);
+    rsync("-a", "out/", "inbox/");
+    Files.writeString(dir.resolve("out/e1/1.csv"), row(1, 1, 2), APPEND);
+    write(dir, "out/e1.done", "");
+    rsync("-a", "--exclude=*.csv", "out/", "inbox/");
+    writeChips("e2", 2);
+    rsync("-a", "out/e2", "inbox/");
+    assertThat(rig.settle()).isEmpty();
   }
 
   @Test

@@ -13,7 +13,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -21,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Chips;
+import skytile.world.KnownBug;
 
 @EnabledOnOs(OS.LINUX)
 class WatcherTest extends WatchedInbox {
@@ -239,6 +243,87 @@ class WatcherTest extends WatchedInbox {
     assertThat(rig.output()).contains("chip 1");
     write(inbox, "e1/1.csv", header + "1," + row(1, 1, 1));
     assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"R, 0, 2 3", "R, 0, 3", "part, 0, 2 3"})
+  void aRaftsFileCountsThoughTheChipWithItsNumberIsQuiet(String prefix, String one, String other)
+      throws Exception {
+    rig.chips.set(0, 2);
+    rig.restart();
+    write(inbox, "e1/" + prefix + "0.csv", onChips(one));
+    write(inbox, "e1.done", "");
+    assertThat(rig.settle()).isEmpty();
+    write(inbox, "e1/" + prefix + "1.csv", onChips(other));
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @Test
+  void aLooseFileOfOneRaftIsNoExposure() throws Exception {
+    rig.chips.set(0, 4);
+    rig.restart();
+    deliver("e1-R0.csv", onChips("0 1"));
+    assertThat(rig.settle()).isEmpty();
+    assertThat(rig.output()).contains("2 of the --chips", "subfolder");
+  }
+
+  @Test
+  void aLooseFileWithQuietChipsIsAnExposure() throws Exception {
+    rig.chips.set(0, 4);
+    rig.restart();
+    deliver("e1_dia.csv", onChips("0 1"));
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @Test
+  @KnownBug("chips-any-sends-loose-chips-early")
+  void withNoListOfChipsALooseChipWaitsForItsSiblings() throws Exception {
+    deliver("e1-chip0.csv", table(1, 1, 0));
+    rig.settle();
+    deliver("e1-chip1.csv", table(1, 1, 1));
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(2);
+  }
+
+  @Test
+  void afterARestoreAFileWhoseTimeAnEarlierReleaseReadOtherwiseIsHeld() throws Exception {
+    deliver("e1.csv", table(1, 1, 0));
+    rig.settle();
+    Files.writeString(
+        rig.log,
+        Files.readString(rig.log)
+            .replaceAll(".* content\n", "")
+            .replaceAll("( \\S+){4} saved", " 60000.9998 saved"));
+    rig.restoreTo(0);
+    rig.restart();
+    assertThat(rig.settle()).isEmpty();
+    assertThat(rig.output()).contains("has lost exposure 1", "mjd 60000.9998");
+  }
+
+  /** A change that keeps the file's size and time stands for another release's reading of it. */
+  @Test
+  @KnownBug("old-file-resent-with-other-alerts")
+  void afterARestoreAFileWhoseRowsAnEarlierReleaseReadOtherwiseIsHeld() throws Exception {
+    deliver("e1.csv", table(1, 1, 0));
+    rig.settle();
+    Files.writeString(
+        rig.log,
+        Files.readString(rig.log)
+            .replaceAll(".* content\n", "")
+            .replaceAll("( \\S+){3} saved", " saved"));
+    Path file = inbox.resolve("e1.csv");
+    FileTime written = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(Files.writeString(file, table(1, 1, 2)), written);
+    write(inbox, "e1.csv.done", "");
+    rig.restoreTo(0);
+    rig.restart();
+    assertThat(rig.settle()).isEmpty();
+  }
+
+  private static String onChips(String chips) {
+    return Stream.of(chips.split(" "))
+        .map(chip -> chip + "," + row(1, 1, Integer.parseInt(chip)))
+        .collect(Collectors.joining("", "chip," + IngestRun.HEADER, ""));
   }
 
   @ParameterizedTest
