@@ -8,4 +8,4 @@
 
 **Test.** `python/tests/test_guesses.py`, and `test_resuming.py`, which takes both clients through seeded ranges, cuts and kills.
 
-**What stays.** A position is an id. An exposure that was saved out of order, with a time after the range but an id before one inside it, is left out and passed.
+**What it left.** [An exposure that was saved out of order](position-passes-an-exposure-saved-out-of-order.md).

@@ -1,6 +1,8 @@
 """Commits, and what a position means on another cluster."""
 
 import itertools
+import math
+import random
 import subprocess
 import sys
 import time
@@ -203,3 +205,56 @@ def test_ranges_of_time_hold_where_times_were_saved_out_of_order(survey, tmp_pat
     survey.save(field(4, 3), days=1)
     survey.save(field(4, 3), days=9)
     assert [alert["exposureId"] for alert in waiting] == [8, 8, 8]
+
+
+def test_a_later_range_hands_out_what_an_earlier_one_passed(survey, tmp_path):
+    for mjd in (61_412.5, 61_411.2, 64_110, 61_412.6, 61_411.4, 61_413.5):
+        survey.save(field(4, 3), days=mjd - survey.mjd, jump="true")
+    client = skytile.Client(survey.urls)
+
+    def night(until_mjd):
+        how = {"from_mjd": 61_411, "until_mjd": until_mjd, "follow": False}
+        with client.batches(position_file=tmp_path / "position", **how) as stream:
+            return [(it["exposureId"][0].as_py(), stream.complete_through) for it in stream]
+
+    assert night(61_412) == [(4, 4), (7, 7)]
+    assert night(61_412) == []
+    assert night(61_413) == [(3, 3), (6, 6)]
+    assert night(61_412) == []
+    assert night(61_414) == [(8, 8)]
+    assert night(None) == [(5, 5)]
+    assert "late" not in (tmp_path / "position").read_text()
+
+
+def test_any_ranges_on_one_file_hand_out_each_alert_once(survey, tmp_path):
+    dice = random.Random(7)
+    for mjd in dice.sample(range(61_400, 61_420), 14):
+        survey.save(field(4, 3), days=mjd - survey.mjd, jump="true")
+    client = skytile.Client(survey.urls)
+    everything = list(client.alerts(from_exposure=3, follow=False))
+
+    for trial in range(12):
+        ends = dice.choices(range(61_399, 61_421), k=5)
+        handed_out = set()
+        for end in [*ends, None]:
+            last = dice.choice([None, dice.randrange(3, 17)]) if end else None
+            count = dice.choice([None, dice.randrange(12)]) if end else None
+            with client.alerts(
+                from_exposure=3,
+                until_mjd=end,
+                until_exposure=last,
+                follow=False,
+                position_file=tmp_path / str(trial),
+                autocommit=False,
+            ) as stream:
+                got = [alert["alertId"] for alert in itertools.islice(stream, count)]
+                stream.commit()
+            owed = [
+                alert["alertId"]
+                for alert in everything
+                if alert["alertId"] not in handed_out
+                and alert["detection"]["mjd"] <= (end or math.inf)
+                and alert["exposureId"] <= (last or math.inf)
+            ]
+            assert got == owed[:count], (trial, ends, end, last, count)
+            handed_out.update(got)

@@ -3,15 +3,18 @@
 import os
 import re
 import zlib
+from collections.abc import Iterable
 from typing import NamedTuple, Self
 
 from .errors import SkytileError
 from .selection import AnyPath
 
 _EXPOSURE_SHIFT = 28
-_LINE_BYTES = 192
+_LINE_BYTES = 512
+_STRETCH = r" late=(from|after):(\d+):([-+.e\d]+)"
 _LINE = re.compile(
-    r"(\d+/\d+) (from|after)=(\d+)(?: digest=([!-~]+))?(?: fromMjd=([!-~]+))?(?: crc=(\w+))?\s*"
+    r"(\d+/\d+) (from|after)=(\d+)(?: digest=([!-~]+))?(?: fromMjd=([!-~]+))?"
+    rf"(?:{_STRETCH})*(?: crc=(?P<crc>\w+))?\s*"
 )
 
 
@@ -52,6 +55,17 @@ class Position(NamedTuple):
         return type(self)("from", complete_through + 1, digest)
 
 
+class Stretch(NamedTuple):
+    """From a position on, the exposures with times past `until_mjd` have been left out."""
+
+    start: Position
+    until_mjd: float
+
+    @classmethod
+    def at(cls, position: Position, until_mjd: float) -> Self:
+        return cls(position._replace(digest=None), until_mjd)
+
+
 def _checksum(line: str) -> str:
     return f"{zlib.crc32(line.encode()):08x}"
 
@@ -60,8 +74,9 @@ class PositionFile:
     """One line of a fixed length, such as ``0/1 after=123 digest=...``, overwritten in place.
 
     Such a write is whole or absent after a crash, and cheap enough to follow every alert. The line
-    also keeps the stream's first ``fromMjd``, which goes on leaving earlier times out. It ends
-    with a checksum, since a wrong digit would skip alerts. Earlier releases wrote none.
+    also keeps the stream's first ``fromMjd``, which goes on leaving earlier times out, and the
+    stretches in which later times were left out. It ends with a checksum, since a wrong digit
+    would skip alerts. Earlier releases wrote none.
     """
 
     def __init__(self, path: AnyPath, part: str, from_mjd: object = None) -> None:
@@ -73,11 +88,15 @@ class PositionFile:
         if text and not (line and line[1] == part):
             self.close()
             raise SkytileError(f"{path} holds {text.strip()!r}, not a position in part {part}")
-        if line and "crc" in text and line[6] != _checksum(text.partition(" crc=")[0]):
+        if line and "crc" in text and line["crc"] != _checksum(text.partition(" crc=")[0]):
             self.close()
             raise SkytileError(f"{path} is damaged: {text.strip()!r} fails its checksum")
         self.found = Position(line[2], int(line[3]), line[4]) if line else None
         self.from_mjd = line[5] if line else from_mjd
+        self.stretches = tuple(
+            Stretch(Position(name, int(value)), float(mjd))
+            for name, value, mjd in re.findall(_STRETCH, text)
+        )
         if 0 < len(text) < _LINE_BYTES:
             # A shorter line is an earlier release's. Growing it with a new position could tear.
             os.write(self._open(), b" " * (_LINE_BYTES - len(text)))
@@ -88,13 +107,15 @@ class PositionFile:
             os.fsync(folder)
             os.close(folder)
 
-    def write(self, position: Position) -> None:
+    def write(self, position: Position, stretches: Iterable[Stretch] = ()) -> None:
         """Opens the file again if it was closed."""
         line = f"{self._part} {position.name}={position.value}"
         if position.digest:
             line += f" digest={position.digest}"
         if self.from_mjd is not None:
             line += f" fromMjd={self.from_mjd}"
+        for start, until_mjd in stretches:
+            line += f" late={start.name}:{start.value}:{until_mjd}"
         line += f" crc={_checksum(line)}"
         fd = self._open()
         os.lseek(fd, 0, os.SEEK_SET)

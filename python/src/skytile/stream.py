@@ -1,10 +1,14 @@
 """What a program iterates over, and the position that it commits."""
 
+import math
 import os
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterator, Mapping
 from contextlib import ExitStack, closing
+from functools import partial
+from itertools import chain
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
+from .bookmark import Bookmark
 from .errors import SkytileError
 from .feed import Feed
 from .formats import Arrow, Avro, Encoding
@@ -17,6 +21,7 @@ if TYPE_CHECKING:
     import pyarrow
 
 _BATCH_BYTES = 32 << 20
+_LATEST_MJD = 1e6
 
 _INHERITED: list[object] = []
 """Kept from being closed in a forked process, which would shut its parent's connections."""
@@ -25,7 +30,7 @@ T = TypeVar("T")
 
 
 class _Subscription(Iterator[T]):
-    _position: Position
+    _bookmark: Bookmark
 
     def __init__(
         self,
@@ -48,30 +53,21 @@ class _Subscription(Iterator[T]):
         query["follow"] = None if follow else "false"
         files = files_of(selection)
         self._encoding = self._encoding_of(selection)
-        self._file, found = None, None
+        self._file, found, self._until_mjd = None, None, math.inf
         if position_file is not None:
+            self._until_mjd = float(str(query.get("untilMjd", math.inf)))
             self._file = PositionFile(position_file, str(query["part"]), query.get("fromMjd"))
-            found, query["fromMjd"] = self._file.found, self._file.from_mjd
+            query["fromMjd"] = self._file.from_mjd
+            if self._file.found:
+                found = Bookmark(self._file.found, self._file.stretches)
         self._is_closed = self._is_dismissed = self._has_failed = self._is_reading = False
         self._autocommit = autocommit
-
-        def connect(position: Position | None) -> Feed:
-            feed = Feed(
-                nodes,
-                query,
-                files,
-                self._encoding,
-                position=position,
-                connections=connections,
-                patience=patience,
-                outage=outage,
-            )
-            query.update(feed.query)
-            return feed
-
-        self._connect = connect
+        self._query, self._patience, self._outage = query, patience, outage
+        self._connect = partial(
+            Feed, nodes, files=files, encoding=self._encoding, connections=connections
+        )
         self._open(found, is_live=not found and all(query.get(name) is None for name in STARTS))
-        self._committed = self._position
+        self._committed = self._bookmark
 
     def __next__(self) -> T:
         """After an exception, or in a forked process, it goes on from the last item handed out.
@@ -85,7 +81,7 @@ class _Subscription(Iterator[T]):
             if self._has_failed or self._pid != os.getpid():
                 self._reopen()
             # A signal's exception can come at any call, so none follows the position's move.
-            item, self._position = next(self._items)
+            item, self._bookmark = next(self._items)
         except StopIteration:
             raise
         except BaseException:
@@ -98,7 +94,7 @@ class _Subscription(Iterator[T]):
     @property
     def complete_through(self) -> int:
         """The exposure up to which every wanted alert is known to have been handed out."""
-        return self._position.complete_through
+        return self._bookmark.complete_through(self._until_mjd)
 
     def commit(self) -> None:
         """Saves and syncs the position just after the last alert that was handed out.
@@ -107,8 +103,8 @@ class _Subscription(Iterator[T]):
         """
         if self._file is None:
             raise SkytileError("commit() needs a position_file to commit to")
-        self._file.write(self._position)
-        self._committed = self._position
+        self._file.write(*self._bookmark)
+        self._committed = self._bookmark
         if self._is_closed:
             self._file.close()
         else:
@@ -132,9 +128,9 @@ class _Subscription(Iterator[T]):
         """Each item, or None for a mark, with the position just after it."""
         raise NotImplementedError
 
-    def _open(self, position: Position | None, *, is_live: bool) -> None:
+    def _open(self, start: Bookmark | None, *, is_live: bool) -> None:
         self._pid = os.getpid()
-        self._items = self._read(position, is_live=is_live)
+        self._items = self._read(start, is_live=is_live)
         next(self._items)  # connects, so that a mistake shows here and a live start is now
 
     def _reopen(self) -> None:
@@ -142,7 +138,7 @@ class _Subscription(Iterator[T]):
             raise SkytileError("this stream was closed before its end; open another")
         self._let_go()
         goes_back = self._has_failed and not self._autocommit
-        self._open(self._committed if goes_back else self._position, is_live=False)
+        self._open(self._committed if goes_back else self._bookmark, is_live=False)
         self._has_failed = self._is_closed = False
 
     def _let_go(self) -> None:
@@ -152,28 +148,72 @@ class _Subscription(Iterator[T]):
             _INHERITED.append(self._items)
 
     def _read(
-        self, start: Position | None, *, is_live: bool
-    ) -> Generator[tuple[T, Position], None, None]:
+        self, start: Bookmark | None, *, is_live: bool
+    ) -> Generator[tuple[T, Bookmark], None, None]:
         with ExitStack() as held:
             held.callback(setattr, self, "_is_closed", True)
             if self._file:
                 held.callback(self._file.close)
-            feed = held.enter_context(closing(self._connect(start)))
-            self._position = feed.position
+            steps = held.enter_context(closing(self._walk(start)))
+            _, self._bookmark = next(steps)
             if is_live and self._file:
                 self.commit()
-            yield cast(T, None), feed.position
+            yield cast(T, None), self._bookmark
             kept, synced = self._file if self._autocommit else None, None
-            for item, position in self._steps(feed):
+            for item, bookmark in steps:
                 if item is None:
-                    self._position = position
+                    self._bookmark = bookmark
                 else:
-                    yield item, position
+                    yield item, bookmark
                 if kept:
-                    kept.write(position)
-                    if item is None and (position.name, position.value) != synced:
+                    position, stretches = bookmark
+                    kept.write(position, stretches)
+                    if item is None and (position.name, position.value, stretches) != synced:
                         kept.sync()
-                        synced = position.name, position.value
+                        synced = position.name, position.value, stretches
+
+    def _walk(self, start: Bookmark | None) -> Generator[tuple[T | None, Bookmark], None, None]:
+        """What earlier ranges left out, and then the rest. A mark follows each connecting."""
+        patience = self._patience
+        while start and (owed := start.first_owed(self._until_mjd)) is not None:
+            stretch, end = start.stretches[owed], start.end_of(owed)
+            if stretch.start.complete_through < end:
+                position = stretch.start._replace(digest=start.position.digest)
+                query = _later_than(self._query, stretch.until_mjd, end)
+                with closing(self._feed(query, position, patience)) as feed:
+                    for item, reached in chain([(None, feed.position)], self._steps(feed)):
+                        yield item, start.caught_up(owed, self._until_mjd, reached)
+                if int(str(feed.query["until"])) < end:
+                    return
+                patience = self._outage
+            start = start.caught_up(owed, self._until_mjd)
+        with closing(self._feed(self._query, start.position if start else None, patience)) as feed:
+            begun = start.position if start else _start_of(self._query) or feed.position
+            stretches = (start or Bookmark(begun)).going_on(begun, self._until_mjd).stretches
+            self._query = feed.query
+            for item, reached in chain([(None, feed.position)], self._steps(feed)):
+                yield item, Bookmark(reached, stretches)
+
+    def _feed(self, query: Mapping[str, object], start: Position | None, patience: float) -> Feed:
+        return self._connect(query, position=start, patience=patience, outage=self._outage)
+
+
+def _start_of(query: Mapping[str, object]) -> Position | None:
+    """Where a query starts, times aside. None for a live one."""
+    if all(query.get(name) is None for name in STARTS):
+        return None
+    start = Position("from", max(1, int(str(query.get("from", 1)))))
+    after = Position("after", int(str(query.get("after", 0))))
+    return start if after.complete_through < start.complete_through else after
+
+
+def _later_than(query: Mapping[str, object], mjd: float, end: int) -> dict[str, object]:
+    """The query, for only the exposures with later times, and ids up to an end."""
+    later = min(math.nextafter(mjd, math.inf), _LATEST_MJD)
+    return dict(query) | {
+        "fromMjd": max(later, float(str(query.get("fromMjd") or 0))),
+        "until": min(end, int(str(query.get("until", end)))),
+    }
 
 
 class Stream(_Subscription[Alert]):
