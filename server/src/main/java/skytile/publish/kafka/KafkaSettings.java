@@ -1,5 +1,6 @@
 package skytile.publish.kafka;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,12 @@ public record KafkaSettings(
   int maxRecordBytes() {
     String set = clientProperties.get(ProducerConfig.MAX_REQUEST_SIZE_CONFIG);
     return set == null ? MAX_RECORD_BYTES : Integer.parseInt(set.strip());
+  }
+
+  /** How long the brokers get for a request, unless the operator has changed that. */
+  Duration requestLimit() {
+    String set = clientProperties.get(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
+    return Duration.ofMillis(set == null ? REQUEST_MILLIS : Integer.parseInt(set.strip()));
   }
 
   Producer<byte[], byte[]> positionProducer() {

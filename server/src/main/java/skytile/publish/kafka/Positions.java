@@ -194,14 +194,18 @@ final class Positions implements AutoCloseable {
     }
   }
 
-  /** A commit that timed out is still under way, and may be waited for again. */
+  /**
+   * A commit that timed out is still under way, and may be waited for again. But one that is stuck
+   * on a stale broker would last until its transaction expires, and new clients get past that.
+   */
   private void awaitCommit() {
-    for (int waited = 0; ; waited += KafkaSettings.CALL_MILLIS) {
+    long endNanos = System.nanoTime() + settings.requestLimit().toNanos();
+    while (true) {
       try {
         producer.commitTransaction();
         return;
       } catch (TimeoutException slow) {
-        if (waited >= KafkaSettings.TRANSACTION_MILLIS) {
+        if (System.nanoTime() - endNanos >= 0) {
           throw slow;
         }
         requireLead.run();

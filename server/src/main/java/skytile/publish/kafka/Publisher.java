@@ -55,7 +55,7 @@ public final class Publisher {
   private Map<String, String> topicIds = Map.of();
 
   /** Where this leader's last writer left the topics. */
-  private Map<String, TopicPosition> remembered = Map.of();
+  private Map<String, Remembered> remembered = Map.of();
 
   /** The node that was last heard to lead, until this one has relieved it. */
   private int predecessor = -1;
@@ -172,7 +172,7 @@ public final class Publisher {
       try {
         publish(writer, open);
       } finally {
-        remembered = writer.positions();
+        remembered = writer.remembered();
       }
       return TICK;
     } catch (ExecutionException | InterruptedException | IOException | RuntimeException failure) {

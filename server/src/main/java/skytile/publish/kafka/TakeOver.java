@@ -28,7 +28,7 @@ record TakeOver(
     SurveyView survey,
     Positions stored,
     Topics topics,
-    Map<String, TopicPosition> remembered) {
+    Map<String, Remembered> remembered) {
   private static final Logger LOG = LoggerFactory.getLogger(TakeOver.class);
   private static final String BEGIN_AGAIN = "delete the topic to begin it again";
 
@@ -62,13 +62,13 @@ record TakeOver(
   /** Also stores a gap that the last writer saw, and could not store itself. */
   private @Nullable TopicPosition last(String name, Positions.Reading reading)
       throws ExecutionException, InterruptedException, IOException {
-    TopicPosition known = remembered.get(name);
-    TopicPosition last = reading.last(name).orElse(known);
-    if (known != null
-        && last != null
-        && known.hasGap()
-        && !last.hasGap()
-        && known.topicId().equals(last.topicId())) {
+    Remembered memory = remembered.get(name);
+    if (memory == null) {
+      return reading.last(name).orElse(null);
+    }
+    TopicPosition known = memory.stored();
+    TopicPosition last = memory.advance(reading.last(name).orElse(known));
+    if (known.hasGap() && !last.hasGap() && known.topicId().equals(last.topicId())) {
       last = last.withGap();
       stored.write(Map.of(name, last));
     }
@@ -99,7 +99,7 @@ record TakeOver(
               "topic '{}' has lost alerts, and is filled again after exposure {}",
               name,
               earlier.completeThrough());
-          return last.backTo(earlier).withEnds(PartitionEnd.updated(earlier.ends(), told));
+          return last.movedTo(earlier).withEnds(PartitionEnd.updated(earlier.ends(), told));
         }
       }
     }

@@ -47,8 +47,8 @@ record TopicPosition(
   }
 
   /** It keeps its digest, since consumers may have read what lay between. */
-  TopicPosition backTo(TopicPosition earlier) {
-    return at(earlier.completeThrough, earlier.lastAlert).withEnds(earlier.ends);
+  TopicPosition movedTo(TopicPosition other) {
+    return at(other.completeThrough, other.lastAlert).withEnds(other.ends);
   }
 
   boolean isPast(TopicPosition other) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +25,8 @@ import skytile.world.Unavailable;
  * <p>Why no alert is lost, and each object's first come in order: a position is stored only once
  * all before it is acknowledged, and {@link AlertProducer} leaves no hole after it. So every
  * writer, even a deposed one, sends an alert only when all earlier ones of its partition are there.
- * A failure repeats what was sent since the last checkpoint.
+ * A failure repeats what was sent since the last checkpoint, unless only its commit failed and this
+ * leader goes on: see {@link Remembered}.
  *
  * <p>Why a topic never mixes two histories: an exposure's digest is stored before any of its alerts
  * is sent. That write also stops a writer that has been fenced.
@@ -51,6 +53,9 @@ final class TopicWriter implements AutoCloseable {
 
   /** The topics that have moved since the last checkpoint, and where to. */
   private final Map<String, TopicPosition> pending = new HashMap<>();
+
+  /** Those of the pending positions that lack only their commit. */
+  private final Map<String, TopicPosition> acknowledged = new HashMap<>();
 
   /** The topics that stand before an alert that is too large. This writer adds no more to them. */
   private final Set<String> held = new HashSet<>();
@@ -82,10 +87,10 @@ final class TopicWriter implements AutoCloseable {
    * Takes over from whoever published before.
    *
    * @param inUse the ids of the topics that this process was just publishing to, by their names
-   * @param remembered the {@link #positions} of this leader's last writer
+   * @param remembered the {@link #remembered} of this leader's last writer
    * @return the ids of the topics now
    */
-  Map<String, String> begin(Map<String, String> inUse, Map<String, TopicPosition> remembered)
+  Map<String, String> begin(Map<String, String> inUse, Map<String, Remembered> remembered)
       throws ExecutionException, InterruptedException, IOException {
     survey.confirmLead();
     stored.fence();
@@ -109,8 +114,16 @@ final class TopicWriter implements AutoCloseable {
     return Objects.requireNonNull(positions.get(topic));
   }
 
-  /** As they are stored, and with any gap that has been seen since. None before it has begun. */
-  Map<String, TopicPosition> positions() {
+  /** Of no topic before it has begun. */
+  Map<String, Remembered> remembered() {
+    Map<String, Remembered> left = new HashMap<>();
+    positions()
+        .forEach((name, at) -> left.put(name, new Remembered(at, acknowledged.getOrDefault(name, at))));
+    return left;
+  }
+
+  /** As they are stored, and with any gap that has been seen since. */
+  private Map<String, TopicPosition> positions() {
     Map<String, TopicPosition> known = new HashMap<>(positions);
     known.replaceAll((name, position) -> ends.hasGap(name) ? position.withGap() : position);
     return known;
@@ -172,9 +185,9 @@ final class TopicWriter implements AutoCloseable {
     if (pending.isEmpty()) {
       return;
     }
-    producer().flush();
-    pending.replaceAll((name, position) -> position.withEnds(ends.of(name)));
+    awaitAcknowledged();
     store(pending);
+    acknowledged.clear();
     health.checkpointed(pending, pendingAlerts);
     pending.clear();
     pendingAlerts = 0;
@@ -190,6 +203,12 @@ final class TopicWriter implements AutoCloseable {
     storeGaps();
     topics.close();
     stored.close();
+  }
+
+  private void awaitAcknowledged() throws InterruptedException {
+    producer().flush();
+    pending.replaceAll((name, position) -> position.withEnds(ends.of(name)));
+    acknowledged.putAll(pending);
   }
 
   /** Nothing else shows a gap once later alerts have used its offsets. */
@@ -283,7 +302,12 @@ final class TopicWriter implements AutoCloseable {
     extended.keySet().removeAll(held);
     extended.values().removeIf(position -> position.digestAsOf() >= asOf);
     extended.replaceAll((_, position) -> position.withDigest(asOf, digest));
-    store(extended);
+    try {
+      store(extended);
+    } catch (ExecutionException | KafkaException failure) {
+      awaitAcknowledged(); // so that the next writer need not repeat what is on its way
+      throw failure;
+    }
     health.advanced(topic);
     for (String name : extended.keySet()) {
       pending.computeIfPresent(name, (_, position) -> position.withDigest(asOf, digest));

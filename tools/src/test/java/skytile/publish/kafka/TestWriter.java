@@ -70,7 +70,7 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   /** As the next attempt of the same leader. */
   TestWriter beginAfter(TestWriter last) throws Exception {
-    writer.begin(Map.of(topic, last.position().topicId()), last.writer.positions());
+    writer.begin(Map.of(topic, last.position().topicId()), last.writer.remembered());
     return this;
   }
 

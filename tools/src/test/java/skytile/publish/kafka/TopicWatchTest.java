@@ -17,9 +17,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Ids;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 /** What befalls a topic under a running publisher, or between two. */
@@ -136,7 +137,6 @@ class TopicWatchTest {
 
   /** Only new clients get past it, so the writer must end, within a request's 15 s or so. */
   @Test
-  @KnownBug("broker-cut-from-controller-stops-and-repeats")
   void aCommitThatIsStuckIsNotWaitedForUntilItsTransactionExpires() throws Exception {
     try (TestWriter writer = new TestWriter(settings("stuck")).begin()) {
       broker.stallCommits(true);
@@ -148,6 +148,44 @@ class TopicWatchTest {
         broker.stallCommits(false);
         publisher.join();
       }
+    }
+  }
+
+  /** A fence fails the commit, as a coordinator does that has lost its controller. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCommitThatFailsRepeatsNothingUnderTheSameLeader(boolean isOfADigest) throws Exception {
+    String topic = "uncommitted-" + isOfADigest;
+    KafkaSettings settings = settings(topic);
+    TestWriter first = new TestWriter(settings).begin();
+    try (first) {
+      first.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
+      admin.fenceProducers(List.of(KafkaSettings.transactionalId(settings.cluster()))).all().get();
+      assertThatThrownBy(
+          isOfADigest ? () -> first.send(2, Ids.alertId(2, 0), TestWriter.SMALL) : first::checkpoint);
+    }
+
+    try (TestWriter next = new TestWriter(settings).beginAfter(first)) {
+      assertThat(next.position().lastAlert()).isEqualTo(Ids.alertId(1, 0));
+    }
+    assertThat(TopicReader.read(broker.access(), topic)).containsOnlyKeys(1L);
+  }
+
+  @Test
+  void whatALeaderRemembersGivesWayToAPositionThatWasStoredSince() throws Exception {
+    KafkaSettings settings = settings("overtaken");
+    TestWriter first = new TestWriter(settings).begin();
+    try (first;
+        TestWriter other = new TestWriter(settings)) {
+      first.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
+      first.send(2, Ids.alertId(1, 1), TestWriter.SMALL);
+      other.begin().send(1, Ids.alertId(1, 0), TestWriter.SMALL);
+      other.checkpoint();
+      assertThatThrownBy(first::checkpoint);
+    }
+
+    try (TestWriter next = new TestWriter(settings).beginAfter(first)) {
+      assertThat(next.position().lastAlert()).isEqualTo(Ids.alertId(1, 0));
     }
   }
 
