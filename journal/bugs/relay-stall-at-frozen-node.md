@@ -6,4 +6,4 @@
 
 **Fix.** The probes of [relay-stays-with-cut-off-node](relay-stays-with-cut-off-node.md). Three freezes then gave stalls of 4.1 to 4.8 s.
 
-**Test.** `RelayEndToEndTest.aMirrorSoonGetsPastAFrozenNode`, which measured 17 s without the fix.
+**Test.** `RelayEndToEndTest.aMirrorSoonGetsPastANodeThatIsFrozenOrKilled`, which measured 17 s without the fix.

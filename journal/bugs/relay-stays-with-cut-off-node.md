@@ -14,3 +14,4 @@ The mirror now had the exposure after 11 s, most of it spent giving up its own h
 **Cost.** A round trip on loopback for each poll, and two probes a second for each node and relay. After a change of node, slices are fetched anew. The news now needs Varnish to run, as slices always did. `relay.conf` and `relay.vcl` must be replaced together.
 
 **Tests.** `RelayEndToEndTest.theFirstFitNodeIsUsedAndAnyIfNoneIs`. The test of a stale copy now puts the other survey in the first node's place, since a second node no longer shares its cache.
+At first it did so with a `backup` server that the shipped file does not have, and so nothing tried the shipped way past a killed node. It now restarts nginx, and `aMirrorSoonGetsPastANodeThatIsFrozenOrKilled` kills one.

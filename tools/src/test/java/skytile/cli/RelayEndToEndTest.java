@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.Outcome;
@@ -44,14 +46,7 @@ class RelayEndToEndTest {
         Client telescope = first.client();
         Client later = restored.client();
         ServerProgram _ = varnish(port);
-        ServerProgram _ =
-            nginx(
-                port,
-                tls,
-                List.of(
-                    address(first, 0) + " max_fails=0; server " + address(restored, 0) + " backup"),
-                authorities(first, restored),
-                "");
+        ServerProgram before = nginx(port, tls, List.of(address(first, 0)), authorities(first), "");
         TestMirror one = new TestMirror(dir.resolve("one"));
         TestMirror two = new TestMirror(dir.resolve("two"));
         TestMirror late = new TestMirror(dir.resolve("late"))) {
@@ -68,25 +63,29 @@ class RelayEndToEndTest {
       one.kill();
       two.kill();
       first.kill(0);
+      before.close();
       save(later, 1, 101);
-      late.start(relay, "--ca=" + tls.ca());
-      late.awaitReady();
-      assertThat(alerts(late.client(), 1)).isEqualTo(alerts(later, 1));
-      assertThat(late.log()).contains("is pulled again");
+      try (var _ = nginx(port, tls, List.of(address(restored, 0)), authorities(restored), "")) {
+        late.start(relay, "--ca=" + tls.ca());
+        late.awaitReady();
+        assertThat(alerts(late.client(), 1)).isEqualTo(alerts(later, 1));
+        assertThat(late.log()).contains("is pulled again");
+      }
     }
   }
 
-  @Test
-  void aMirrorSoonGetsPastAFrozenNode() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMirrorSoonGetsPastANodeThatIsFrozenOrKilled(boolean isKilled) throws Exception {
     int port = Ports.freeBase(1);
     NodeIdentity tls = Authority.create(dir).issue(0, List.of(), dir);
     try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 3, SETTINGS);
         Client all = cluster.client()) {
       save(all, 1, 100);
       int leader = all.json("/v1/status").get("leader").asInt();
-      int frozen = (leader + 1) % 3;
+      int lost = (leader + 1) % 3;
       List<String> nodes =
-          IntStream.range(0, 3).mapToObj(i -> address(cluster, (frozen + i) % 3)).toList();
+          IntStream.range(0, 3).mapToObj(i -> address(cluster, (lost + i) % 3)).toList();
       try (Client telescope = new Client(cluster.endpoints().only(leader));
           ServerProgram _ = varnish(port);
           ServerProgram _ = nginx(port, tls, nodes, authorities(cluster), "");
@@ -97,7 +96,11 @@ class RelayEndToEndTest {
           save(telescope, id, 100 * id);
           assertThat(alerts(mirror.client(), id)).hasLineCount(1000 * id);
         }
-        cluster.pause(frozen);
+        if (isKilled) {
+          cluster.kill(lost);
+        } else {
+          cluster.pause(lost);
+        }
         save(telescope, 4, 400);
         String published = alerts(telescope, 4);
         long startNanos = System.nanoTime();
@@ -180,12 +183,8 @@ class RelayEndToEndTest {
     return cluster.endpoints().nodes().get(node).getAuthority();
   }
 
-  private static String authorities(TestCluster... clusters) throws IOException {
-    StringBuilder all = new StringBuilder();
-    for (TestCluster cluster : clusters) {
-      all.append(Files.readString(cluster.endpoints().ca().orElseThrow()));
-    }
-    return all.toString();
+  private static String authorities(TestCluster cluster) throws IOException {
+    return Files.readString(cluster.endpoints().ca().orElseThrow());
   }
 
   /** With fewer than three nodes, the other places get a port where nothing listens. */
