@@ -8,6 +8,6 @@
 
 **Fix.** A shard whose runs fail twice is dropped. The upstream has all that was to stay, so the usual repair fetches it. A list or manifest that fails to be read still ends the rewind, which can be run again.
 
-**Cost.** The whole shard is copied, and the mirror answers nothing until it has been. A damaged page of the register that the bisection needs still ends a rewind.
+**Cost.** The whole shard is copied, and the mirror answers nothing until it has been. [A damaged page of the register](damaged-register-page-stops-a-rewind.md) was mended later.
 
 **Test.** `RewindTest.aDamagedShardIsFetchedAgainAfterARewind`.

@@ -4,8 +4,11 @@
 
 **Cause.** Where the first upstream had not come so far, the next was asked. One search then mixed several histories.
 
-**Fix.** The first upstream that answers is the judge again. If it is behind, nothing is rewound.
+**The first fix** made the first upstream that answers the judge again. A stale mirror that was named first, or was the only one to answer, was still believed.
 
-**What it leaves.** A stale mirror that is named first, or is the only one to answer, is still believed.
+**Fix.** `PresentHistory` takes one upstream for the whole search, and only one that answers a quorum read. That alone is too little for a mirror, which passes the read on whatever it holds.
+So a mirror must also have the digest that a quorum's recent word names, and counts only that far.
 
-**Test.** `HttpUpstreamTest.anUpstreamThatIsBehindIsNotOverruledByALaterOne`.
+**Cost.** A rewind needs the cluster to have a majority. Each stale mirror that still reaches the cluster delays it by 4 s.
+
+**Test.** `PresentHistoryTest`.

@@ -30,6 +30,7 @@ import skytile.node.RealWorld;
 import skytile.publish.feed.FeedNews;
 import skytile.save.access.QuorumContact;
 import skytile.serve.feed.HttpUpstream;
+import skytile.serve.feed.PresentHistory;
 import skytile.sky.Pointing;
 import skytile.survey.Player;
 import skytile.wire.Envelope;
@@ -103,7 +104,7 @@ final class FeedReaders implements AutoCloseable {
     for (StandIn standIn : standIns) {
       arrivals.add(standIn.await(id));
     }
-    Optional<HistoryDigest> digest = cluster.digestAsOf(id);
+    Optional<HistoryDigest> digest = PresentHistory.among(cluster).digestAsOf(id);
     for (int i = 0; i < arrivals.size(); i++) {
       Delivery delivery = arrivals.get(i).delivery();
       if (!digest.equals(Optional.of(delivery.digest()))

@@ -7,15 +7,16 @@ import skytile.wire.Envelope;
 import skytile.world.Disk;
 
 /**
- * Remembers where the register ended when its tail was lost, until the shards have proved to be of
- * the history that the upstream filled it with. If they are of another, a rewind can keep them that
- * far. Any thread may call.
+ * Remembers where the register ended when its tail was lost, until the shards and the decision
+ * files have proved to be of the history that the upstream filled it with. If they are of another,
+ * a rewind can keep them that far. Any thread may call.
  */
 final class LostTail {
   private static final String FILE = "before-lost-tail";
 
   private final Disk disk;
   private final Optional<Lineage> before;
+  private final DecisionNames decisions;
   private volatile boolean isPending;
   private boolean isOnDisk;
 
@@ -25,15 +26,24 @@ final class LostTail {
     List<String> names = disk.list();
     Lineage end = storage.register().end();
     isOnDisk = names.contains(FILE);
+    boolean isLost = isOnDisk || storage.register().isTailUnread() || !names.contains("tail");
+    decisions =
+        isLost ? DecisionNames.after(end.exposureId(), storage.exposures()) : DecisionNames.NONE;
     isPending =
         isOnDisk
-            || ((storage.register().isTailUnread() || !names.contains("tail"))
-                && storage.shards().history().furthest() > end.exposureId());
+            || (isLost
+                && Math.max(decisions.last(), storage.shards().history().furthest())
+                    > end.exposureId());
     before = isOnDisk ? Notes.read(disk, FILE, Lineage.class) : Optional.of(end);
   }
 
   boolean isPending() {
     return isPending;
+  }
+
+  /** What the files tell of the rows that were lost, and had not come back by this start. */
+  DecisionNames decisions() {
+    return decisions;
   }
 
   /** Empty if the note cannot be read. */
@@ -49,7 +59,7 @@ final class LostTail {
     }
   }
 
-  /** Blocks. The shards fit the register. */
+  /** Blocks. The shards and the files fit the register. */
   synchronized void settle() {
     isPending = false;
     if (isOnDisk) {

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
 import skytile.limit.MemoryShare;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
@@ -51,6 +53,7 @@ import skytile.world.World;
 final class MirrorFiles implements ExposureFiles, HeldExposures {
   private static final Logger LOG = LoggerFactory.getLogger(MirrorFiles.class);
   private static final Pattern NAME = Pattern.compile("\\d{11}-.*");
+  private static final Pattern DECISION = Pattern.compile("(\\d{11})-(\\p{XDigit}{32})\\.decision");
   private static final int ID_DIGITS = 11;
   private static final int FILES_BETWEEN_GAPS = 4;
   private static final Duration LONG_POLL = Duration.ofSeconds(1);
@@ -342,6 +345,13 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
 
   private static String name(DecidedExposure exposure) {
     return prefix(exposure.id()) + exposure.digest() + ".decision";
+  }
+
+  /** The position that a decision's file leads to. Empty for any other name. */
+  static Optional<Lineage> decisionIn(String name) {
+    return Optional.of(DECISION.matcher(name))
+        .filter(Matcher::matches)
+        .map(parts -> Lineage.of(idOf(name), HistoryDigest.parse(parts.group(2))));
   }
 
   private static String prefix(long id) {

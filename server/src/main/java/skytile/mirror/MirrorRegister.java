@@ -47,6 +47,7 @@ final class MirrorRegister {
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile Optional<ClusterMap> map = Optional.empty();
   private Optional<CompletableFuture<Void>> charterWritten = Optional.empty();
+  private boolean doShardsFit;
 
   /** Blocks while it reads the disk. */
   MirrorRegister(World world, Mirror.Storage storage, DiskWrites writes, RegisterSource upstream) {
@@ -89,7 +90,12 @@ final class MirrorRegister {
 
   /** Hears that the shards are of this register's history. */
   void shardsFit() {
-    if (lostTail.isPending()) {
+    doShardsFit = true;
+    settleLostTail();
+  }
+
+  private void settleLostTail() {
+    if (doShardsFit && lostTail.isPending() && end().exposureId() >= lostTail.decisions().last()) {
       var _ = writes.persist(lostTail::settle);
     }
   }
@@ -177,12 +183,14 @@ final class MirrorRegister {
   /** Throws {@link BadInput} unless these come next, and this release can build their alerts. */
   void requireNext(List<DecidedExposure> exposures) {
     HistoryDigest digest = end().digest().orElse(rows().origin());
+    long before = end().exposureId();
     for (DecidedExposure next : exposures) {
       requireKnownRecipe(next.exposure());
       digest = digest.then(next.exposure());
-      if (!digest.equals(next.digest())) {
+      if (!digest.equals(next.digest()) || lostTail.decisions().contradict(before, next)) {
         throw otherHistory(next.id());
       }
+      before = next.id();
     }
   }
 
@@ -214,7 +222,8 @@ final class MirrorRegister {
               lostTail.note();
               store().appendSynced(rows);
             })
-        .thenRun(keeper::noteAppended);
+        .thenRun(keeper::noteAppended)
+        .thenRun(this::settleLostTail);
   }
 
   /** Waits come in order, so an exposure that has none before one that has will never have one. */

@@ -1,17 +1,15 @@
 package skytile.mirror;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.StoredHistory;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
@@ -58,20 +56,21 @@ public final class Rewind {
     Map<Long, Optional<HistoryDigest>> answers = new HashMap<>();
     LongFunction<Optional<HistoryDigest>> theirs =
         id -> answers.computeIfAbsent(id, upstream::apply);
-    long shared =
-        end == 0 ? 0 : register.rows().sharedWith(id -> completedFuture(theirs.apply(id))).join();
-    boolean registerDiffers = shared < end && theirs.apply(shared + 1).isPresent();
+    Fork fork = Fork.of(register, theirs);
     StoredHistory stored = storage.shards().history();
-    if (!registerDiffers && stored.shards().stream().noneMatch(at -> differs(at, theirs))) {
+    if (!fork.differs()
+        && stored.shards().stream().noneMatch(at -> differs(at, theirs))
+        && !register.lostTail().decisions().differFrom(theirs)) {
       LOG.info("the upstream's history does not differ from this mirror's, so nothing is rewound");
       return;
     }
-    Lineage common = lastUpTo(register, shared);
+    Lineage common = fork.common();
     BadInput.require(
-        !registerDiffers || common.exposureId() > 0,
+        !fork.differs() || !fork.isExact() || common.exposureId() > 0,
         "this mirror has no exposure in common with its upstream, so nothing was rewound. Check"
             + " --url, or give another --dir.");
-    Lineage ofShards = lastUpTo(register, Math.min(shared, vouchedThrough(register, stored)));
+    Lineage vouched = vouchedThrough(register, stored);
+    Lineage ofShards = vouched.exposureId() < common.exposureId() ? vouched : common;
     if (ofShards.exposureId() == 0) {
       LOG.warn("nothing shows what the shards share with the upstream, so they are set aside");
       setShardsAside.run();
@@ -81,7 +80,8 @@ public final class Rewind {
         rewindOrDrop(world, storage.shards(), shard, ofShards);
       }
     }
-    if (registerDiffers) {
+    DecisionNames.giveUpAfter(fork.differs() ? common.exposureId() : end, storage.exposures());
+    if (fork.differs()) {
       register.store().cutAfter(common.exposureId());
     }
     LOG.info(
@@ -93,26 +93,16 @@ public final class Rewind {
         && theirs.apply(own.exposureId()).filter(it -> !it.equals(own.digest().get())).isPresent();
   }
 
-  private static Lineage lastUpTo(MirrorRegister register, long id) {
-    return register.store().exposures(RowQuery.latest(id, 1)).stream()
-        .map(Lineage::of)
-        .findAny()
-        .orElse(Lineage.NONE);
-  }
-
   /** How far the register is known to be of the shards' history. */
-  private static long vouchedThrough(MirrorRegister register, StoredHistory stored) {
+  private static Lineage vouchedThrough(MirrorRegister register, StoredHistory stored) {
+    Predicate<Lineage> isInRegister =
+        at -> Fork.lastUpTo(register.store(), at.exposureId()).equals(Optional.of(at));
     if (register.lostTail().isPending()) {
-      return register
-          .lostTail()
-          .before()
-          .filter(register.store()::continues)
-          .orElse(Lineage.NONE)
-          .exposureId();
+      return register.lostTail().before().filter(isInRegister).orElse(Lineage.NONE);
     }
-    return stored.shards().stream().filter(Lineage::isStamped).allMatch(register.store()::continues)
-        ? register.end().exposureId()
-        : 0;
+    return stored.shards().stream().filter(Lineage::isStamped).allMatch(isInRegister)
+        ? register.end()
+        : Lineage.NONE;
   }
 
   /** The upstream has all that is to stay, so a shard that twice proves damaged is fetched anew. */

@@ -23,6 +23,7 @@ import skytile.publish.stream.StreamLimits;
 import skytile.save.register.RegisterStore;
 import skytile.serve.feed.HttpUpstream;
 import skytile.serve.feed.MirrorRoutes;
+import skytile.serve.feed.PresentHistory;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
 import skytile.serve.http.Route;
@@ -78,7 +79,8 @@ public final class MirrorServer {
     HttpUpstream upstream =
         new HttpUpstream(options.upstreams(), options.trust(), new FolderDisk(folder.register()));
     if (options.rewinds()) {
-      Rewind.run(world, storage(folder), upstream::digestAsOf, () -> setAside(folder.shards()));
+      PresentHistory judge = PresentHistory.among(upstream);
+      Rewind.run(world, storage(folder), judge::digestAsOf, () -> setAside(folder.shards()));
     }
     Mirror mirror =
         new Mirror(

@@ -46,7 +46,8 @@ class RelayEndToEndTest {
         Client telescope = first.client();
         Client later = restored.client();
         ServerProgram _ = varnish(port);
-        ServerProgram before = nginx(port, tls, List.of(address(first, 0)), authorities(first), "");
+        ServerProgram before =
+            nginx(port, tls, List.of(address(first, 0)), authorities(first), "");
         TestMirror one = new TestMirror(dir.resolve("one"));
         TestMirror two = new TestMirror(dir.resolve("two"));
         TestMirror late = new TestMirror(dir.resolve("late"))) {

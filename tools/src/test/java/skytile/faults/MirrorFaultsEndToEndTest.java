@@ -68,7 +68,8 @@ class MirrorFaultsEndToEndTest {
       assertThat(verdict.broken()).as("%s%n%s", verdict.audit(), mirror.log()).isEmpty();
       assertThat(kafka.mistakes(Selections.file(record, Selections.FULL))).isEmpty();
       assertThat(mirror.log())
-          .containsPattern("(?s)tail is set aside as tail\\.aside-0.*is (being )?copied from its peers");
+          .containsPattern(
+              "(?s)tail is set aside as tail\\.aside-0.*is (being )?copied from its peers");
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.HistoryDigest;
@@ -165,6 +166,77 @@ class RewindTest {
     restored.rewind(theirs);
 
     assertThat(restored.shardsThrough()).isEqualTo(lastPage);
+    restored.assertFollowsTo(expected);
+  }
+
+  /** Its shards have never been flushed, so only its files know what the tail held. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMirrorWithoutItsTailStopsAtAHistoryThatItsFilesContradict(boolean startsFirst) {
+    Survey restored = Survey.of(false, EXPOSURES - 1);
+    var theirs = restored.digests();
+    List<Visit> expected = restored.visits();
+    SimulatedMirror mirror = restored.mirror();
+    mirror.takeFolderOf(unflushedWithoutTail());
+    if (startsFirst) {
+      for (int start = 0; start < 2; start++) {
+        mirror.restart();
+        assertThatThrownBy(() -> restored.site().timeline.rest(PATIENCE))
+            .isInstanceOf(BadInput.class)
+            .hasMessageContaining("by exposure " + restored.ids().getLast());
+      }
+    }
+
+    restored.rewind(theirs);
+
+    restored.assertFollowsTo(expected);
+    assertThat(mirror.registerDisk().list()).doesNotContain("before-lost-tail");
+  }
+
+  @Test
+  void aMirrorWithoutItsTailFollowsTheHistoryOfItsFiles() {
+    Survey same = Survey.of(false, -1);
+    List<Visit> expected = same.visits();
+    same.mirror().takeFolderOf(unflushedWithoutTail());
+
+    same.assertFollowsTo(expected);
+    assertThat(same.mirror().registerDisk().list()).doesNotContain("before-lost-tail");
+  }
+
+  private static SimulatedMirror unflushedWithoutTail() {
+    Site site = Site.where(it -> it.machines.size() == 1 && it.pageRows > EXPOSURES);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 1);
+    Telescope telescope = new Telescope(site, EXPOSURES);
+    site.timeline.rest(PATIENCE);
+    mirror.shardsDisk().fillUp(0);
+    telescope.observeUpTo(EXPOSURES, SECOND);
+    site.timeline.rest(PATIENCE);
+    mirror.kill();
+    mirror.healDisks();
+    assertThat(new SegmentStore(mirror.shardsDisk()).history().furthest()).isZero();
+    mirror.registerDisk().delete("tail");
+    return mirror;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "6,false", "6,true", "11,false", "12,true"})
+  void aMirrorWithDamagedOrMissingPagesIsRewound(int changed, boolean areMissing) {
+    Survey restored = Survey.of(true, changed);
+    var theirs = restored.digests();
+    List<Visit> expected = restored.visits();
+    restored.mirror().takeFolderOf(Survey.of(true, -1).mirror());
+    SimulatedDisk register = restored.mirror().registerDisk();
+    for (String name : register.list()) {
+      if (name.endsWith(".page") && areMissing) {
+        register.delete(name);
+      } else if (name.endsWith(".page")) {
+        register.write(name, new byte[100]);
+      }
+    }
+
+    restored.rewind(theirs);
+
+    assertThat(restored.shardsThrough()).isLessThan(restored.ids().get(changed));
     restored.assertFollowsTo(expected);
   }
 

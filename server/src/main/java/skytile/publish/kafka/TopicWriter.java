@@ -118,7 +118,8 @@ final class TopicWriter implements AutoCloseable {
   Map<String, Remembered> remembered() {
     Map<String, Remembered> left = new HashMap<>();
     positions()
-        .forEach((name, at) -> left.put(name, new Remembered(at, acknowledged.getOrDefault(name, at))));
+        .forEach(
+            (name, at) -> left.put(name, new Remembered(at, acknowledged.getOrDefault(name, at))));
     return left;
   }
 

@@ -188,11 +188,17 @@ public final class RegisterStore {
     return new CoverageCursor(latest, pages);
   }
 
+  /** The last end of a page that is not past this id. It needs no disk. */
+  public Lineage lastPageEndUpTo(long id) {
+    RegisterState now = state;
+    return now.pagesAfter(id).stream().map(PageRange::before).findFirst().orElse(now.sealed());
+  }
+
   /** The first rows in a range: those of one page, or of the tail. */
   public List<RegisterRow> rows(long after, long through) {
     RegisterState now = state;
     List<RegisterRow> rows =
-        after < now.sealed().exposureId()
+        after < through && after < now.sealed().exposureId()
             ? pages.read(now.pagesAfter(after).getFirst(), PageFile::rows)
             : now.tail();
     return rows.stream().filter(row -> row.id() > after && row.id() <= through).toList();

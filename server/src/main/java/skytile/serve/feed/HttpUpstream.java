@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,7 +22,6 @@ import javax.net.ssl.SSLSocketFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
-import skytile.exposure.HistoryDigest;
 import skytile.mirror.Notes;
 import skytile.mirror.Upstream;
 import skytile.save.ledger.Lineage;
@@ -140,21 +138,11 @@ public final class HttpUpstream implements Upstream {
         threads);
   }
 
-  /**
-   * From the first upstream that answers, and empty if that has not come so far. A later one may be
-   * a mirror that holds a history which was given up. It blocks, and is for a mirror that has not
-   * started.
-   */
-  public Optional<HistoryDigest> digestAsOf(long exposureId) {
-    IOException failure = new IOException("there is none");
-    for (String url : urls()) {
-      try (InputStream in = get(URI.create(url), "/digest/" + exposureId, QUESTION_LIMIT)) {
-        return decode(in.readAllBytes(), FeedRoutes.DigestAsOf.class).digest();
-      } catch (IOException e) {
-        failure = e;
-      }
+  /** Asks one upstream alone, and blocks. */
+  <T> T ask(String url, String target, Class<T> type) throws IOException {
+    try (InputStream in = get(URI.create(url), target, QUESTION_LIMIT)) {
+      return decode(in.readAllBytes(), type);
     }
-    throw cannotAsk(failure);
   }
 
   @Override
@@ -194,7 +182,7 @@ public final class HttpUpstream implements Upstream {
         .orElseThrow(() -> new IOException("its answer fails its checksum"));
   }
 
-  private static Unavailable cannotAsk(IOException why) {
+  static Unavailable cannotAsk(IOException why) {
     return new Unavailable("the upstream cannot be asked: " + why.getMessage());
   }
 

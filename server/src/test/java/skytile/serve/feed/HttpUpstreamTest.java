@@ -10,13 +10,10 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,30 +97,6 @@ class HttpUpstreamTest {
 
       assertThat(saved).succeedsWithin(Duration.ofMillis(PATIENCE_MILLIS)).isEqualTo(42L);
     }
-  }
-
-  /** The later one may be a mirror of a history that was given up. */
-  @Test
-  void anUpstreamThatIsBehindIsNotOverruledByALaterOne(@TempDir Path folder) throws Exception {
-    try (ServerSocket behind = listen();
-        ServerSocket stale = listen()) {
-      List<URI> urls = List.of(URI.create(url(behind)), URI.create(url(stale)));
-      HttpUpstream upstream =
-          new HttpUpstream(urls, SSLContext.getDefault(), new FolderDisk(folder));
-      answerSoon(behind, new FeedRoutes.DigestAsOf(Optional.empty()));
-      answerSoon(stale, new FeedRoutes.DigestAsOf(Optional.of(new HistoryDigest(1, 2))));
-
-      assertThat(upstream.digestAsOf(3)).isEmpty();
-    }
-  }
-
-  private static void answerSoon(ServerSocket server, Record value) {
-    Thread.startVirtualThread(
-        new FutureTask<>(
-            () -> {
-              answer(server, value);
-              return null;
-            }));
   }
 
   private static void answer(ServerSocket server, Record value) throws IOException {

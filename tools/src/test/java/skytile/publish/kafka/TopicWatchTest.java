@@ -162,7 +162,9 @@ class TopicWatchTest {
       first.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
       admin.fenceProducers(List.of(KafkaSettings.transactionalId(settings.cluster()))).all().get();
       assertThatThrownBy(
-          isOfADigest ? () -> first.send(2, Ids.alertId(2, 0), TestWriter.SMALL) : first::checkpoint);
+          isOfADigest
+              ? () -> first.send(2, Ids.alertId(2, 0), TestWriter.SMALL)
+              : first::checkpoint);
     }
 
     try (TestWriter next = new TestWriter(settings).beginAfter(first)) {
