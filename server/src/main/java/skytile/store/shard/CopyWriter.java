@@ -11,15 +11,17 @@ import skytile.world.Invariants;
 final class CopyWriter implements Store.Replacement {
   private final RegionWriter writer;
   private final UpkeepSpace room;
+  private final boolean mends;
   private final Region region;
   private final BiFunction<List<Run>, Lineage, ShardStore> install;
   private long lastExposure;
 
   /** Takes over the writer. {@code install} takes over the runs, even if it fails. */
   CopyWriter(
-      RegionWriter writer, UpkeepSpace room, BiFunction<List<Run>, Lineage, ShardStore> install) {
+      RegionWriter writer, UpkeepSpace room, boolean mends, BiFunction<List<Run>, Lineage, ShardStore> install) {
     this.writer = writer;
     this.room = room;
+    this.mends = mends;
     this.install = install;
     region = writer.unwritten();
   }
@@ -31,13 +33,13 @@ final class CopyWriter implements Store.Replacement {
 
   @Override
   public void addLightCurves(LightCurves page) {
-    room.requireForCopy(page.recordBytes());
+    room.requireForCopy(page.recordBytes(), mends);
     writer.addLightCurves(page, OffsetSums.of(page));
   }
 
   @Override
   public void addVisit(Visit visit) {
-    room.requireForCopy((long) Long.BYTES * visit.objectIds().length);
+    room.requireForCopy((long) Long.BYTES * visit.objectIds().length, mends);
     writer.addVisit(visit);
     lastExposure = visit.exposureId();
   }

@@ -227,6 +227,7 @@ final class SegmentShard implements ShardStore {
     return new CopyWriter(
         new RegionWriter(files, region),
         files.room(),
+        true,
         (written, through) -> {
           synchronized (merges) {
             synchronized (manifestLock) {

@@ -165,6 +165,7 @@ public final class SegmentStore implements Store {
     return new CopyWriter(
         writer,
         files.room(),
+        files.isHeld(),
         (runs, through) -> {
           Manifest manifest = Manifest.of(through, runs);
           try {

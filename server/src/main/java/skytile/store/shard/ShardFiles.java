@@ -190,6 +190,15 @@ final class ShardFiles {
     return manifests.newest(shard, readOwnManifest());
   }
 
+  /** Whether any exposure of the shard has been stored here, readable or not. */
+  boolean isHeld() {
+    try {
+      return readManifest().filter(it -> it.position().exposureId() > 0).isPresent();
+    } catch (CorruptData | UncheckedIOException _) {
+      return true;
+    }
+  }
+
   synchronized Optional<Manifest> readOwnManifest() {
     Optional<Manifest> own = disk.read(manifestName).map(bytes -> Manifest.decode(shard, bytes));
     if (own.isEmpty() && (hasManifest || !onDisk.isEmpty())) {

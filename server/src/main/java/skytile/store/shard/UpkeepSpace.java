@@ -11,7 +11,7 @@ import skytile.world.Disk;
 
 /**
  * The room that a store's upkeep may take, so that it is never what fills the disk. Copies stop at
- * the reserve. All merges together get half of what is free above it: shards grow in step, so their
+ * the reserve, or at half of it if they mend a shard. All merges together get half of what is free above it: shards grow in step, so their
  * large merges fall due together.
  *
  * <p>A flush file goes only once every shard has merged its section. So the first merge that takes
@@ -94,11 +94,18 @@ final class UpkeepSpace {
     }
   }
 
-  /** Fails as a full disk does, if a copy may not write so much more. */
-  void requireForCopy(long bytes) {
-    if (reserveBytes > 0 && bytes + promised() > spareBytes()) {
+  /**
+   * Fails as a full disk does, if a copy may not write so much more.
+   *
+   * @param mends whether the shard is held already. Uploads fill a disk right to the reserve, and
+   *     their files may have to stay until that shard is whole again
+   */
+  void requireForCopy(long bytes, boolean mends) {
+    if (reserveBytes > 0 && bytes + promised() > spareBytes() + (mends ? reserveBytes / 2 : 0)) {
       throw new UncheckedIOException(
-          new IOException("the disk is full but for reserve-mib, which no copy may use"));
+          new IOException(
+              "the disk is full but for %sreserve-mib, which this copy may not use"
+                  .formatted(mends ? "half of " : "")));
     }
   }
 

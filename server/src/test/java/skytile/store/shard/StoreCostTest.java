@@ -1,11 +1,13 @@
 package skytile.store.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -225,6 +227,33 @@ class StoreCostTest {
       assertThatThrownBy(() -> copy.addLightCurves(all)).hasMessageContaining("reserve-mib");
     }
     assertThat(small.usedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHeldShardIsMendedWithHalfOfTheReserveAndNoMore(boolean whole) {
+    new AgedField(0, 3000).age(shard, 2);
+    shard.flush();
+    Region all = Region.ofExposures(0, shard.applied());
+    LightCurves page = shard.page(all, CurvePosition.at(0), 100_000).curves();
+    long reserveBytes = 10 * page.recordBytes();
+    shard.close();
+    Store store = new SegmentStore(disk, reserveBytes);
+
+    try (ShardStore held = store.open(0)) {
+      Supplier<Store.Replacement> mending = () -> whole ? store.replace(0) : held.patch(all);
+      disk.fillUp(reserveBytes / 2);
+      try (Store.Replacement copy = mending.get()) {
+        assertThatThrownBy(() -> copy.addLightCurves(page)).hasMessageContaining("reserve-mib");
+      }
+      disk.fillUp(reserveBytes);
+      try (Store.Replacement copy = store.replace(1)) {
+        assertThatThrownBy(() -> copy.addLightCurves(page)).hasMessageContaining("reserve-mib");
+      }
+      try (Store.Replacement copy = mending.get()) {
+        assertThatCode(() -> copy.addLightCurves(page)).doesNotThrowAnyException();
+      }
+    }
   }
 
   @Test
