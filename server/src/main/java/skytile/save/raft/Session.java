@@ -131,9 +131,10 @@ final class Session {
   /**
    * Called at each tick of the watchdog. It does not block. Among five voters, several that stand
    * at once would split the others' pre-votes, and one of Ratis's four timers fires soon enough.
+   * Not so with the long timeouts, which Ratis cannot take back while it runs.
    */
   void standIfDue() {
-    if (division.getRaftConf().getCurrentPeers().size() <= 3
+    if ((patient || division.getRaftConf().getCurrentPeers().size() <= 3)
         && timer.tick()
         && division.getInfo().isFollower()) {
       rpc.stand();

@@ -29,7 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.save.log.ReplicatedLog;
 import skytile.save.raft.SlowLeaderDetector.Cause;
 import skytile.save.raft.Voters.Node;
-import skytile.world.KnownBug;
 
 /** When a leader gives up the lead, and what a change of leader costs. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -197,20 +196,28 @@ class LeadershipTest {
     assertThat(slow.backsAnotherThan(2)).isFalse();
   }
 
-  @Test
-  @KnownBug("elections-after-a-bad-spell")
-  void aVoterTakesItsShortTimeoutsBackOnceThereIsALeader() {
-    try (Voters voters = new Voters(root, 3)) {
-      voters.assertNothingLost(0, 1, 2);
-      Node follower = voters.node(voters.others(voters.leader().id())[0]);
-      Session first = follower.log().session().orElseThrow();
+  /** The thread shows whose timer fired, which the time taken would not on a loaded machine. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aVoterWithLongTimeoutsDoesNotWaitForThemOnceItHasHadALeader(int count) {
+    try (Voters voters = new Voters(root, count)) {
+      int[] all = IntStream.range(0, count).toArray();
+      voters.assertNothingLost(all);
+      int patient = voters.others(voters.leader().id())[0];
+      Session first = voters.node(patient).log().session().orElseThrow();
       IntStream.rangeClosed(1, 6).forEach(more -> first.candidacy().stoodIn(first.term() + more));
       voters.await("the restart", () -> first.ending().isDone());
-      voters.assertNothingLost(0, 1, 2);
-      Voters.rest(Duration.ofSeconds(3));
+      voters.assertNothingLost(all);
 
-      assertThat(follower.log().session().orElseThrow().division().properties().maxRpcTimeoutMs())
-          .isEqualTo(900);
+      Set<String> askers = ConcurrentHashMap.newKeySet();
+      voters.lose(
+          call -> {
+            if (call.from() == patient && call.kind().equals("Vote")) {
+              askers.add(Thread.currentThread().getName());
+            }
+            return call.to() == patient;
+          });
+      voters.await("the short timer", () -> askers.contains("pre-vote"));
     }
   }
 
