@@ -13,7 +13,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import skytile.cluster.ClusterMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.node.Services;
@@ -25,30 +26,31 @@ import skytile.simulation.Site.Machine;
 
 /** Five voters. Three share a shard: one of them is dead, one is slow, and one may die later. */
 class SlowVoterTest {
-  private final Site site =
-      Site.where(
-          it ->
-              it.machines.size() == 5
-                  && it.first.voters().size() == 5
-                  && it.first.replicas().size() >= 8
-                  && leavesAThirdOfItsShardsToTheSlowOne(it.first)
-                  && it.maxBacklog > 10
-                  && it.files.inlineBytes() == 0
-                  && it.tiles.flushBytes() == 1 << 15
-                  && it.timeline.story().contains("dead after PT30M"));
+  private Site site;
   private Machine slow;
   private Machine doomed;
   private Machine sound;
 
-  /** Its memory can catch up on so many without a flush, and not on all. */
-  private static boolean leavesAThirdOfItsShardsToTheSlowOne(ClusterMap map) {
-    List<Integer> three = map.replicas().getFirst();
-    return 3 * map.replicas().stream().filter(three::containsAll).count()
-        == map.shardsOf(three.get(1)).size();
-  }
-
   @BeforeEach
   void loseOne() {
+    loseOneAt(0);
+  }
+
+  /** At the site that follows so many others that fit. */
+  private void loseOneAt(int skipped) {
+    site =
+        Site.allWhere(
+                it ->
+                    it.machines.size() == 5
+                        && it.first.voters().size() == 5
+                        && it.first.replicas().size() >= 8
+                        && it.maxBacklog > 10
+                        && it.files.inlineBytes() == 0
+                        && it.tiles.flushBytes() == 1 << 15
+                        && it.timeline.story().contains("dead after PT30M"))
+            .skip(skipped)
+            .findFirst()
+            .orElseThrow();
     rest(20);
     List<Integer> three = site.first.replicas().getFirst();
     site.machines.get(three.get(0)).life.kill();
@@ -108,11 +110,21 @@ class SlowVoterTest {
         .isLessThan(5);
   }
 
-  @Test
-  void aShardsLastReplicaCatchesUpThoughItsDiskTakesNoFlush() {
+  /**
+   * Memory is bounded, so the backlog goes by the share of the slow node's shards that are left to
+   * it alone: theirs takes three quarters of what it could hold.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aShardsLastReplicaCatchesUpThoughItsDiskTakesNoFlush(int skipped) {
+    site.close();
+    loseOneAt(skipped);
+    List<Integer> three = site.first.replicas().getFirst();
+    long alone = site.first.replicas().stream().filter(three::containsAll).count();
+    long held = site.first.shardsOf(slow.member.id()).size();
     slow.life.slowUpkeep(100_000_000 * SECOND);
     long id = 0;
-    while (slow.services.shards().reports().getFirst().applied() >= id / 2) {
+    while (4 * id * alone <= 3 * held * appliedOnTheSlowOne() || appliedOnTheSlowOne() == id) {
       save(++id);
       rest(1);
     }
@@ -135,19 +147,21 @@ class SlowVoterTest {
     slow.life.slowDisk(SECOND);
     doomed.life.kill();
     rest(20);
-    long id = missed;
-    // A fetch that had begun ends meanwhile.
-    for (long end = site.timeline.now() + 3 * SECOND; site.timeline.now() < end; ) {
-      save(++id);
+    for (long id = missed + 1; id <= missed + 4; id++) {
+      save(id);
     }
     long before = oldFilesOn(slow, missed);
-    for (int left = 8; left > 0; left--) {
-      save(++id);
+    for (long id = missed + 5; id <= missed + 12; id++) {
+      save(id);
     }
     assertThat(oldFilesOn(slow, missed)).isEqualTo(before);
 
     rest(30);
     assertThat(oldFilesOn(slow, missed)).isGreaterThan(before);
+  }
+
+  private long appliedOnTheSlowOne() {
+    return slow.services.shards().reports().getFirst().applied();
   }
 
   private static long oldFilesOn(Machine machine, long through) {
