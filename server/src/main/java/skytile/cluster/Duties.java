@@ -61,14 +61,24 @@ public final class Duties {
     entries.forEach(entry -> entry.duty().giveUp());
   }
 
+  /**
+   * Whether this leader has cause to call on voters that rest: no alert is published, for a reason
+   * that it has not yet tried a hand-over for. So each fault costs one more hand-over at most.
+   */
+  public boolean mayEndRests() {
+    return upTo(Duty.Kind.LEAD).map(Entry::duty).anyMatch(Duty::isFailingAnew);
+  }
+
   /** Whether nothing speaks against this node for the duties of that kind, or more urgent ones. */
-  public boolean isClearOf(Duty.Kind kind) {
-    return upTo(kind).map(Entry::duty).noneMatch(it -> it.isResting() || it.failure().isPresent());
+  public boolean isClearOf(Duty.Kind kind, boolean despiteRests) {
+    return upTo(kind)
+        .map(Entry::duty)
+        .noneMatch(it -> (it.isResting() && !despiteRests) || it.failure().isPresent());
   }
 
   /** The same, and their trials pass. */
-  public CompletableFuture<Boolean> couldDo(Duty.Kind kind) {
-    return isClearOf(kind)
+  public CompletableFuture<Boolean> couldDo(Duty.Kind kind, boolean despiteRests) {
+    return isClearOf(kind, despiteRests)
         ? Futures.all(upTo(kind).map(this::attempt).toList())
             .thenApply(passed -> !passed.contains(false))
         : completedFuture(false);

@@ -48,10 +48,13 @@ public final class Duty {
     this.job = job;
   }
 
-  /** A rest goes on, since a try from before the hand-over may succeed too late to be of use. */
+  /**
+   * It ends a rest only after the first minute, since a try from before the hand-over may succeed
+   * too late to be of use.
+   */
   public synchronized void succeeded() {
     lastError = Optional.empty();
-    timesGivenUp = isResting() ? timesGivenUp : 0;
+    timesGivenUp = clock.hasPassed(FIRST_REST, givenUpNanos) ? 0 : timesGivenUp;
   }
 
   /**
@@ -86,6 +89,11 @@ public final class Duty {
         .filter(_ -> lastNanos - firstNanos >= Timeouts.ANSWER.toNanos())
         .filter(_ -> !clock.hasPassed(Timeouts.LOST, lastNanos))
         .map(why -> new Failure(kind, job, why, (lastNanos - firstNanos) / 1_000_000));
+  }
+
+  /** Whether it is failing, and the node has not given way over it since it last worked. */
+  synchronized boolean isFailingAnew() {
+    return timesGivenUp == 0 && failure().isPresent();
   }
 
   /** Notes that the lead is being handed over, which counts if this duty is failing. */

@@ -15,8 +15,13 @@ public record Replication(int wanted, int atFounding, boolean mayBeUnmeant) {
 
   /**
    * The fewest nodes with tiles that a cluster may shrink to. One that is still small may go back.
+   * One that has grown to its full count may give one node back, since the last may have come to
+   * replace another, but does not return to a single copy.
    */
   public int fewestHolders(Charter inForce) {
-    return inForce.replicas() < wanted ? atFounding : inForce.replicas();
+    if (inForce.replicas() < wanted) {
+      return atFounding;
+    }
+    return atFounding < wanted ? Math.max(2, inForce.replicas() - 1) : inForce.replicas();
   }
 }

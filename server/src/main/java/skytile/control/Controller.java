@@ -52,8 +52,10 @@ public final class Controller {
    * Asks a voter whether it has all these files, and reaches one of these nodes if any are named.
    *
    * @param fitFor asks also whether it could lead, and do the duties of this kind
+   * @param despiteRests whether it may say yes though it has lately given up the lead
    */
-  public record HasAll(List<Integer> nodes, List<FileName> files, Optional<Duty.Kind> fitFor)
+  public record HasAll(
+      List<Integer> nodes, List<FileName> files, Optional<Duty.Kind> fitFor, boolean despiteRests)
       implements Request<Boolean> {}
 
   /** A subscriber may hold an exposure a moment before the log records it as published. */
@@ -190,7 +192,9 @@ public final class Controller {
     return ask.fitFor()
         .map(
             kind ->
-                log.waitingFor().isEmpty() ? peers.duties().couldDo(kind) : completedFuture(false))
+                log.waitingFor().isEmpty()
+                    ? peers.duties().couldDo(kind, ask.despiteRests())
+                    : completedFuture(false))
         .orElse(completedFuture(true))
         .thenCombine(
             ping(ask.nodes(), Timeouts.SILENT),

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
@@ -170,13 +171,12 @@ final class LeaderDuties {
   }
 
   private List<String> hazards(ClusterMap map) {
-    int possible = Math.min(3, map.holders());
-    return replication.mayBeUnmeant() && map.charter().replicas() < possible
-        ? List.of(
-            ("The cluster has grown, and still has replicas=%s. Set replicas=%s on every node and"
-                    + " restart them in turn, or set replicas-chosen=true to keep it so.")
-                .formatted(map.charter().replicas(), possible))
-        : List.of();
+    return Stream.of(
+            Hazards.tooFewReplicas(map, replication),
+            Hazards.zoneWithMostVotes(map),
+            rebalancer.waitForRoom())
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   Timeliness timeliness() {
@@ -229,7 +229,7 @@ final class LeaderDuties {
     boolean isShort = reports.isShortOfSpace(map);
     long synced =
         isShort
-            ? reports.syncedByAllOrMostVoters(map, rebalancer.stranded())
+            ? reports.syncedByAllOrMostVoters(map, rebalancer.stranded(map))
             : reports.synced(map, replicas -> replicas);
     long lost = reports.lastWithoutFiles(map, ledger.lastPublished());
     (lost > ledger.custody().deleteWatermark() && !isShort

@@ -65,9 +65,15 @@ final class NodeReports {
   }
 
   /** Whether the leader cannot call the node, and hears from it that it could lead. */
-  boolean offersToLeadUnasked(int node) {
+  boolean offersToLeadUnasked(int node, boolean despiteRests) {
     return callBacks.failure(node).isPresent()
-        && lately(node).filter(last -> last.report().couldLead()).isPresent();
+        && lately(node)
+            .map(Heard::report)
+            .filter(
+                it ->
+                    it.couldLead()
+                        || (despiteRests && it.logWaitingFor().isEmpty() && it.failing().isEmpty()))
+            .isPresent();
   }
 
   /** Whether the node has just reported that it is failing at no duty, and could lead. */

@@ -43,9 +43,10 @@ final class Rebalancer {
   private final Map<Integer, Long> moving = new HashMap<>();
 
   /** The nodes that have been named in the log for it. */
-  private final Set<Integer> lackingRoom = new HashSet<>();
+  private final Set<Integer> warnedOf = new HashSet<>();
 
-  private final Set<Integer> stranded = new HashSet<>();
+  /** As of the last step: the shards that wait for room, and the nodes that have none for each. */
+  private final Map<Integer, List<Integer>> lackingRoom = new HashMap<>();
 
   private Optional<Goal> planned = Optional.empty();
   private CompletableFuture<Plan> plan = new CompletableFuture<>();
@@ -64,13 +65,41 @@ final class Rebalancer {
    * The nodes that have been given up for dead, and whose shards wait for room to move to. The
    * files that are kept for them may be what takes that room.
    */
-  Set<Integer> stranded() {
-    return stranded.stream().filter(this::isDead).collect(Collectors.toSet());
+  Set<Integer> stranded(ClusterMap map) {
+    return lackingRoom.keySet().stream()
+        .flatMap(shard -> map.replicas().get(shard).stream())
+        .filter(node -> isGivenUp(map, node))
+        .collect(Collectors.toSet());
   }
 
-  private boolean isDead(int node) {
-    return reports.silentFor(node, Timeouts.LASTING)
+  /**
+   * A plan also leaves out a node that is merely rebooting while another is removed. That costs
+   * only moves, whereas deleting files without it would cost a copy.
+   */
+  private boolean isGivenUp(ClusterMap map, int node) {
+    return isAwayFor(node, Timeouts.LASTING)
+        && (isAwayFor(node, deadAfter) || map.member(node).filter(Member::holdsTiles).isEmpty())
         && planned.stream().flatMap(it -> it.holders().stream()).noneMatch(it -> it.id() == node);
+  }
+
+  private boolean isAwayFor(int node, Duration duration) {
+    return reports.silentFor(node, duration) || reports.diskFailsFor(node, duration);
+  }
+
+  /** A sentence on the shards that cannot move for want of room, if there are any. */
+  Optional<String> waitForRoom() {
+    String nodes =
+        lackingRoom.values().stream()
+            .flatMap(List::stream)
+            .distinct()
+            .sorted()
+            .map(node -> "node " + node)
+            .collect(Collectors.joining(", "));
+    return Optional.of(
+            ("Shards wait for room to move to %s. A move must leave twice reserve-mib free, so add"
+                    + " disk space or a node.")
+                .formatted(nodes))
+        .filter(_ -> !lackingRoom.isEmpty());
   }
 
   /** The voters to change to, if they are others, and the newcomers and most of all are up. */
@@ -87,13 +116,13 @@ final class Rebalancer {
 
   /** The next map, if there is a step to take with the replicas now. */
   Optional<ClusterMap> step(ClusterMap map, long lastDecided) {
+    lackingRoom.clear();
     return planFor(map).flatMap(target -> step(map, target, lastDecided));
   }
 
   private Optional<ClusterMap> step(ClusterMap map, Plan target, long lastDecided) {
     List<List<Integer>> replicas = new ArrayList<>();
     MoveRoom room = new MoveRoom(map, reports);
-    stranded.clear();
     for (int shard : map.allShards()) {
       replicas.add(
           step(
@@ -123,8 +152,8 @@ final class Rebalancer {
         return withOwedCopies(shard, now, wanted, room);
       }
       if (!room.take(shard, newcomers)) {
-        stranded.addAll(now);
-        if (lackingRoom.addAll(newcomers)) {
+        lackingRoom.put(shard, newcomers.stream().filter(it -> !room.fits(shard, it)).toList());
+        if (warnedOf.addAll(newcomers)) {
           LOG.warn("shard {} waits to move to nodes {}, for room on a disk", shard, newcomers);
         }
         return withOwedCopies(shard, now, wanted, room);
@@ -199,13 +228,7 @@ final class Rebalancer {
     List<Member> all = map.members().stream().filter(Member::holdsTiles).toList();
     Duration patience =
         isEmptyingNode(map) ? Collections.min(List.of(deadAfter, Timeouts.LASTING)) : deadAfter;
-    List<Member> living =
-        all.stream()
-            .filter(
-                member ->
-                    !reports.silentFor(member.id(), patience)
-                        && !reports.diskFailsFor(member.id(), patience))
-            .toList();
+    List<Member> living = all.stream().filter(it -> !isAwayFor(it.id(), patience)).toList();
     return living.size() >= Math.max(map.charter().replicas(), 3) ? living : all;
   }
 

@@ -55,18 +55,15 @@ final class Succession {
   }
 
   private CompletableFuture<Boolean> giveWay(ClusterMap map, Duty.Failure failure) {
-    // A voter learns that a field is too dense for it only by leading, so its yes is not enough.
-    IntPredicate hasTheMemory =
-        node ->
-            !OwnDuties.isForMemory(failure)
-                || reports.memoryMib(node) > reports.memoryMib(peers.self());
-    return heir(
-            map,
-            new Controller.HasAll(List.of(), List.of(), Optional.of(failure.kind())),
-            hasTheMemory)
+    return heirFor(map, failure, false)
         .thenComposeAsync(
-            asked -> {
-              Optional<Integer> heir = asked.or(() -> heirThatCannotBeAsked(map));
+            heir ->
+                heir.isEmpty() && peers.duties().mayEndRests()
+                    ? heirFor(map, failure, true)
+                    : completedFuture(heir),
+            loop)
+        .thenComposeAsync(
+            heir -> {
               if (heir.isEmpty() || peers.duties().failing().isEmpty()) {
                 return completedFuture(false);
               }
@@ -77,10 +74,27 @@ final class Succession {
             loop);
   }
 
+  private CompletableFuture<Optional<Integer>> heirFor(
+      ClusterMap map, Duty.Failure failure, boolean despiteRests) {
+    // A voter learns that a field is too dense for it only by leading, so its yes is not enough.
+    IntPredicate hasTheMemory =
+        node ->
+            !OwnDuties.isForMemory(failure)
+                || reports.memoryMib(node) > reports.memoryMib(peers.self());
+    return heir(
+            map,
+            new Controller.HasAll(List.of(), List.of(), Optional.of(failure.kind()), despiteRests),
+            hasTheMemory)
+        .thenApplyAsync(asked -> asked.or(() -> heirThatCannotBeAsked(map, despiteRests)), loop);
+  }
+
   /** If it is the leader's own calls that fail, the voters' heartbeats must speak for them. */
-  private Optional<Integer> heirThatCannotBeAsked(ClusterMap map) {
+  private Optional<Integer> heirThatCannotBeAsked(ClusterMap map, boolean despiteRests) {
     return map.voters().stream()
-        .filter(node -> !reports.isInTouchWithMajority(map) && reports.offersToLeadUnasked(node))
+        .filter(
+            node ->
+                !reports.isInTouchWithMajority(map)
+                    && reports.offersToLeadUnasked(node, despiteRests))
         .findFirst();
   }
 
@@ -105,7 +119,7 @@ final class Succession {
                 .flatMap(held -> held.files().stream())
                 .map(Payload.InFile::name)
                 .toList();
-    return Optional.of(new Controller.HasAll(unheard, rows, Optional.empty()))
+    return Optional.of(new Controller.HasAll(unheard, rows, Optional.empty(), false))
         .filter(_ -> !unheard.isEmpty() || !rows.stream().allMatch(files::canRead));
   }
 

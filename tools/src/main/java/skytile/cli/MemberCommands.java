@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -97,7 +98,15 @@ abstract class MemberCommands extends Subcommand implements Callable<Integer> {
         for (JsonNode left = post(admin, id + "/leave");
             !left.path("gone").asBoolean();
             left = post(admin, id + "/leave")) {
-          String progress = "node " + id + " still holds " + left.path("shards") + " shards";
+          String progress =
+              left.path("problems")
+                  .valueStream()
+                  .map(problem -> "\n  " + problem.asText())
+                  .collect(
+                      Collectors.joining(
+                          "",
+                          "node " + id + " still holds " + left.path("shards") + " shards",
+                          ""));
           if (!progress.equals(told)) {
             out().println(progress);
             told = progress;

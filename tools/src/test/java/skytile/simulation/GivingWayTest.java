@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,7 +16,6 @@ import skytile.cluster.Duty;
 import skytile.node.Services;
 import skytile.save.access.ClusterStatus;
 import skytile.simulation.Site.Machine;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /** A node is judged by its work, and not by its heartbeat. */
@@ -171,9 +172,9 @@ class GivingWayTest {
     }
   }
 
-  @Test
-  @KnownBug("rested-voters-leave-a-sick-leader-in-place")
-  void aLeaderThatNobodyCanCallHandsOverAfterASpellInWhichAllFailedAlike() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaderThatIsCutOffOneWayHandsOverAfterASpellInWhichAllFailedAlike(boolean inwards) {
     try (Drill drill = new Drill(3)) {
       AtomicBoolean isSpell = new AtomicBoolean(true);
       failWhileLeading(drill, Duty.Kind.LEAD, true, isSpell::get);
@@ -182,10 +183,56 @@ class GivingWayTest {
       drill.rest(20);
       int sick = drill.site.log.leader().orElseThrow();
 
-      drill.site.links.dropsCalls = (_, to) -> to == sick;
+      drill.site.links.dropsCalls = (from, to) -> (inwards ? to : from) == sick;
       drill.rest(30);
 
       assertThat(drill.site.log.leader().orElseThrow()).isNotEqualTo(sick);
+    }
+  }
+
+  @Test
+  void soDoesOneThatAloneFailsAgainAtTheJobOfThatSpell() {
+    try (Drill drill = new Drill(3)) {
+      Set<Integer> failing = new HashSet<>(Set.of(0, 1, 2));
+      singWhileLeading(drill, _ -> "sing", failing);
+      drill.rest(330);
+      failing.clear();
+      drill.rest(65);
+      int sick = drill.site.log.leader().orElseThrow();
+
+      failing.add(sick);
+      drill.rest(10);
+
+      assertThat(drill.site.log.leader().orElseThrow()).isNotEqualTo(sick);
+    }
+  }
+
+  @Test
+  void theLeadSettlesWhenEachFailsAtAnotherJob() {
+    try (Drill drill = new Drill(3)) {
+      long before = drill.site.log.terms();
+      singWhileLeading(drill, node -> "sing part " + node, Set.of(0, 1, 2));
+      drill.rest(420);
+      assertThat(drill.site.log.terms() - before).isBetween(2L, 12L);
+    }
+  }
+
+  private static void singWhileLeading(Drill drill, IntFunction<String> job, Set<Integer> failing) {
+    for (Machine machine : drill.site.machines) {
+      int id = machine.member.id();
+      Duty duty = machine.services.peers().duties().add(Duty.Kind.LEAD, job.apply(id));
+      machine.life.every(
+          Duration.ofSeconds(1),
+          () -> {
+            if (drill.site.log.leader().orElse(-1) != id) {
+              return;
+            }
+            if (failing.contains(id)) {
+              duty.failed("no voice");
+            } else {
+              duty.succeeded();
+            }
+          });
     }
   }
 

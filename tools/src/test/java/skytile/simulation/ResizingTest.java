@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Member;
 import skytile.cluster.Replication;
 import skytile.exposure.Exposure;
 import skytile.save.access.ClusterStatus;
+import skytile.save.files.FileSettings;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
 import skytile.world.BadInput;
@@ -23,7 +26,8 @@ class ResizingTest {
       grow(drill, 3);
       assertThat(drill.map().replicas()).allMatch(nodes -> nodes.size() == 3);
       assertThat(drill.status().problems()).isEmpty();
-      assertThat(drain(drill, 2)).isInstanceOf(BadInput.class);
+      assertThat(drain(drill, 2)).isEqualTo(true);
+      assertThat(drain(drill, 1)).isInstanceOf(BadInput.class);
     }
   }
 
@@ -78,6 +82,74 @@ class ResizingTest {
       assertThat(drain(drill, dead.member.id())).isEqualTo(true);
       drill.rest(120);
       assertThat(drill.map().shardsOf(dead.member.id())).isEmpty();
+    }
+  }
+
+  @Test
+  void theFilesStayForANodeThatRebootsWhileAnotherWaitsToBeRemoved() {
+    try (Drill drill = fiveWithLittleRoom()) {
+      Machine rebooting = drill.followers.getLast();
+      assertThat(drain(drill, drill.followers.get(1).member.id())).isEqualTo(true);
+      rebooting.life.kill();
+      drill.rest(5);
+      drill.save(2);
+      drill.rest(120);
+
+      assertThat(drill.leader.exposures.list())
+          .anyMatch(name -> name.matches("rows-0*2-.*"), "the rows of exposure 2");
+    }
+  }
+
+  @Test
+  void shardsThatWaitForRoomAreAProblemUntilThereIsSome() {
+    try (Drill drill = fiveWithLittleRoom()) {
+      assertThat(drill.status().problems()).isEmpty();
+      int leaving = drill.followers.getLast().member.id();
+      assertThat(drain(drill, leaving)).isEqualTo(true);
+      drill.rest(20);
+      assertThat(drill.status().problems()).singleElement().asString().contains("for room");
+
+      drill.site.machines.forEach(it -> it.exposures.heal());
+      drill.rest(60);
+      assertThat(drill.map().shardsOf(leaving)).isEmpty();
+      assertThat(drill.status().problems()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneOfTwoNodesMayBeReplaced(int founders) {
+    try (Drill drill = new Drill(1, 3, _ -> true)) {
+      configure(drill, new Replication(3, founders, false));
+      drill.save(1);
+      grow(drill, 3);
+      assertThat(drain(drill, 0)).isEqualTo(true);
+      drill.rest(40);
+      assertThat(drill.map().replicas())
+          .allSatisfy(nodes -> assertThat(nodes).containsExactlyInAnyOrder(1, 2));
+      assertThat(drill.status().tiles().degraded()).isZero();
+      assertThat(drain(drill, 1)).isInstanceOf(BadInput.class);
+    }
+  }
+
+  @Test
+  void aClusterThatWasFoundedWithThreeNodesKeepsThree() {
+    try (Drill drill = new Drill(3)) {
+      assertThat(drain(drill, 2)).isInstanceOf(BadInput.class);
+    }
+  }
+
+  @Test
+  void aZoneWhoseLossWouldStopOnlyTheLogIsAProblem() {
+    try (Drill drill = new Drill(5, 6, 10, it -> it.first.charter().replicas() == 3)) {
+      rezone(drill, "a", "b", "c", "c", "c");
+      assertThat(drill.status().problems())
+          .singleElement()
+          .asString()
+          .contains("Zone c has 3 of the 5 votes");
+
+      rezone(drill, "a", "b", "c", "c", "c", "a");
+      assertThat(drill.status().problems()).isEmpty();
     }
   }
 
@@ -157,6 +229,31 @@ class ResizingTest {
 
       assertThat(emptied.services.shards().reports()).isEmpty();
       emptied.services.ledger().requireFitToStream(Long.MAX_VALUE);
+    }
+  }
+
+  /** Each disk takes uploads, is short of space, and has no room for another shard. */
+  private static Drill fiveWithLittleRoom() {
+    Drill drill =
+        new Drill(5, it -> it.deadAfter.toMinutes() > 1 && it.first.charter().shards() >= 10);
+    FileSettings files = drill.site.files;
+    drill.site.files =
+        new FileSettings(0, files.slackBytes(), 1 << 20, files.scrubBytesPerSecond());
+    configure(drill, drill.site.replication);
+    assertThat(drill.ask(node -> node.ledger().save(Drill.allSky(1), 0, false)))
+        .isEqualTo(new Admission.Saved());
+    drill.rest(30);
+    drill.site.machines.forEach(it -> it.exposures.fillUp(3 << 19));
+    drill.rest(10);
+    return drill;
+  }
+
+  private static void rezone(Drill drill, String... zones) {
+    for (int id = 0; id < zones.length; id++) {
+      Member old = drill.site.machines.get(id).member;
+      Member member = new Member(id, old.host(), old.port(), zones[id], true);
+      assertThat(drill.ask(node -> node.ledger().putMember(member))).isEqualTo(true);
+      drill.rest(20);
     }
   }
 

@@ -344,7 +344,7 @@ public final class Heartbeat implements Supervision {
             memoryMib,
             alertWait.get().toMillis() / 1e3,
             peers.duties().leftToPeers(),
-            log.waitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD),
+            log.waitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD, false),
             replicasWanted);
     CompletableFuture<NodeReport.Bulletin> call = peers.call(node, report, Timeouts.ANSWER);
     if (node == leader) {

@@ -16,8 +16,12 @@ public final class MemberRoutes {
   private static final int MAX_NODE = 999;
   private static final int MAX_PORT = 65_533;
 
-  /** What a node has yet to hand over before it is forgotten. */
-  record Leaving(boolean gone, int shards, boolean voter) {}
+  /**
+   * What a node has yet to hand over before it is forgotten.
+   *
+   * @param problems those of the status that last until an operator acts, such as a lack of room
+   */
+  record Leaving(boolean gone, int shards, boolean voter, List<String> problems) {}
 
   private final ClusterLedger ledger;
 
@@ -58,15 +62,17 @@ public final class MemberRoutes {
     int id = idOf(call);
     ClusterMap map = Call.await(ledger.freshMap());
     Optional<Member> member = map.member(id);
-    Leaving left = new Leaving(false, map.shardsOf(id).size(), map.voters().contains(id));
+    int shards = map.shardsOf(id).size();
+    boolean votes = map.voters().contains(id);
     if (member.isPresent() && member.get().holdsTiles()) {
       Member now = member.get();
       Call.await(ledger.putMember(new Member(id, now.host(), now.port(), now.zone(), false)));
-    } else if (left.shards() == 0 && !left.voter()) {
+    } else if (shards == 0 && !votes) {
       Call.await(ledger.dropMember(id));
-      left = new Leaving(true, 0, false);
+      return Response.json(200, new Leaving(true, 0, false, List.of()));
     }
-    return Response.json(200, left);
+    return Response.json(
+        200, new Leaving(false, shards, votes, Call.await(ledger.status()).hazards()));
   }
 
   private static int idOf(Call call) {

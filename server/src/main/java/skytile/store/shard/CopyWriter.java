@@ -18,7 +18,10 @@ final class CopyWriter implements Store.Replacement {
 
   /** Takes over the writer. {@code install} takes over the runs, even if it fails. */
   CopyWriter(
-      RegionWriter writer, UpkeepSpace room, boolean mends, BiFunction<List<Run>, Lineage, ShardStore> install) {
+      RegionWriter writer,
+      UpkeepSpace room,
+      boolean mends,
+      BiFunction<List<Run>, Lineage, ShardStore> install) {
     this.writer = writer;
     this.room = room;
     this.mends = mends;

@@ -11,8 +11,8 @@ import skytile.world.Disk;
 
 /**
  * The room that a store's upkeep may take, so that it is never what fills the disk. Copies stop at
- * the reserve, or at half of it if they mend a shard. All merges together get half of what is free above it: shards grow in step, so their
- * large merges fall due together.
+ * the reserve, or at half of it if they mend a shard. All merges together get half of what is free
+ * above it: shards grow in step, so their large merges fall due together.
  *
  * <p>A flush file goes only once every shard has merged its section. So the first merge that takes
  * a section answers for the whole file, until the file is deleted.

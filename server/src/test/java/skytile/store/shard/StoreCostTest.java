@@ -236,7 +236,7 @@ class StoreCostTest {
     shard.flush();
     Region all = Region.ofExposures(0, shard.applied());
     LightCurves page = shard.page(all, CurvePosition.at(0), 100_000).curves();
-    long reserveBytes = 10 * page.recordBytes();
+    long reserveBytes = 10L * page.recordBytes();
     shard.close();
     Store store = new SegmentStore(disk, reserveBytes);
 

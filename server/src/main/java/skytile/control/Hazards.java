@@ -1,0 +1,56 @@
+package skytile.control;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Member;
+import skytile.cluster.Replication;
+
+/** Sentences on what makes a map less safe than it looks, where only an operator can mend it. */
+final class Hazards {
+  private Hazards() {}
+
+  static Optional<String> tooFewReplicas(ClusterMap map, Replication replication) {
+    int possible = Math.min(3, map.holders());
+    return replication.mayBeUnmeant() && map.charter().replicas() < possible
+        ? Optional.of(
+            ("The cluster has grown, and still has replicas=%s. Set replicas=%s on every node and"
+                    + " restart them in turn, or set replicas-chosen=true to keep it so.")
+                .formatted(map.charter().replicas(), possible))
+        : Optional.empty();
+  }
+
+  /** A zone without which every shard would have its majority, and the log would not. */
+  static Optional<String> zoneWithMostVotes(ClusterMap map) {
+    return map.members().stream()
+        .filter(member -> map.voters().contains(member.id()))
+        .map(Member::zone)
+        .filter(zone -> !zone.isEmpty())
+        .distinct()
+        .flatMap(zone -> ifItHasMostVotes(map, zone).stream())
+        .findFirst();
+  }
+
+  private static Optional<String> ifItHasMostVotes(ClusterMap map, String zone) {
+    Set<Integer> lost =
+        map.members().stream()
+            .filter(member -> member.zone().equals(zone))
+            .map(Member::id)
+            .collect(Collectors.toSet());
+    if (keepsMajority(map.voters(), lost)
+        || !map.replicas().stream().allMatch(nodes -> keepsMajority(nodes, lost))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("Zone %s has %s of the %s votes, so its loss would stop ingest and alerts. Add a node in"
+                + " another zone.")
+            .formatted(
+                zone, map.voters().stream().filter(lost::contains).count(), map.voters().size()));
+  }
+
+  private static boolean keepsMajority(List<Integer> nodes, Set<Integer> lost) {
+    return 2 * nodes.stream().filter(lost::contains).count() < nodes.size();
+  }
+}
