@@ -8,6 +8,6 @@
 
 **Rejected.** The founding entry would be the natural place, but a snapshot by 3.0.0 would drop the field. The register alone cannot tell a restored cluster from an upgraded one.
 
-**Cost.** A node's first upload waits for one round trip, or a second if a node is silent. The note is missed if all nodes that have it are silent just then, while most others answer.
+**Cost.** A node's first upload waits for one round trip, or a second if a node is silent. The note was missed if all nodes that had it were silent just then, until [a further fix](restore-note-check-fails-open.md).
 
 **Test.** `RecipeRestoreEndToEndTest.aNodeThatHasLostItsShardsSinceTheRestoreRefusesItToo`.

@@ -25,6 +25,7 @@ import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.publish.kafka.KafkaSettings;
 import skytile.save.access.ClusterLedger;
+import skytile.save.access.ClusterStatus;
 import skytile.save.raft.RatisLog;
 import skytile.save.register.RegisterStore;
 import skytile.serve.api.MemberRoutes;
@@ -79,13 +80,19 @@ final class Node {
             new FolderDisk(data.exposures()),
             _ -> log,
             Wiring.services(settings, shards));
-    RestoreNote restored = new RestoreNote(services.peers(), shards, world.queries());
+    RestoreNote restored =
+        new RestoreNote(
+            services.peers(),
+            shards,
+            world.queries(),
+            () -> services.ledger().status().thenApply(ClusterStatus::nodes));
     services.start(LoadCheck.start(world, services.ledger(), shards));
     frontend =
         new Frontend(
             world, services.follower(), metrics, data, kafka, settings.get(Setting.WARM_UP));
     new NodeMetrics(metrics, settings, world.loop(), services);
     world.loop().execute(this::checkCharter);
+    restored.copyWhenOffered(world.loop(), () -> services.ledger().map().map(ClusterMap::members));
     world
         .loop()
         .every(

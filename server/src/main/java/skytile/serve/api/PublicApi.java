@@ -8,6 +8,7 @@ import skytile.publish.kafka.Publisher;
 import skytile.publish.lookup.Lookups;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
+import skytile.serve.http.Call;
 import skytile.serve.http.Route;
 
 /** The routes of ingest, status, look-ups and the web page. */
@@ -17,7 +18,10 @@ public final class PublicApi {
   public static Route ingest(
       ClusterLedger ledger, IntSupplier leastMemoryMib, RestoreNote restored) {
     return new IngestRoute(
-            ledger::save, id -> ledger.exposures(id, 0, 1), leastMemoryMib, restored::get)
+            ledger::save,
+            id -> ledger.exposures(id, 0, 1),
+            leastMemoryMib,
+            () -> Call.await(restored.get()))
         .route();
   }
 
