@@ -8,6 +8,8 @@
 
 **What no rule can tell.** `# x y a b` may be a header or a remark, and so may any comment with no name that suggests a position or a flux. It is a remark. In a sentence, two names in a row are a remark too, as in `# sorted by dec, ra`.
 
-**Cost.** A comment of four letters or more is split into words. It was not timed.
+**Wrong guess.** The first rule let other words stand between two names. A comparison with 3.0.0 on 41 remarks showed that it refused `# observed Dec 5, RA drifted`. Fewer than four names must now be adjacent, or in a run no longer than the header.
+
+**Cost.** Judging every comment took 17 s for 16 MB of them, where 3.0.0 took 1 s. Now only one with the stems of two names is judged, repeats are remembered, and the rest has a limit of 2 MiB.
 
 **Tests.** `TextRowsTest.aLaterHeaderIsRefusedInAnyFormIfItsMeaningDiffers` is seeded over case, separators, labels and brackets, and also asserts that the same meaning in another form is read.

@@ -2,6 +2,7 @@ package skytile.table;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -30,11 +31,29 @@ final class CsvComments {
 
   /** Round brackets hold an aside as often as they hold a unit, a frame or a time scale. */
   private static final Pattern FRAME_OR_SCALE =
-      Pattern.compile("(?i)gal|ecl|fk4|\\bb?19[0-9]{2}\\b|\\b(utc|tt|tdb|[bh]?jd)\\b");
+      Pattern.compile("(?i)\\b(gal|ecl)|fk4|\\bb?19[0-9]{2}\\b|\\b(utc|tt|tdb|[bh]?jd)\\b");
 
   /** The shortest pair of names is "l b". */
   private static final int SHORT_LETTERS = 4;
 
+  /** Besides the header's own names, what every name of a measurement has in it. */
+  private static final String STEMS =
+      "(?i)flux|mag|jy|(?<![a-z])(?:ra|de|[ge]?l(?:on|at)|alpha|[lb](?![a-z])";
+
+  private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}0-9_./-]++");
+  private static final Pattern RIGHT_ASCENSION = Pattern.compile("(?i)right ascension");
+
+  /** Judging a comment costs far more than reading a row, and anyone may send a watchlist. */
+  private static final int MAX_JUDGED_CHARS = 2 << 20;
+
+  private static final int MAX_REMEMBERED = 1000;
+
+  /** A header's names begin within so many others. */
+  private static final int MAX_LEADING_NAMES = 16;
+
+  private final Set<String> remarks = new HashSet<>();
+  private final Matcher stem;
+  private long judgedChars;
   private final CsvShape header;
   private final List<Column> known;
   private final Set<String> knownKeys;
@@ -57,6 +76,14 @@ final class CsvComments {
         known.stream()
             .anyMatch(
                 it -> it.declarations().stream().anyMatch(unit -> !isUsual(it, unit.value())));
+    stem =
+        Pattern.compile(
+                knownKeys.stream()
+                    .map(key -> StringUtils.left(ColumnNames.lastPart(key), 2))
+                    .distinct()
+                    .map(start -> "|" + Pattern.quote(start))
+                    .collect(Collectors.joining("", STEMS, ")")))
+            .matcher("");
     enoughNames = Math.min(CsvShape.ENOUGH, known.size());
     enoughLetters =
         Math.min(SHORT_LETTERS, known.stream().mapToInt(it -> letters(it.name())).sum());
@@ -81,12 +108,33 @@ final class CsvComments {
     if (known.isEmpty() || (letters(comment) < enoughLetters && comment.indexOf('l') < 0)) {
       return false;
     }
+    if (remarks.contains(comment)
+        || !stem.reset(comment).find()
+        || (enoughNames > 1 && !stem.find())) {
+      return false;
+    }
+    judgedChars += comment.length();
+    boolean contradicts = !isPastLimit() && judge(comment, isBelowARow);
+    if (!contradicts && isBelowARow && remarks.size() < MAX_REMEMBERED) {
+      remarks.add(comment);
+    }
+    return contradicts;
+  }
+
+  /** If so, comments are no longer judged, and the table must be refused. */
+  boolean isPastLimit() {
+    return judgedChars > MAX_JUDGED_CHARS;
+  }
+
+  private boolean judge(String comment, boolean isBelowARow) {
     for (char separator : CsvHeaderSearch.SEPARATORS) {
       if ((separator != ' ' || header.separator() == ' ')
           && StringUtils.countMatches(comment, separator) >= header.width() - 1) {
         // Between spaces, what follows a label such as "note:" is as likely a sentence.
         String names =
-            separator == ' ' ? comment : comment.substring(comment.lastIndexOf(": ") + 1);
+            separator == ' '
+                ? comment.replace(" (", "(").replace(" [", "[")
+                : comment.substring(comment.lastIndexOf(": ") + 1);
         CsvShape other = header.ofComment(separator, names);
         if (isListOfNames(other) && agrees(other)) {
           return false;
@@ -100,16 +148,18 @@ final class CsvComments {
 
   private boolean isListOfNames(CsvShape other) {
     return other.width() == header.width()
+        && (hasUnits || other.columns().stream().noneMatch(CsvComments::isExplained))
         && (other.knownNames() >= enoughNames
             || NameHints.measurements(
-                    other.columns().stream().filter(it -> words(it).size() == 1).toList())
+                    other.columns().stream().filter(CsvComments::isPlain).toList())
                 >= CsvShape.ENOUGH)
         && other.columns().stream()
             .flatMap(column -> words(column).stream())
             .noneMatch(word -> isProse(word) && !headerWords.contains(word));
   }
 
-  private boolean agrees(CsvShape other) {
+  /** Whether the other, which is as wide, would be read as the header is. */
+  boolean agrees(CsvShape other) {
     return IntStream.range(0, header.width())
         .allMatch(
             at -> {
@@ -126,7 +176,8 @@ final class CsvComments {
   private boolean hasOtherRun(String comment) {
     List<List<Column>> runs = new ArrayList<>(List.of(new ArrayList<>()));
     boolean isSentence = false;
-    for (Matcher match = WORD.matcher(comment); match.find(); ) {
+    for (Matcher match = WORD.matcher(RIGHT_ASCENSION.matcher(comment).replaceAll("ra"));
+        match.find(); ) {
       String word = match.group().toLowerCase(Locale.ROOT);
       boolean isLittle = LITTLE_WORDS.contains(word) && !keys.contains(word);
       isSentence |= isLittle;
@@ -138,10 +189,45 @@ final class CsvComments {
     }
     // A sentence such as "sorted by dec, ra" has two names in a row.
     int fewest = Math.max(known.size(), CsvShape.ENOUGH + (isSentence ? 1 : 0));
-    return runs.stream().anyMatch(run -> run.size() >= fewest && isOtherRun(run, fewest));
+    for (List<Column> run : runs) {
+      // Two or three names with other words between them are more often a remark.
+      int ifApart = run.size() > header.width() ? Math.max(fewest, CsvShape.NEEDED_NAMES) : fewest;
+      if (isOtherRun(run, ifApart)) {
+        return true;
+      }
+      boolean isNumbered = keys(run).containsAll(List.of("1", "2"));
+      for (int from = 0, to = 0; to <= run.size(); to++) {
+        if (to == run.size() || !mayBeInAHeader(run.get(to), isNumbered)) {
+          if (isOtherRun(run.subList(from, to), fewest)) {
+            return true;
+          }
+          from = to + 1;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** A name, a unit or a column's number. */
+  private boolean mayBeInAHeader(Column word, boolean isNumbered) {
+    return keys.contains(key(word))
+        || isMeasurement(word)
+        || Units.scale(Field.RA, word.name()) != null
+        || (isNumbered && StringUtils.isNumeric(word.name()));
+  }
+
+  private static boolean isMeasurement(Column word) {
+    return isPlain(word) && NameHints.isMeasurement(word);
+  }
+
+  private static boolean isPlain(Column word) {
+    return PLAIN_NAME.matcher(word.name()).matches();
   }
 
   private boolean isOtherRun(List<Column> run, int fewest) {
+    if (run.size() < fewest) {
+      return false;
+    }
     List<Column> own = run.stream().filter(word -> keys.contains(key(word))).toList();
     if (own.size() >= fewest && keys(own).equals(keys) && !holds(own, header.columns())) {
       return true;
@@ -150,9 +236,7 @@ final class CsvComments {
         run.stream()
             .filter(
                 word ->
-                    keys.contains(key(word))
-                        ? knownKeys.contains(key(word))
-                        : NameHints.isMeasurement(word) && !word.name().equals("nJy"))
+                    keys.contains(key(word)) ? knownKeys.contains(key(word)) : isMeasurement(word))
             .toList();
     return names.size() >= fewest
         && (keys(names).containsAll(knownKeys) || NameHints.position(names).isPresent())
@@ -161,7 +245,10 @@ final class CsvComments {
 
   private boolean holds(List<Column> run, List<Column> names) {
     return Collections.indexOfSubList(
-            run.stream().map(word -> meaning(word, true)).toList(),
+            run.stream()
+                .limit(names.size() + (long) MAX_LEADING_NAMES)
+                .map(word -> meaning(word, true))
+                .toList(),
             names.stream().map(name -> meaning(name, true)).toList())
         >= 0;
   }
@@ -174,6 +261,12 @@ final class CsvComments {
             .filter(unit -> header.isKnown(column) && (hasUnits || !isUsual(column, unit)))
             .filter(unit -> !mayHaveAsides || column.title().contains("[") || isUnit(unit))
             .toList();
+  }
+
+  private static boolean isExplained(Column column) {
+    return column.title().contains(" (")
+        && column.declarations().stream()
+            .anyMatch(note -> note.value().contains(" ") && !isUnit(note.value()));
   }
 
   private static boolean isUnit(String text) {
@@ -193,7 +286,10 @@ final class CsvComments {
   }
 
   private static boolean isProse(String word) {
-    return LITTLE_WORDS.contains(word) || word.endsWith(":") || NUMBER.matcher(word).matches();
+    return LITTLE_WORDS.contains(word)
+        || word.endsWith(":")
+        || word.endsWith(",")
+        || NUMBER.matcher(word).matches();
   }
 
   private static List<String> words(Column column) {

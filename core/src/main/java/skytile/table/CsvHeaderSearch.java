@@ -179,7 +179,8 @@ final class CsvHeaderSearch {
         && line.knownNames()
             >= Math.clamp(header.knownNames() - 1, CsvShape.ENOUGH, CsvShape.NEEDED_NAMES)
         && (header.isRemark() || !line.isRemark())
-        && !line.shape.agreesWith(header.shape);
+        && !line.shape.agreesWith(header.shape)
+        && !new CsvComments(header.shape).agrees(line.shape);
   }
 
   private void refuseSExtractor() {

@@ -159,6 +159,10 @@ final class CsvRows extends CsvCallbackHandler<Row> {
    * @param linesAbove counts the file's lines before this piece of it
    */
   void requireWhole(LongSupplier linesAbove) {
+    if (comments.isPastLimit()) {
+      throw new BadInput.TooLarge(
+          "the comments that seem to name columns are past the limit of 2 MiB; remove them");
+    }
     if (damage != null) {
       throw new BadInput("line " + (linesAbove.getAsLong() + damagedLine) + ": " + damage);
     }

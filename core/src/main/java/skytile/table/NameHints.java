@@ -15,9 +15,14 @@ final class NameHints {
           "(ra|dec)([bj]?[0-9]+|h|hms|dms|deg|rad|mean|stack|icrs)?|de([bj][0-9]+|icrs)|ascension"
               + "|(alpha|delta)(win|peak|psf|model)|[ge]l(on|at)");
 
-  /** These say nothing one by one. */
+  /** These say nothing one by one, or in another case: L and B are a luminosity and a magnitude. */
   private static final List<List<String>> PAIRS =
-      List.of(List.of("l", "b"), List.of("lon", "lat"), List.of("alpha", "delta"));
+      List.of(
+          List.of("l", "b"),
+          List.of("lon", "lat"),
+          List.of("LON", "LAT"),
+          List.of("alpha", "delta"),
+          List.of("ALPHA", "DELTA"));
 
   private static final Set<String> STATISTICS =
       Set.of("e", "err", "error", "rms", "sig", "sigma", "std", "offset", "resid", "scatter");
@@ -27,16 +32,16 @@ final class NameHints {
 
   private static final Pattern BRIGHTNESS =
       Pattern.compile(
-          "(?i)flux|flx|(?<![ia])mag|jy|jansky|mgy|counts|cts|adu\\b|electrons|^phot\\.");
+          "(?i)flux|flx|(?<![ia])mag(?!e(?!rr)|i[cn]|ne|nif)|jy|jansky|mgy|counts|cts|adu\\b|electrons|^phot\\.");
 
   private NameHints() {}
 
   /** The first column that seems to give places on the sky. */
   static Optional<Column> position(List<Column> columns) {
-    List<String> names = columns.stream().map(column -> ColumnNames.key(column.name())).toList();
+    List<String> names = columns.stream().map(Column::name).toList();
     List<String> paired = PAIRS.stream().filter(names::containsAll).flatMap(List::stream).toList();
     return columns.stream()
-        .filter(column -> isPosition(column) || paired.contains(ColumnNames.key(column.name())))
+        .filter(column -> isPosition(column) || paired.contains(column.name()))
         .findFirst();
   }
 
@@ -47,7 +52,7 @@ final class NameHints {
   }
 
   static boolean isMeasurement(Column column) {
-    return isPosition(column) || isBrightness(column.name());
+    return isPosition(column) || (isBrightness(column.name()) && !column.name().equals("nJy"));
   }
 
   static boolean isPosition(Column column) {

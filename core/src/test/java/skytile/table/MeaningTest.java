@@ -77,7 +77,7 @@ class MeaningTest {
     for (String names : List.of("ra_rms,maglim", "RA_PNT,DEC_PNT", "l,b")) {
       assertThat(read(first + table(names, "", 1, 2))).as(names).hasSize(1);
     }
-    assertThat(cones(first + table("ra_rms,decErr", "", 1, 2))).hasSize(1);
+    assertThat(cones(first + table("ra_rms,decErr,L,B", "", 1, 2, 3, 4))).hasSize(1);
     for (String names :
         List.of("l,b,flux", "raMean,y,gPSFMag", "alpha,delta,uJy", "lon,lat,flux")) {
       assertRefused(() -> read(first + table(names, "", 1, 2, 3)), "table 2");

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,34 @@ class WholeOrRefusedTest {
     }
     assertThat(ras("# ra dec\n1 2\n# the dec and ra below are new\n5 6\n")).hasSize(2);
     assertThat(ras("ra,dec\n1,2\n# RA (deg), Dec (J2000)\n5,6\n")).hasSize(2);
+  }
+
+  @Test
+  void aRemarkMayMentionAPosition() {
+    for (String remark :
+        List.of(
+            "ra=10.5 dec=20.1",
+            "ra: right ascension, dec: declination",
+            "ra (right ascension), dec (declination)",
+            "ra dec (J2000)",
+            "observed Dec 5, RA drifted",
+            "dec > 0, ra > 180",
+            "high dec, low flux",
+            "Magellanic Clouds, magnetars")) {
+      String file = "name ra dec\n# %1$s\na 1 2\n# %1$s\nb 3 4\n".formatted(remark);
+      assertThat(ras(file)).as(remark).containsExactly(1.0, 3.0);
+    }
+    assertThat(ras("# ra [deg],dec [deg]\n# ra,dec\n1,2\n")).containsExactly(1.0);
+    assertRefused("ra dec name\n1 2 a\n# Columns: dec x ra\n3 b 4\n", "another way");
+  }
+
+  @Test
+  void onlyDistinctCommentsThatNameColumnsHaveALimit() {
+    assertThat(ras("ra,dec\n1,2\n" + "# ra,dec\n".repeat(400_000))).hasSize(1);
+    StringBuilder plain = new StringBuilder("ra,dec\n1,2\n");
+    IntStream.range(0, 3000).forEach(n -> plain.append("# " + n + " seen".repeat(200) + "\n"));
+    assertThat(ras(plain.toString())).hasSize(1);
+    assertRefused(plain.toString().replace("# ", "# ra and dec of "), "limit of 2 MiB");
   }
 
   @Test
