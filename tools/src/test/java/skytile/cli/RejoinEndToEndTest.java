@@ -10,7 +10,13 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest.BodyPublishers;
+import skytile.client.Upload;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,6 +138,7 @@ class RejoinEndToEndTest {
     cluster.limitFiles(second, "0");
     await("the disk's fault", () -> waitingFor(first).contains("disk"));
     await("the disk's fault", () -> waitingFor(second).contains("disk"));
+    assertNoNodeSaves();
     offerAnEntry((first + 2) % 3);
     await("the log's fault", () -> waitingFor(first).contains("the log's disk fails"));
     await("the log's fault", () -> waitingFor(second).contains("the log's disk fails"));
@@ -161,6 +168,27 @@ class RejoinEndToEndTest {
     cluster.reboot(0);
     cluster.restart(0);
     assertEveryAlertFrom(0);
+  }
+
+  /** The telescope's own exposure may have been saved just before the fault, so the next is tried too. */
+  private void assertNoNodeSaves() throws Exception {
+    long sending = load.sendingId();
+    List<CompletableFuture<HttpResponse<Void>>> replies = new ArrayList<>();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (URI node : cluster.local().urls()) {
+        for (long id = sending; id <= sending + 1; id++) {
+          Upload upload = SteadyLoad.exposure(id);
+          HttpRequest.Builder put =
+              HttpRequest.newBuilder(node.resolve("/v1/exposures/%s?mjd=%s&band=r".formatted(id, upload.mjd())))
+                  .timeout(PATIENCE)
+                  .header("Content-Type", upload.contentType())
+                  .PUT(BodyPublishers.ofByteArray(upload.body()));
+          cluster.endpoints().token().ifPresent(it -> put.header("Authorization", "Bearer " + it));
+          replies.add(http.sendAsync(put.build(), BodyHandlers.discarding()));
+        }
+      }
+    }
+    assertThat(replies).map(it -> it.join().statusCode()).contains(503).isSubsetOf(200, 425, 503);
   }
 
   /**

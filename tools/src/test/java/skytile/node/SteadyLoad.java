@@ -37,6 +37,7 @@ public final class SteadyLoad implements AutoCloseable {
   private final Future<Long> telescope;
   private final Future<?> subscriber;
   private volatile boolean ending;
+  private volatile long sendingId = 1;
   private volatile long lastId = Long.MAX_VALUE;
 
   public SteadyLoad(Endpoints endpoints) {
@@ -47,6 +48,11 @@ public final class SteadyLoad implements AutoCloseable {
 
   public static Upload exposure(long id) {
     return new Upload(id, 61_000 + id, "r", Upload.CSV, TABLE);
+  }
+
+  /** The exposure that the telescope sent last, or is still sending. */
+  public long sendingId() {
+    return sendingId;
   }
 
   /** Stops the telescope, waits for every alert, and returns the number of exposures. */
@@ -76,6 +82,7 @@ public final class SteadyLoad implements AutoCloseable {
       if (ending) {
         lastId = id;
       }
+      sendingId = id;
       assertThat(client.save(exposure(id), PATIENCE)).isInstanceOf(Outcome.Saved.class);
       if (id == lastId) {
         return id;
