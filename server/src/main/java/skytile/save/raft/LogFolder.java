@@ -74,6 +74,18 @@ final class LogFolder {
     }
 
     /**
+     * The room that the next start frees before it copies. The last one's copy may be what took the
+     * disk under {@link #MIN_FREE_BYTES}, and a voter that stayed out for that would never free it.
+     */
+    long redundantBytes() {
+      return aside.stream()
+          .filter(older -> !older.equals(best) && older.isWhole())
+          .flatMap(older -> SegmentFile.list(older.segmentFolder()).stream())
+          .mapToLong(SegmentFile::unsharedBytes)
+          .sum();
+    }
+
+    /**
      * Whether the log is too old to start from. Ratis votes only for voters that its own log names,
      * so one that names none of the present others could never help to elect the one to refill it.
      */

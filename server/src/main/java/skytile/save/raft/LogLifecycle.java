@@ -161,7 +161,7 @@ final class LogLifecycle implements Inquiry.Subject {
       context.roster().add(guard.forgotten());
       context.highWater().set(HighWaterMark.NONE);
     }
-    long free = context.folder().freeBytes();
+    long free = context.folder().freeBytes() + found.redundantBytes();
     if (free < LogFolder.MIN_FREE_BYTES && guard.dismissal().isEmpty()) {
       return new Verdict.Wait("the log's disk is full: it needs 32 MiB free");
     }

@@ -58,6 +58,15 @@ record SegmentFile(Path path, long first, long namedLast) {
     }
   }
 
+  /** What deleting it would free, as far as that can be told. */
+  long unsharedBytes() {
+    try {
+      return Files.getAttribute(path, "unix:nlink").equals(1) ? Files.size(path) : 0;
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
   static String closedName(long first, long last) {
     return "log_" + first + "-" + last;
   }

@@ -85,6 +85,27 @@ class StoredLogTest {
     }
   }
 
+  @Test
+  void theRoomThatAStartTookForItsCopyCountsAsFreeAtTheNext() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.save("kept", 100_000);
+      voters.stop(0);
+      LogFolder folder = new LogFolder(voters.settings(0));
+      LogFolder.Inspection found = folder.inspect();
+      LogPosition end = found.standing().log();
+      Verdict.Enter entry =
+          new Verdict.Enter(
+              Verdict.Grounds.ALL_VOUCHED, end.term(), end, 3, List.of(), List.of(), false);
+      assertThat(found.redundantBytes()).isZero();
+      var _ = folder.prepare(found, entry, false);
+
+      LogFolder.Inspection next = folder.inspect();
+      assertThat(next.redundantBytes()).isGreaterThan(100_000);
+      var _ = folder.prepare(next, entry, false);
+      assertThat(folder.inspect().aside()).hasSize(1);
+    }
+  }
+
   private static List<LogEntryProto> entries(StoredLog log) throws IOException {
     List<LogEntryProto> entries = new ArrayList<>();
     log.replay(entries::add);
