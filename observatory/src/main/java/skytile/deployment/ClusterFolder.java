@@ -174,12 +174,13 @@ public record ClusterFolder(Path dir) {
                   .map(name -> name.isBlank() ? Settings.NO_ZONE : name)
                   .toList()));
     }
-    if (isStreamOnly && usual.self().holdsTiles()) {
+    // A member keeps its role, but an address that has left brings none back.
+    boolean holdsTiles = !isStreamOnly && (!ids().contains(id) || node(id).self().holdsTiles());
+    if (holdsTiles != usual.self().holdsTiles()) {
+      Stream<Integer> others = usual.get(Setting.STREAM_ONLY_NODES).stream().filter(it -> it != id);
       values.put(
           Setting.STREAM_ONLY_NODES.key(),
-          join(
-              Stream.concat(usual.get(Setting.STREAM_ONLY_NODES).stream(), Stream.of(id))
-                  .toList()));
+          join((holdsTiles ? others : Stream.concat(others, Stream.of(id))).toList()));
     }
     Settings node = forNode(id, values);
     if (node.isOnThisMachine() && !ids().contains(node.nodeId())) {

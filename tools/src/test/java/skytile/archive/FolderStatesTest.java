@@ -239,6 +239,21 @@ class FolderStatesTest {
     }
   }
 
+  @Test
+  void anAddressThatIsAddedAgainTakesTheRoleThatTheCommandGives() throws IOException {
+    succeeds("cluster", "plan", "sky0.example.org", "--dir", dir);
+    ClusterFolder plan = new ClusterFolder(dir);
+    Optional<Address> address = Optional.of(Address.parse("sky1.example.org:7400"));
+    for (boolean isStreamOnly : List.of(true, false, true)) {
+      plan.add(plan.draftNode(address, Optional.empty(), isStreamOnly));
+      assertThat(plan.nodes()).allMatch(node -> node.member(1).holdsTiles() != isStreamOnly);
+      assertThat(plan.draftNode(address, Optional.empty(), false).self())
+          .as("a member keeps its role")
+          .isEqualTo(plan.node(1).self());
+      plan.remove(plan.node(1));
+    }
+  }
+
   private void create(int nodes) throws IOException {
     LocalSetup.create(dir, nodes, Ports.freeBase(nodes), SMALL);
   }

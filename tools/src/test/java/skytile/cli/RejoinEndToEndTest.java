@@ -6,22 +6,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest.BodyPublishers;
-import skytile.client.Upload;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.client.Client;
 import skytile.client.Reply;
+import skytile.client.Upload;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.settings.Setting;
@@ -170,7 +170,10 @@ class RejoinEndToEndTest {
     assertEveryAlertFrom(0);
   }
 
-  /** The telescope's own exposure may have been saved just before the fault, so the next is tried too. */
+  /**
+   * The telescope's own exposure may have been saved just before the fault, so the next is tried
+   * too.
+   */
   private void assertNoNodeSaves() throws Exception {
     long sending = load.sendingId();
     List<CompletableFuture<HttpResponse<Void>>> replies = new ArrayList<>();
@@ -179,7 +182,8 @@ class RejoinEndToEndTest {
         for (long id = sending; id <= sending + 1; id++) {
           Upload upload = SteadyLoad.exposure(id);
           HttpRequest.Builder put =
-              HttpRequest.newBuilder(node.resolve("/v1/exposures/%s?mjd=%s&band=r".formatted(id, upload.mjd())))
+              HttpRequest.newBuilder(
+                      node.resolve("/v1/exposures/%s?mjd=%s&band=r".formatted(id, upload.mjd())))
                   .timeout(PATIENCE)
                   .header("Content-Type", upload.contentType())
                   .PUT(BodyPublishers.ofByteArray(upload.body()));

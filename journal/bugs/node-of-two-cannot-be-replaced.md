@@ -1,6 +1,6 @@
 # A cluster of two could not replace a machine
 
-**Found by** a reading of [the fix for grown clusters](grown-cluster-keeps-one-replica.md), and shown in the simulation. The runbook says to add the new node and then remove the old. The removal was refused.
+**Found by** a reading of [the fix for grown clusters](grown-cluster-keeps-one-replica.md), and by an independent test of the runbook. The runbook says to add the new node and then remove the old. The removal was refused.
 
 **Cause.** The third node raises `replicas` to three, which is never lowered, and three replicas need three nodes. Release 3.0.0 allowed the removal.
 
