@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -173,7 +174,11 @@ class CrowdedStreamsTest {
   void norNeedOneFromTheirOwnAddress() {
     expose(6000);
     byte[] alone = finish(open(1, "", () -> 0));
-    IntStream.range(0, 60).forEach(_ -> open(1, "", () -> NEVER));
+    for (int stalled = 0; stalled < 60; stalled++) {
+      // Its socket takes the header, so it shows as stalled only once it has been given a block.
+      AtomicBoolean isFirst = new AtomicBoolean(true);
+      open(1, "", () -> isFirst.getAndSet(false) ? 0 : NEVER);
+    }
     Reader prompt = open(1, "", () -> 0);
     site.timeline.rest(Duration.ofSeconds(15));
     assertThat(prompt.closed).isCompleted();
