@@ -167,7 +167,7 @@ public final class OpenStream {
   }
 
   public boolean isStalled() {
-    return slot.state() == Holder.State.STALLED;
+    return slot.isHeldUp();
   }
 
   /** The memory that its connection has queued, or may. */

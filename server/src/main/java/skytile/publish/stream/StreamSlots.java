@@ -1,6 +1,7 @@
 package skytile.publish.stream;
 
 import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +22,7 @@ import skytile.world.Unavailable;
 /** Counts a node's open streams against its limits. Any thread may use it. */
 final class StreamSlots {
   private static final double USUAL_FILTER_SHARE = 0.01;
+  private static final long HELD_UP_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final StreamLimits limits;
   private final Limiter streams;
@@ -60,9 +62,7 @@ final class StreamSlots {
 
   private Stream<Slot> reading(boolean isLive) {
     return open.stream()
-        .filter(
-            slot ->
-                slot.isLive == isLive && !slot.isFinished && slot.state() != Holder.State.STALLED);
+        .filter(slot -> slot.isLive == isLive && !slot.isFinished && !slot.isHeldUp());
   }
 
   /** What connections have queued, by address and by origin. */
@@ -75,14 +75,21 @@ final class StreamSlots {
     return queued;
   }
 
-  /** Evicts stalled streams that have queued this much together, or else all that have any. */
+  /** Evicts held-up streams that have queued this much together, or else all that have any. */
   void evictStalled(long bytes) {
     List<Claim<Slot>> stalled;
     synchronized (this) {
       stalled =
           open.stream()
-              .map(slot -> Claim.of(slot, slot, slot.queuedBytes.get()))
-              .filter(claim -> claim.state() == Holder.State.STALLED)
+              .filter(Slot::isHeldUp)
+              .map(
+                  slot ->
+                      new Claim<>(
+                          slot,
+                          slot.origin(),
+                          Holder.State.STALLED,
+                          slot.waitedNanos(),
+                          slot.queuedBytes.get()))
               .toList();
     }
     long all = stalled.stream().mapToLong(Claim::amount).sum();
@@ -153,6 +160,12 @@ final class StreamSlots {
     public void evict() {
       leave();
       client.evict();
+    }
+
+    /** Whether it has stalled, or reads so slowly that one write takes as long. */
+    boolean isHeldUp() {
+      State state = state();
+      return state == State.STALLED || (state == State.ACTIVE && waitedNanos() >= HELD_UP_NANOS);
     }
 
     boolean isReplay() {

@@ -27,6 +27,7 @@ public final class Caller implements Holder {
   private final AtomicLong sentBytes = new AtomicLong();
   private final CompletableFuture<Void> gone = new CompletableFuture<>();
   private volatile long waitingSinceNanos = NOT_WAITING;
+  private volatile long readingUntilNanos = System.nanoTime();
   private volatile boolean hasToken;
 
   /**
@@ -75,7 +76,8 @@ public final class Caller implements Holder {
     if (hasToken) {
       return State.PINNED;
     }
-    return waitedNanos() >= stall.toNanos() ? State.STALLED : State.ACTIVE;
+    boolean isReading = System.nanoTime() - readingUntilNanos < 0;
+    return waitedNanos() >= stall.toNanos() && !isReading ? State.STALLED : State.ACTIVE;
   }
 
   @Override
@@ -135,6 +137,11 @@ public final class Caller implements Holder {
   /** Notes whether the node waits, from now on, for the client to send or to read. */
   void isAwaited(boolean awaited) {
     waitingSinceNanos = awaited ? System.nanoTime() : NOT_WAITING;
+  }
+
+  /** Notes that the client has taken some of the write that the node waits for. */
+  void hasRead() {
+    readingUntilNanos = System.nanoTime() + stall.toNanos();
   }
 
   void showedToken() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import skytile.publish.stream.StreamConnection;
 
 /**
@@ -19,11 +20,15 @@ import skytile.publish.stream.StreamConnection;
  * which they were made. Futures complete on an event loop, so what follows them must be light.
  */
 public final class ChunkedBody implements StreamConnection {
+  private static final int LOOKS_A_STALL = 6;
+
   private final ChannelHandlerContext socket;
   private final Caller caller;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final boolean isChunked;
   private int unsentChunks;
+  private boolean isWatching;
+  private long acknowledgedBytes;
 
   /** Of a declared length, which takes the place of the chunks' framing. */
   private long bytesLeft;
@@ -80,9 +85,39 @@ public final class ChunkedBody implements StreamConnection {
                     caller.sent(write.isSuccess() ? bytes : 0);
                     sent.complete(write.isSuccess());
                   });
+          watchReader();
         },
         discard);
     return sent;
+  }
+
+  /**
+   * The kernel takes more of a write only once a good part of its megabytes has gone, so a reader
+   * that is steady but slow shows only in what it acknowledges.
+   */
+  private void watchReader() {
+    if (unsentChunks > 0 && !isWatching) {
+      isWatching = true;
+      var _ =
+          socket
+              .executor()
+              .schedule(
+                  this::lookAtReader,
+                  caller.stall().toNanos() / LOOKS_A_STALL,
+                  TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void lookAtReader() {
+    isWatching = false;
+    if (unsentChunks > 0 && socket.channel().isActive()) {
+      long acknowledged = Sockets.acknowledgedBytes(socket.channel());
+      if (acknowledged > acknowledgedBytes) {
+        acknowledgedBytes = acknowledged;
+        caller.hasRead();
+      }
+      watchReader();
+    }
   }
 
   /** Ends cleanly, after all that was written. */

@@ -2,6 +2,7 @@ package skytile.serve.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -14,6 +15,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class Sockets {
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final int IPPROTO_TCP = 6;
+  private static final int TCP_INFO = 11;
   private static final int TCP_CONGESTION = 13;
 
   /** By default Linux lets any user choose it, which is not so of cubic. */
@@ -30,6 +33,12 @@ public final class Sockets {
 
   static final RawUnixChannelOption CONGESTION_CONTROL =
       new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, UNPACED.length);
+
+  /** Where {@code tcpi_bytes_acked} lies in Linux's {@code tcp_info}. */
+  private static final int BYTES_ACKED_AT = 120;
+
+  private static final RawUnixChannelOption INFO =
+      new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, BYTES_ACKED_AT + Long.BYTES);
 
   private Sockets() {}
 
@@ -39,6 +48,16 @@ public final class Sockets {
 
   public static Class<? extends ServerChannel> listener() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** How many bytes the other end has acknowledged; 0 if the system does not say. */
+  static long acknowledgedBytes(Channel socket) {
+    try {
+      ByteBuffer info = socket.config().getOption(INFO);
+      return info == null ? 0 : info.order(ByteOrder.nativeOrder()).getLong(BYTES_ACKED_AT);
+    } catch (ChannelException closed) {
+      return 0;
+    }
   }
 
   /**

@@ -3,14 +3,17 @@ package skytile.serve.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static skytile.serve.http.RawClient.assertRefused;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.Mapping;
 import java.io.ByteArrayInputStream;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -149,6 +153,29 @@ class HttpLimitsTest {
     assertThat(connect().head("GET /large").in.read()).isEqualTo('H');
     Thread.sleep(SHORT.multipliedBy(2));
     assertThat(RawClient.get(server.port, "/large").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientThatReadsIsNotStalledThoughOneWriteTakesItLong() throws Exception {
+    assumeTrue(Epoll.isAvailable(), "only Linux's own sockets say what was acknowledged");
+    server = new ProbeServer(folder, new HttpLimits(12, 4, 2, 1 << 20, LONG, LONG, SHORT));
+    RawClient client = connect();
+    client.head("GET /stream").answer();
+    Caller caller = server.callers.take();
+    ByteBuf shared = Unpooled.directBuffer(1 << 20).writerIndex(1 << 20);
+    CompletableFuture<Boolean> sent =
+        server.streams.take().write(Stream.generate(shared::retainedSlice).limit(256).toList());
+    shared.release();
+    for (int pause = 0; pause < 2; pause++) {
+      while (caller.state() != Holder.State.STALLED) {
+        Thread.sleep(5);
+      }
+      while (caller.state() == Holder.State.STALLED) {
+        client.in.skipNBytes(64 << 10);
+        Thread.sleep(5);
+      }
+      assertThat(sent).isNotDone();
+    }
   }
 
   @Test

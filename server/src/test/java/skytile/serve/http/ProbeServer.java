@@ -22,6 +22,7 @@ public final class ProbeServer implements AutoCloseable {
   static final int LARGE_ANSWER_BYTES = 24 << 20;
 
   final BlockingQueue<ChunkedBody> streams = new LinkedBlockingQueue<>();
+  final BlockingQueue<Caller> callers = new LinkedBlockingQueue<>();
   public final String ingestHeader;
   final String adminHeader;
   public final int port;
@@ -37,7 +38,12 @@ public final class ProbeServer implements AutoCloseable {
             Route.get("/echo/{id}", ProbeServer::echo).taking("n", "x", "on"),
             Route.get("/vital", _ -> Response.json(200, true)).asVital(),
             Route.get("/large", _ -> Response.of("a/b", new byte[LARGE_ANSWER_BYTES])),
-            Route.get("/stream", _ -> new Response.Streamed("a/b", Map.of(), streams::add)),
+            Route.get(
+                "/stream",
+                call -> {
+                  callers.add(call.caller());
+                  return new Response.Streamed("a/b", Map.of(), streams::add);
+                }),
             Route.get("/pieces/{good}", ProbeServer::pieces),
             Route.get(
                 "/away",
