@@ -179,8 +179,14 @@ final class InboundCalls {
           if (request.getPreVote() && session.timer().outranks(candidate, theirs, session.last())) {
             return Futures.unavailable("this voter is standing itself");
           }
+          boolean lends = isNewcomer(candidate, theirs);
+          if (lends
+              && !request.getPreVote()
+              && !session.lentVote().lend(candidate, request.getCandidateTerm(), session.term())) {
+            return Futures.unavailable("this voter may have voted in that term");
+          }
           long startNanos = System.nanoTime();
-          RequestVoteReplyProto reply = ratis().requestVote(request);
+          RequestVoteReplyProto reply = ratis().requestVote(lends ? inOwnName(request) : request);
           if (reply.getServerReply().getSuccess()) {
             session.timer().stop();
           }
@@ -193,6 +199,20 @@ final class InboundCalls {
           }
           return CompletableFuture.completedFuture(reply.toByteArray());
         });
+  }
+
+  /** A lone voter needs no votes to lead, so nothing could keep it from using one it has lent. */
+  private boolean isNewcomer(int candidate, LogPosition theirs) {
+    return session.division().getRaftConf().getPeer(Protos.id(candidate)) == null
+        && session.last().isBelow(theirs)
+        && !session.isLoneVoter();
+  }
+
+  /** See {@link LentVote}. */
+  private RequestVoteRequestProto inOwnName(RequestVoteRequestProto request) {
+    var asked = request.toBuilder();
+    asked.getServerRequestBuilder().setRequestorId(session.division().getId().toByteString());
+    return asked.build();
   }
 
   CompletableFuture<byte[]> stand(RaftCalls.Stand call) {

@@ -88,6 +88,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
       throw new IOException("this voter's disk is slow, and it backs another");
     }
     if (!request.getPreVote()) {
+      if (!session.lentVote().keep(request.getCandidateTerm())) {
+        throw new IOException("this voter has voted for another");
+      }
       session.candidacy().stoodIn(request.getCandidateTerm());
     }
     session.promise(request.getCandidateTerm(), LogPosition.NONE);

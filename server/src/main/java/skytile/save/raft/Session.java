@@ -41,6 +41,7 @@ final class Session {
   private final Verdict.Enter entry;
   private final CompletableFuture<Ending> ending = new CompletableFuture<>();
   private final Candidacy candidacy = new Candidacy();
+  private final LentVote lentVote = new LentVote();
   private final ElectionTimer timer;
   private final RatisRpc rpc;
   private final boolean patient;
@@ -116,6 +117,10 @@ final class Session {
 
   Candidacy candidacy() {
     return candidacy;
+  }
+
+  LentVote lentVote() {
+    return lentVote;
   }
 
   ElectionTimer timer() {

@@ -303,16 +303,21 @@ public final class Guard {
     return enter(Grounds.OPERATOR, term, best.log(), broken(term, true), false);
   }
 
-  /** Follows another node's {@link #overrule}, unless the cluster has since moved past it. */
+  /**
+   * Follows another node's {@link #overrule}, unless the cluster has since moved past it. The log
+   * that goes on may not answer just now, so the voters are the order's.
+   */
   public Optional<Verdict> obey(Verdict.Enter order) {
     return highestTerm() > order.term()
         ? Optional.empty()
         : Optional.of(
-            enter(
+            new Verdict.Enter(
                 Grounds.OPERATOR,
                 order.term(),
                 order.commitBound(),
-                own.descent().and(order.breaks()),
+                starts + 1,
+                order.voters(),
+                own.descent().and(order.breaks()).breaks(),
                 false));
   }
 

@@ -1,5 +1,7 @@
 package skytile.save.raft;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -128,5 +130,31 @@ class VoterChangeTest {
 
   private static Session session(Node node) {
     return node.log().session().orElseThrow();
+  }
+
+  /** The two are a majority, though the one has never heard of the other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterThatMissedAReplacementElectsTheNewcomer(boolean restarts) {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      if (restarts) {
+        voters.stop(1);
+      } else {
+        voters.lose(call -> call.from() == 1 || call.to() == 1);
+      }
+      voters.start(3);
+      voters.assertNothingLost(0, 2);
+      voters.changeTo(1, 2, 3);
+      voters.assertNothingLost(2, 3);
+      voters.stop(0, 2, 3);
+      voters.lose(_ -> false);
+      voters.start(3);
+      if (restarts) {
+        voters.start(1);
+      }
+
+      voters.assertNothingLost(1, 3);
+    }
   }
 }

@@ -218,6 +218,13 @@ class GuardTest {
         .isEmpty();
   }
 
+  /** The voter that gave the order answers nobody while it starts Raft. */
+  @Test
+  void anEmptyVoterThatHearsNobodyTakesTheVotersFromTheOrder() {
+    Enter order = new Enter(Grounds.OPERATOR, 99, NEW, 2, voters(0, 3, 4), List.of(), false);
+    assertThat(guard(EMPTY, HighWaterMark.NONE, List.of()).obey(order)).hasValue(order);
+  }
+
   @Test
   void theVotersAreThoseOfTheBestLog() {
     VoterReport grown = new VoterReport(standing(1, NEW, voters(0, 1, 3)), Role.FOLLOWER, 0);

@@ -1,0 +1,28 @@
+package skytile.save.raft;
+
+/**
+ * Keeps a vote that is lent to a newcomer from being cast twice. Ratis refuses a candidate that its
+ * own log does not name, though Raft needs that vote from a voter that missed a change. So Ratis is
+ * asked in this voter's own name, and can then no longer tell the newcomer from itself or from a
+ * second one. Any thread may use it.
+ */
+final class LentVote {
+  private long stoodTerm;
+  private long lentTerm;
+  private int borrower;
+
+  /** Whether the vote of this term may go to the newcomer, which may then ask for it again. */
+  synchronized boolean lend(int newcomer, long term, long currentTerm) {
+    if (term > Math.max(currentTerm, Math.max(stoodTerm, lentTerm))) {
+      lentTerm = term;
+      borrower = newcomer;
+    }
+    return term == lentTerm && newcomer == borrower;
+  }
+
+  /** Whether this voter may ask for votes in this term, in which case its own is spent. */
+  synchronized boolean keep(long term) {
+    stoodTerm = Math.max(stoodTerm, term);
+    return term > lentTerm;
+  }
+}
