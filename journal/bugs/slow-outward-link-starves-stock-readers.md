@@ -11,4 +11,7 @@
 - Cutting when all of several addresses crawl misses the run above, which had one full subscriber, and lets two strangers cut a quiet node's readers.
 - A node that sees a full path could time a few megabytes to two peers, and call itself unfit if both crawl. That is sound where peers and subscribers share the link, and is the next thing to try. It needs a new message, and separate machines to set its threshold.
 
+**In general no fix exists.** Take a node whose link to subscribers is slow, and a sound node whose only reader is on a line just as slow. If calls to peers take another link, or there are no peers, both see the same writes and the same acknowledgments.
+The first must cut its reader, and the second has promised not to. Counting [acknowledged bytes](slow-reader-evicted-as-stalled.md) does not tell them apart. Timing peers would cover only a shared link, and with a wrong threshold it would cut the readers of a sound, busy node.
+
 **Test.** `CrowdedStreamsTest.aNodeWhoseWritesAllCrawlSendsItsReadersAwayWithinTheMinute` is expected to fail.
