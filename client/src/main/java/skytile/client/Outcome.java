@@ -24,13 +24,22 @@ public sealed interface Outcome {
     return switch (reply.status()) {
       case 200, 201 -> new Saved(reply.status() == 200, reply.json());
       case 425 -> new TooEarly(reply.json().path("lastSaved").asLong());
-      case 429 ->
-          new Backlogged(
-              Duration.ofSeconds(reply.headers().firstValueAsLong("Retry-After").orElse(1)));
+      case 429 -> new Backlogged(retryAfter(reply));
       default ->
           reply.isFinal()
               ? new Refused(reply.status(), reply.message())
               : new Unknown(reply.toString());
     };
+  }
+
+  /** A proxy may give a date instead, by a clock that need not agree with ours. */
+  private static Duration retryAfter(Reply reply) {
+    return Duration.ofSeconds(
+        reply
+            .headers()
+            .firstValue("Retry-After")
+            .filter(value -> value.matches("[0-9]{1,9}"))
+            .map(Long::valueOf)
+            .orElse(1L));
   }
 }

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -90,6 +92,18 @@ class ClientTest {
     cluster(exchange -> turns.get(turn.getAndIncrement()).handle(exchange));
     assertThat(client.save(UPLOAD, PATIENCE)).isEqualTo(new Outcome.TooEarly(3));
     assertThat(client.save(UPLOAD, PATIENCE)).isEqualTo(new Outcome.Refused(409, "other content"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Fri, 31 Dec 2999 23:59:59 GMT", "0.5", "-1", "999999999999999999"})
+  void aProxysRetryAfterInAnyFormIsWaitedOut(String value) throws Exception {
+    AtomicInteger turn = new AtomicInteger();
+    List<HttpHandler> turns =
+        List.of(
+            FakeNode.answering(429, Map.of("Retry-After", value), new byte[0]),
+            FakeNode::acknowledge);
+    cluster(exchange -> turns.get(turn.getAndIncrement()).handle(exchange));
+    assertThat(client.save(UPLOAD, Duration.ofSeconds(60))).isInstanceOf(Outcome.Saved.class);
   }
 
   @Test
