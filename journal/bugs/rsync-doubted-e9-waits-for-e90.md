@@ -12,6 +12,8 @@
 so the watcher now remembers it. Where it was empty, it looked like work left undone. It is excused if all its files were written after that run, and came with a later one.
 The first alone would trust the sender's clock, and the second alone would pass runs that are each stopped one subfolder short.
 
+The test of this first passed only now and then. `stat` showed why: rsync gives a folder its time back only if the two differ in whole seconds, and the test copied each folder just after writing it. It now dates them back. In real use such a run is not counted, and a later one is.
+
 **What remains.** This is no proof. Two runs that are both stopped after their last other file, and before the first byte of the stale one, would pass it; rsync leaves no sign of its end. Padded numbers or the guide's loop avoid that.
 
 **Test.** `RsyncTest.aDoubtedSubfolderThatSortsLastGoesOnceRunsHaveEndedTheirOtherWork`, `aDoubtedSubfolderGoesThoughThePipelineHasAlwaysBegunTheNext` and `runsThatAreEachStoppedBeforeTheNewestSubfolderShowNothing`.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import skytile.archive.ParquetExport;
 import skytile.telescope.FileReading.Source;
 import skytile.telescope.Numbering.Step;
@@ -23,6 +24,10 @@ import skytile.telescope.Numbering.Step;
 final class LoneFiles {
   /** No camera is divided so that one file lacks only this part of its chips. */
   private static final double QUIET_PART = 0.1;
+
+  /** Its last number is no id, even where the two happen to be equal. */
+  private static final Pattern PART =
+      Pattern.compile("(?i)(.*[^a-z])?(part|half|quad|quadrant)[-_]?[0-9]+");
 
   private final Staged staged;
   private final Map<Path, Long> exposuresInFolder;
@@ -67,18 +72,19 @@ final class LoneFiles {
       return false;
     }
     String name = FileNames.bare(file).replaceFirst("(?i)([-_.]" + bandOf(step) + "|Z)$", "");
+    boolean countsParts = PART.matcher(name).matches();
     String folder = FileNames.nameOf(FileNames.folderOf(file));
     boolean statesChips = staged.firstSource(spooled).namesItsChip();
     if (isRaft(spooled) || (statesChips && !folder.equals(FileNames.withoutChip(folder)))) {
       return true;
-    } else if (name.matches("(.*[^0-9])?" + idsOf(step))) {
+    } else if (!countsParts && name.matches("(.*[^0-9])?" + idsOf(step))) {
       return false;
     } else if (folder.matches("[^0-9]*" + idsOf(step) + "[^0-9]*")
         && exposuresInFolder.getOrDefault(FileNames.folderOf(file), 0L) == 1) {
       return statesChips || !given.isEmpty();
     }
     return statesChips
-        && !endsWithACounter(name, spooled)
+        && (countsParts || !endsWithACounter(name, spooled))
         && (spooled.chips.intersects(given) || namesOfParts.contains(pattern(file)));
   }
 

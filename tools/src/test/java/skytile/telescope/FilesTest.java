@@ -361,6 +361,8 @@ class FilesTest {
     "20270105T0300/north.csv, 0 1",
     "e2_north.csv, 0 1",
     "e2_half1.csv, 2 3",
+    "e2_half2.csv, 2 3",
+    "e2/part-2.csv, 0 1",
     "north.csv, 0 1"
   })
   void aLoneFileOfSomeChipsIsHeldToTheChips(String name, String chips) throws IOException {

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +139,7 @@ class RsyncTest extends WatchedInbox {
       if (hasAChip) {
         write(next, "0.csv", table(number + 1, number + 1, 0));
       }
+      ageSubfolders();
       rsync("-a", "out/", "inbox/");
     }
     assertThat(rig.settle()).containsExactly(9);
@@ -153,6 +156,7 @@ class RsyncTest extends WatchedInbox {
     writeChips("e10", 10);
     for (int number = 10; number <= 14; number++) {
       writeChips("e" + (number + 1), number + 1);
+      ageSubfolders();
       rsync("-a", "--include=e" + number + "/*", "--exclude=*.csv", "out/", "inbox/");
       assertThat(rig.settle()).isEmpty();
     }
@@ -271,6 +275,15 @@ class RsyncTest extends WatchedInbox {
   private void writeChips(String name, int number) throws IOException {
     for (int chip = 0; chip < 2; chip++) {
       write(dir, "out/" + name + "/" + chip + ".csv", table(number, number, chip));
+    }
+  }
+
+  /** rsync gives a folder its time back only if that is in another second than the present. */
+  private void ageSubfolders() throws IOException {
+    for (Path path : Listing.children(dir.resolve("out"))) {
+      if (Listing.isFolder(path)) {
+        Files.setLastModifiedTime(path, FileTime.from(Instant.parse("2020-01-01T00:00:00Z")));
+      }
     }
   }
 
