@@ -54,6 +54,7 @@ final class CsvComments {
   private final Set<String> remarks = new HashSet<>();
   private final Matcher stem;
   private long judgedChars;
+  private String repeat = "";
   private final CsvShape header;
   private final List<Column> known;
   private final Set<String> knownKeys;
@@ -119,6 +120,14 @@ final class CsvComments {
       remarks.add(comment);
     }
     return contradicts;
+  }
+
+  boolean repeatsHeader(String comment) {
+    if (!comment.equals(repeat) && !known.isEmpty() && stem.reset(comment).find()) {
+      CsvShape other = header.ofComment(header.separator(), comment);
+      repeat = other.width() == header.width() && agrees(other) ? comment : repeat;
+    }
+    return comment.equals(repeat);
   }
 
   /** If so, comments are no longer judged, and the table must be refused. */

@@ -148,7 +148,8 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     }
     if (error.reset(text).lookingAt()) {
       commentProblem = "its first value is a spreadsheet's error; correct it, or remove the row";
-    } else if (row.takesAnyText(0) && mayBeARow("#" + text)) { // such as one with the name #1
+    } else if (row.takesAnyText(0) && mayBeARow("#" + text) && !comments.repeatsHeader(text)) {
+      // Such as one with the name #1.
       commentProblem = "it may be a comment or a row; remove it, or quote its first value";
     }
   }

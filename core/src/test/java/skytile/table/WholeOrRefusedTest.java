@@ -27,6 +27,8 @@ class WholeOrRefusedTest {
   @Test
   void joinedFilesUnderOneCommentedHeaderKeepAllTheirRows() {
     assertThat(ras("# ra dec\n1 2\n3 4\n# ra dec\n5 6\n# ra dec\n")).containsExactly(1.0, 3.0, 5.0);
+    assertThat(ras("# id,ra,dec\n7,1,2\n# id,ra,dec\n8,3,4\n")).containsExactly(1.0, 3.0);
+    assertRefused("# id,ra,dec\n7,1,2\n#8,3,4\n", "a comment or a row");
     assertRefused("# ra dec\n1 2\n# dec ra\n5 6\n", "another way");
     assertRefused("1,2\nra,dec\n3,4\n", "line 1 looks like a row");
     assertRefused("1 2\n# ra dec\n3 4\n", "line 1 looks like a row");
