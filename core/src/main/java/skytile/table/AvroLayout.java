@@ -1,11 +1,9 @@
 package skytile.table;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.commons.lang3.StringUtils;
-import org.jspecify.annotations.Nullable;
 import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 import skytile.world.BadInput;
@@ -91,7 +89,7 @@ final class AvroLayout {
     for (AvroSchema type : types) {
       column =
           withUnit(column, type.properties())
-              .with(Aspect.UNSUPPORTED, property(type.properties(), "logicalType"))
+              .with(Aspect.UNSUPPORTED, type.properties().logicalType())
               .with(Aspect.TYPE, type.type() == Schema.Type.INT ? "int32" : null)
               .with(
                   Aspect.TYPE,
@@ -100,14 +98,7 @@ final class AvroLayout {
     return column;
   }
 
-  private static Column withUnit(Column column, JsonNode properties) {
-    return column
-        .with(Aspect.UNIT, property(properties, "unit"))
-        .with(Aspect.UNIT, property(properties, "units"));
-  }
-
-  /** A named type's properties are read for each column that it gives, so they are kept short. */
-  private static @Nullable String property(JsonNode properties, String name) {
-    return StringUtils.left(properties.path(name).textValue(), MAX_NAME_CHARS);
+  private static Column withUnit(Column column, AvroSchema.Properties properties) {
+    return column.with(Aspect.UNIT, properties.unit()).with(Aspect.UNIT, properties.units());
   }
 }

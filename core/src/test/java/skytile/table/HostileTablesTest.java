@@ -83,6 +83,45 @@ class HostileTablesTest {
   }
 
   @Test
+  void anAvroTypeMayBeSpeltOutAgainIfItIsTheSame() throws IOException {
+    String point =
+        """
+        {"type": "record", "name": "P", "doc": "%s", "fields": [{"name": "x", "type": %s}]}\
+        """;
+    String fixed = "{\"type\": \"fixed\", \"name\": \"F\", \"size\": 1}";
+    String all =
+        """
+        {"type": "record", "name": "R", "fields": [
+          {"name": "a", "type": %s}, {"name": "b", "type": %s}, {"name": "c", "type": "P"}]}\
+        """;
+    String first = point.formatted("one", fixed);
+    for (String same : List.of(fixed, "\"F\"")) {
+      String type = all.formatted(first, point.formatted("two", same));
+      assertThat(names(AvroTest.container(type, "null", 1, new byte[24 + 3]))).hasSize(1);
+    }
+    for (String other : List.of("\"int\"", fixed.replace("1", "2"), fixed.replace("F", "G"))) {
+      String type = all.formatted(first, point.formatted("one", other));
+      assertThatThrownBy(() -> names(AvroTest.container(type, "null", 1, new byte[24 + 3])))
+          .hasMessageContaining("two types named");
+    }
+  }
+
+  @Test
+  void anAvroFieldKeepsAboutAKibibyteOfTheBudget() {
+    String rest =
+        "\",\"type\":[\"null\",\"float\"],\"default\":null,\"doc\":\"" + "d".repeat(60) + "\"}";
+    List<String> fields =
+        IntStream.range(0, 150).mapToObj(at -> "{\"name\":\"c" + at + rest).toList();
+    ReadBudget budget = new ReadBudget(200 * 150 * 1200);
+    for (int chip = 0; chip < 200; chip++) {
+      String schema =
+          "{\"type\":\"record\",\"name\":\"chip%s\",\"fields\":[%s]}"
+              .formatted(chip, String.join(",", fields));
+      assertThat(budget.layoutOf(schema).columns()).hasSize(150);
+    }
+  }
+
+  @Test
   void aLargeAvroBlockIsNotCopied() throws IOException {
     int padding = 32 << 20;
     String type = "{\"type\":\"fixed\",\"name\":\"F\",\"size\":" + padding + "}";
