@@ -27,7 +27,7 @@ behind later ones of their objects, and a consumer that drops repeats as the gui
 ## What is still unseen
 
 A gap goes unseen if the publisher dies between such a write and storing it, and the write was at least as long as the loss. That needs a topic which does not sync, and two faults
-within a moment. Kafka's `OffsetsForLeaderEpoch` could show it, if each checkpoint also asked the brokers for the epoch of its last record. That was not built.
+within a moment. Kafka's `OffsetsForLeaderEpoch` could show it, if each checkpoint also asked the brokers for the epoch of its last record. That was not built, and [would not be enough](bugs/kafka-gap-unseen-on-an-unsynced-topic.md).
 
 ## Two clusters
 

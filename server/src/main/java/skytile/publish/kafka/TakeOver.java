@@ -56,6 +56,9 @@ record TakeOver(
     }
     positions.replaceAll((_, position) -> position.writtenBy(settings.cluster()));
     stored.claim(positions, reading);
+    for (String name : positions.keySet()) {
+      topics.syncIfMadeEarlier(name);
+    }
     return positions;
   }
 

@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.Strings;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
@@ -43,7 +45,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.world.BadInput;
 
-/** Makes and inspects topics. One that exists already is never reconfigured. */
+/** Makes and inspects topics. One that an operator has made is never reconfigured. */
 final class Topics implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
   private static final int REPLICAS = 3;
@@ -143,8 +145,40 @@ final class Topics implements AutoCloseable {
   boolean isBare(TopicDescription topic) throws ExecutionException, InterruptedException {
     return isUnreplicated(topic)
         && !isEmbedded(brokers())
-        && config(topic.name()).entries().stream()
-            .noneMatch(each -> each.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG);
+        && ownSettings(topic.name()).isEmpty();
+  }
+
+  /**
+   * Makes a topic sync its writes if it has the settings that an earlier release gave it, which
+   * lacked that one. Those releases did not ask for the permission, so it is not required.
+   */
+  void syncIfMadeEarlier(String name) throws InterruptedException {
+    String key = TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG;
+    try {
+      Map<String, String> own = ownSettings(name);
+      Map<String, String> earlier = new HashMap<>(draft(name, 1).configs());
+      earlier.keySet().removeAll(List.of(key, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG));
+      if (!own.containsKey(key) && own.entrySet().containsAll(earlier.entrySet())) {
+        AlterConfigOp set = new AlterConfigOp(new ConfigEntry(key, "1"), AlterConfigOp.OpType.SET);
+        admin
+            .incrementalAlterConfigs(
+                Map.of(resource(name), List.of(set)),
+                new AlterConfigsOptions().timeoutMs(KafkaSettings.CALL_MILLIS))
+            .all()
+            .get();
+        LOG.info("topic '{}' now syncs every write", name);
+      }
+    } catch (ExecutionException failure) {
+      LOG.warn("give topic '{}' {}=1, if it lacks that: {}", name, key, failure.getMessage());
+    }
+  }
+
+  /** Those that do not come from the brokers' defaults. */
+  private Map<String, String> ownSettings(String name)
+      throws ExecutionException, InterruptedException {
+    return config(name).entries().stream()
+        .filter(each -> each.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+        .collect(Collectors.toMap(ConfigEntry::name, each -> String.valueOf(each.value())));
   }
 
   /** Earlier releases did not ask for the permission to see this, so it is not required. */

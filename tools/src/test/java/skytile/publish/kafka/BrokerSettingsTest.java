@@ -3,6 +3,8 @@ package skytile.publish.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +36,8 @@ class BrokerSettingsTest {
                 "compact",
                 "unclean.leader.election.enable",
                 "true",
+                "log.flush.interval.messages",
+                "1000",
                 "transaction.max.timeout.ms",
                 MINUTE));
   }
@@ -54,6 +58,40 @@ class BrokerSettingsTest {
             .isEqualTo("false");
         assertThat(TopicConfigs.get(admin, topic, "flush.messages")).isEqualTo("1");
       }
+    }
+  }
+
+  @Test
+  void aTopicOfAnEarlierReleaseIsMadeToSyncAndAnOperatorsChoiceIsKept() throws Exception {
+    Map<String, String> earlier =
+        Map.of(
+            "min.insync.replicas", "1",
+            "unclean.leader.election.enable", "false",
+            "cleanup.policy", "delete",
+            "max.message.bytes", "67108864");
+    Map<String, String> chosen = new HashMap<>(earlier);
+    chosen.put("flush.messages", "500");
+    try (Admin admin = Admin.create(broker.access())) {
+      publishTo(admin, "chosen", chosen);
+      publishTo(admin, "handmade", Map.of("cleanup.policy", "delete"));
+      publishTo(admin, "earlier", earlier);
+
+      long endNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+      while (!TopicConfigs.get(admin, "earlier", "flush.messages").equals("1")) {
+        assertThat(System.nanoTime() - endNanos).as("the broker hears of it").isNegative();
+        Thread.sleep(10);
+      }
+      assertThat(TopicConfigs.get(admin, "chosen", "flush.messages")).isEqualTo("500");
+      assertThat(TopicConfigs.get(admin, "handmade", "flush.messages")).isEqualTo("1000");
+    }
+  }
+
+  private static void publishTo(Admin admin, String topic, Map<String, String> configs)
+      throws Exception {
+    admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(configs))).all().get();
+    KafkaSettings settings = settings(topic, Map.of("transaction.timeout.ms", MINUTE));
+    try (TestWriter writer = new TestWriter(settings).begin()) {
+      writer.publishNext();
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Ids;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 /** What befalls a topic under a running publisher, or between two. */
@@ -85,6 +87,51 @@ class TopicWatchTest {
     }
     broker.setStale(false);
     assertThat(TestWriter.refusal(new TestWriter(settings))).contains("'gap'", "after the gap");
+  }
+
+  /** A fence keeps the writer from storing the gap, as its death would. */
+  @Test
+  @KnownBug("kafka-gap-unseen-on-an-unsynced-topic")
+  void aGapHaltsThePublisherAfterOneThatDiedAsItSawIt() throws Exception {
+    KafkaSettings settings = settings("unsynced");
+    try (TestWriter writer = new TestWriter(settings).begin()) {
+      writer.publishNext();
+      long synced = broker.size("unsynced");
+      writer.send(20, Ids.alertId(2, 0), TestWriter.SMALL);
+      writer.checkpoint();
+      fence(settings);
+      broker.setStale(true);
+      broker.restartWith("unsynced", synced);
+      writer.send(21, Ids.alertId(2, 1), TestWriter.SMALL);
+      var _ = catchThrowable(writer::checkpoint);
+    }
+    broker.setStale(false);
+    assertThat(TestWriter.refusal(new TestWriter(settings))).contains("after the gap");
+  }
+
+  @Test
+  @KnownBug("kafka-loss-before-the-upgrade-unseen")
+  void aTopicIsFilledAgainIfItLostAlertsUnderAnEarlierRelease() throws Exception {
+    KafkaSettings settings = settings("endless");
+    long synced;
+    try (TestWriter writer = new TestWriter(settings).begin();
+        Positions earlier =
+            new Positions(settings, new BrokerTime(InstantSource.system()), () -> {})) {
+      writer.publishNext();
+      synced = broker.size("endless");
+      writer.publishNext();
+      earlier.fence();
+      earlier.write(Map.of("endless", writer.position().withEnds(null)));
+    }
+    broker.restartWith("endless", synced);
+
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      assertThat(next.position().completeThrough()).isLessThan(2);
+    }
+  }
+
+  private static void fence(KafkaSettings settings) throws Exception {
+    admin.fenceProducers(List.of(KafkaSettings.transactionalId(settings.cluster()))).all().get();
   }
 
   @Test
@@ -160,7 +207,7 @@ class TopicWatchTest {
     TestWriter first = new TestWriter(settings).begin();
     try (first) {
       first.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
-      admin.fenceProducers(List.of(KafkaSettings.transactionalId(settings.cluster()))).all().get();
+      fence(settings);
       assertThatThrownBy(
           isOfADigest
               ? () -> first.send(2, Ids.alertId(2, 0), TestWriter.SMALL)
