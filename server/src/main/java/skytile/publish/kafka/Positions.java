@@ -70,6 +70,12 @@ final class Positions implements AutoCloseable {
     }
   }
 
+  private static final class Stalled extends Unavailable {
+    Stalled() {
+      super("topic '" + TOPIC + "' cannot be read to its end");
+    }
+  }
+
   private final KafkaSettings settings;
   private final BrokerTime time;
   private final Runnable requireLead;
@@ -102,7 +108,13 @@ final class Positions implements AutoCloseable {
   }
 
   Reading read(Topics topics) throws ExecutionException, InterruptedException {
-    return read(0, end(topics));
+    long end = end(topics);
+    try {
+      return read(0, end);
+    } catch (Stalled stalled) {
+      topics.abortOrphans(PARTITION);
+      throw stalled;
+    }
   }
 
   /** Returns once they are committed. */
@@ -239,7 +251,7 @@ final class Positions implements AutoCloseable {
         }
         requireLead.run();
         if (System.nanoTime() - heardNanos > STALL.toNanos()) {
-          throw new Unavailable("topic '" + TOPIC + "' cannot be read to its end");
+          throw new Stalled();
         }
       }
     }

@@ -263,6 +263,10 @@ final class Topics implements AutoCloseable {
         .get();
   }
 
+  void abortOrphans(TopicPartition partition) throws ExecutionException, InterruptedException {
+    OrphanedTransactions.abort(admin, partition);
+  }
+
   /** When the publisher's open transaction began, by the brokers' clock. */
   OptionalLong transactionStartMillis() throws ExecutionException, InterruptedException {
     String id = KafkaSettings.transactionalId(settings.cluster());

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,6 +130,38 @@ class TopicWatchTest {
 
     try (TestWriter next = new TestWriter(settings).begin()) {
       assertThat(next.position().completeThrough()).isLessThan(2);
+    }
+  }
+
+  @Test
+  void aTransactionThatTheBrokersHaveForgottenHoldsNoPublisherForGood(@TempDir Path other)
+      throws Exception {
+    try (StaleBroker cut = new StaleBroker(other, Map.of())) {
+      KafkaSettings settings = TestWriter.settings(cut.address(), "forgotten", 1);
+      try (TestWriter writer = new TestWriter(settings).begin()) {
+        writer.publishNext();
+      }
+      Producer<byte[], byte[]> open = settings.positionProducer();
+      open.initTransactions();
+      open.beginTransaction();
+      open.send(new ProducerRecord<>(Positions.TOPIC, new byte[1], new byte[1])).get();
+      open.close(Duration.ZERO);
+      cut.restartWith("__transaction_state", 0);
+
+      List<String> failures = new ArrayList<>();
+      Throwable failure;
+      do {
+        assertThat(failures).filteredOn(it -> it.contains("to its end")).hasSizeLessThan(3);
+        try (TestWriter next = new TestWriter(settings)) {
+          failure = catchThrowable(() -> next.begin().publishNext());
+          failures.add(String.valueOf(failure));
+        }
+      } while (failure != null);
+
+      assertThat(failures).anyMatch(it -> it.contains("to its end"));
+      assertThat(TopicReader.read(cut.access(), "forgotten"))
+          .containsOnlyKeys(1L, 2L)
+          .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
     }
   }
 
