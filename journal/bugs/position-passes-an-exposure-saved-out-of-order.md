@@ -11,10 +11,9 @@ It needs nothing new of a node.
 
 Holding the position before the first exposure that was left out lost: one mistyped time would hold it for ever, and every run would repeat all since. Ending the range there lost too, since a range promises all its exposures.
 
-**Java** has no position file. `listen` and `AlertStream.position` give a position for resuming the same request, which skips nothing, and `listen` gives none at a range's end.
-Whoever takes it to a later range by hand asks for ids past it, so the reference says to ask by time.
+The Java client does the same, with the stretches in the parameter `late` of `AlertStream.position`. `listen` gives a position only for going on with the same command, and none at a range's end.
 
 **Cost.** One more request when `until_mjd` has moved. Such an exposure comes after those with higher ids. The line has 512 bytes, with room for six stretches. Past that two are joined, which may repeat alerts.
 What a file of an earlier release has passed is not known.
 
-**Test.** In `python/tests/test_positions.py`: `test_a_later_range_hands_out_what_an_earlier_one_passed`, and `test_any_ranges_on_one_file_hand_out_each_alert_once` with seeded ranges and stops.
+**Test.** In `python/tests/test_positions.py`: `test_a_later_range_hands_out_what_an_earlier_one_passed`, and `test_any_ranges_that_pass_on_a_position_hand_out_each_alert_once`, which takes both clients through seeded ranges and stops.

@@ -15,6 +15,7 @@ import requests
 import skytile
 from cluster import ROOT, Cluster, field, free_ports, restored, text
 from skytile.position import Position, PositionFile
+from test_resuming import ALL, java_reader
 
 
 def ids(alerts):
@@ -226,35 +227,34 @@ def test_a_later_range_hands_out_what_an_earlier_one_passed(survey, tmp_path):
     assert "late" not in (tmp_path / "position").read_text()
 
 
-def test_any_ranges_on_one_file_hand_out_each_alert_once(survey, tmp_path):
+def test_any_ranges_that_pass_on_a_position_hand_out_each_alert_once(survey, tmp_path):
     dice = random.Random(7)
     for mjd in dice.sample(range(61_400, 61_420), 14):
         survey.save(field(4, 3), days=mjd - survey.mjd, jump="true")
     client = skytile.Client(survey.urls)
     everything = list(client.alerts(from_exposure=3, follow=False))
 
-    for trial in range(12):
-        ends = dice.choices(range(61_399, 61_421), k=5)
+    def run_python(path, most, **how):
+        with client.alerts(position_file=path, autocommit=False, **how) as stream:
+            got = [alert["alertId"] for alert in itertools.islice(stream, most)]
+            stream.commit()
+        return got
+
+    for trial in range(5):
         handed_out = set()
-        for end in [*ends, None]:
-            last = dice.choice([None, dice.randrange(3, 17)]) if end else None
-            count = dice.choice([None, dice.randrange(12)]) if end else None
-            with client.alerts(
-                from_exposure=3,
-                until_mjd=end,
-                until_exposure=last,
-                follow=False,
-                position_file=tmp_path / str(trial),
-                autocommit=False,
-            ) as stream:
-                got = [alert["alertId"] for alert in itertools.islice(stream, count)]
-                stream.commit()
-            owed = [
-                alert["alertId"]
-                for alert in everything
-                if alert["alertId"] not in handed_out
-                and alert["detection"]["mjd"] <= (end or math.inf)
-                and alert["exposureId"] <= (last or math.inf)
-            ]
-            assert got == owed[:count], (trial, ends, end, last, count)
-            handed_out.update(got)
+        with java_reader(survey.urls) as run_java:
+            for end in [*dice.choices(range(61_399, 61_421), k=10), None]:
+                last = dice.choice([None, dice.randrange(3, 17)]) if end else None
+                most = dice.choice([ALL, dice.randrange(8), dice.randrange(8)]) if end else ALL
+                owed = [
+                    alert["alertId"]
+                    for alert in everything
+                    if alert["alertId"] not in handed_out
+                    and alert["detection"]["mjd"] <= (end or math.inf)
+                    and alert["exposureId"] <= (last or math.inf)
+                ][:most]
+                how = {"from_exposure": 3, "until_mjd": end, "until_exposure": last}
+                for run in (run_python, run_java):
+                    got = run(tmp_path / str(trial), most, connections=1, follow=False, **how)
+                    assert got == owed, (run, trial, how, most)
+                handed_out.update(owed)

@@ -5,7 +5,7 @@ import random
 import signal
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
@@ -30,6 +30,24 @@ JAVA_READER = """
 . scripts/find-jdk.sh
 exec "$JAVA_HOME/bin/java" -cp "$(scripts/current-build)/*" python/tests/ResumingReader.java "$@"
 """
+
+
+@contextmanager
+def java_reader(urls):
+    """Gives a function that makes one run, from where the last one stopped."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(["bash", "-c", JAVA_READER, "-", *urls], cwd=ROOT, **pipes) as java:
+
+        def run(_, most, connections, follow=True, **how):
+            query = query_of(how) | {"follow": str(follow).lower()}
+            pairs = (f"{name}={value}" for name, value in query.items())
+            print(most, connections, *pairs, file=java.stdin, flush=True)
+            return json.loads(java.stdout.readline())
+
+        try:
+            yield run
+        finally:
+            java.kill()
 
 
 class Survey:
@@ -76,22 +94,7 @@ def test_runs_that_pass_on_a_position_add_up_to_the_plain_stream(cluster, tmp_pa
             far_proxy(cluster, cut_at=lambda _: int(10 ** cuts.uniform(3.5, 6)))
         )
         urls = [cutting, cluster.urls[1]]
-        java = held.enter_context(
-            subprocess.Popen(
-                ["bash", "-c", JAVA_READER, "-", *urls],
-                cwd=ROOT,
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                text=True,
-            )
-        )
-        held.callback(java.kill)
-
-        def run_java(_, most, connections, follow=True, **how):
-            query = query_of(how) | {"follow": str(follow).lower()}
-            pairs = (f"{name}={value}" for name, value in query.items())
-            print(most, connections, *pairs, file=java.stdin, flush=True)
-            return json.loads(java.stdout.readline())
+        run_java = held.enter_context(java_reader(urls))
 
         def run_python(kind, most, **how):
             told = json.dumps([urls, kind, most, how | {"position_file": str(tmp_path / kind)}])

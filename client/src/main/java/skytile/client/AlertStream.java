@@ -40,7 +40,7 @@ public final class AlertStream implements AutoCloseable {
   private final Subscription subscription;
   private final NodeWatch watch;
   private final StreamConnector connector;
-  private final StreamPosition position;
+  private final Bookmark bookmark;
   private final SlowStreamDetector slowness;
   private final FarLinks farLinks;
   private final UntrustedNodes untrusted;
@@ -63,7 +63,7 @@ public final class AlertStream implements AutoCloseable {
     this.subscription = subscription;
     watch = new NodeWatch(http, nodes, subscription.firstNode(), subscription.silence());
     connector = new StreamConnector(http, untrusted, watch, subscription);
-    position = new StreamPosition(subscription);
+    bookmark = new Bookmark(subscription);
     slowness = new SlowStreamDetector(subscription.silence());
     farLinks = new FarLinks(connector);
   }
@@ -103,8 +103,12 @@ public final class AlertStream implements AutoCloseable {
       return Optional.empty();
     }
     StreamEvent event = ready.remove();
-    position.pass(event);
-    if (position.isAtEnd()) {
+    bookmark.current().pass(event);
+    if (bookmark.turns()) {
+      drop();
+      return next();
+    }
+    if (bookmark.current().isAtEnd()) {
       close();
     }
     return Optional.of(event);
@@ -144,9 +148,12 @@ public final class AlertStream implements AutoCloseable {
     return Objects.requireNonNull(source, "no event has come yet").alertSchema();
   }
 
-  /** The parameters with which another subscription goes on after the last event handed out. */
+  /**
+   * The parameters with which another subscription goes on after the last event handed out. With an
+   * end by time they include {@code late}, which only this client reads: see {@link Bookmark}.
+   */
   public Map<String, String> position() {
-    return position.resumption();
+    return bookmark.resumption();
   }
 
   /** How often a connection has failed so far. */
@@ -157,9 +164,10 @@ public final class AlertStream implements AutoCloseable {
   private void readBlock() throws IOException, InterruptedException {
     BlockSource from = source;
     if (from == null) {
-      from = connector.open(watch.node(), position.target(), this::begin);
+      from = connector.open(watch.node(), bookmark.current().target(), this::begin);
     } else if (stripesOffered > 0 && farLinks.isBulky()) {
-      Optional<BlockSource> wide = farLinks.widen(watch.node(), position.target(), stripesOffered);
+      Optional<BlockSource> wide =
+          farLinks.widen(watch.node(), bookmark.current().target(), stripesOffered);
       stripesOffered = 0;
       wide.ifPresent(_ -> disconnect());
       from = wide.orElse(from);
@@ -171,7 +179,7 @@ public final class AlertStream implements AutoCloseable {
     List<StreamEvent> block = nextBlockInTime(from);
     long alertBytes = StreamEvent.alertBytes(block);
     slowness.received(alertBytes);
-    farLinks.received(alertBytes, position.isInsideAnExposure());
+    farLinks.received(alertBytes, bookmark.current().isInsideAnExposure());
     ready.addAll(block);
   }
 
@@ -181,7 +189,7 @@ public final class AlertStream implements AutoCloseable {
     if (nodes.size() > 1 && slowness.callsForAMove()) {
       throw new IOException(TOO_SLOW);
     }
-    boolean isInside = position.hasBegunAnExposure();
+    boolean isInside = bookmark.current().hasBegunAnExposure();
     long startNanos = System.nanoTime();
     CompletableFuture<Boolean> inTime = new CompletableFuture<>();
     if (nodes.size() > 1 && isInside) {
@@ -205,8 +213,8 @@ public final class AlertStream implements AutoCloseable {
 
   private void begin(HttpHeaders head) {
     isWaitingForTheSurvey = false;
-    head.firstValueAsLong("Skytile-From").ifPresent(position::startsAt);
-    head.firstValueAsLong("Skytile-Until").ifPresent(position::endsAt);
+    head.firstValueAsLong("Skytile-From").ifPresent(bookmark::startsAt);
+    head.firstValueAsLong("Skytile-Until").ifPresent(bookmark.current()::endsAt);
     stripesOffered = (int) head.firstValueAsLong("Skytile-Stripes").orElse(0);
   }
 

@@ -18,7 +18,11 @@ public final class StreamPosition {
   private boolean isAtEnd;
 
   public StreamPosition(Subscription subscription) {
-    parameters = new TreeMap<>(subscription.parameters());
+    this(subscription.parameters());
+  }
+
+  StreamPosition(Map<String, String> query) {
+    parameters = new TreeMap<>(query);
     afterAlert = Long.parseLong(parameters.getOrDefault("after", "0"));
     fromExposure = Long.parseLong(parameters.getOrDefault("from", "0"));
     digest = parameters.getOrDefault("digest", "");
@@ -38,6 +42,11 @@ public final class StreamPosition {
   void endsAt(long exposureId) {
     parameters.remove("follow");
     parameters.put("until", Long.toString(exposureId));
+  }
+
+  /** The last exposure that the stream may have, by its id alone. */
+  long until() {
+    return NumberUtils.toLong(parameters.get("until"), Long.MAX_VALUE);
   }
 
   public void pass(StreamEvent event) {

@@ -118,6 +118,7 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
   private void notePosition(AlertStream stream) {
     if (alerts == 0) {
       position.putAll(stream.position());
+      position.remove("late"); // only another range needs it, and no option takes it
     } else {
       position.put("digest", lastAlertDigest);
       position.put("after", Long.toString(lastAlertId));

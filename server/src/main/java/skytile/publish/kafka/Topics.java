@@ -143,9 +143,7 @@ final class Topics implements AutoCloseable {
 
   /** Whether it looks as brokers make a topic that a producer asks for, which none can forbid. */
   boolean isBare(TopicDescription topic) throws ExecutionException, InterruptedException {
-    return isUnreplicated(topic)
-        && !isEmbedded(brokers())
-        && ownSettings(topic.name()).isEmpty();
+    return isUnreplicated(topic) && !isEmbedded(brokers()) && ownSettings(topic.name()).isEmpty();
   }
 
   /**
