@@ -4,6 +4,6 @@
 
 **Cause.** A voter that obeyed the order took the voters from the best log that it heard just then. The voter that gave the order answers nobody while it starts Raft. So an empty voter could enter with the founders from its settings, and Ratis votes only for those that its own log names.
 
-**Fix.** It takes the voters from the order. Looking for the same mistake found [a voter that had missed a replacement](lagging-voter-refuses-the-newcomer.md).
+**Fix.** It takes the voters from the order. Looking for the same mistake found [a voter that had missed a replacement](voter-that-missed-a-change-never-votes.md).
 
 **Test.** `GuardTest.anEmptyVoterThatHearsNobodyTakesTheVotersFromTheOrder`.

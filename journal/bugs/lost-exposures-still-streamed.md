@@ -13,6 +13,8 @@ asks for checkpoints, and resumes with the digest. Ending streams after a second
 
 The wait brought a fault of its own. A caller that gave up after 15 s and asked again never got an answer, and left several orders under way. A repeated order now joins the one that is running.
 
+**What no node can tell.** A reader that resumes with `after=` alone sends the same request whether it read the exposure that was given up, or the one that now has its id. The contract has the second answered. Nor can the id be withheld, since nobody that is left knows of it. So only `digest` protects a reader, and the test's script, which sends none, still shows the second half.
+
 **Cost.** Nearly every `go-on` takes 20 s longer. Bytes that a node has already sent still arrive, and a leader behind a slow link resigns up to 10 s later. The digest covers both.
 
 **Test.** `LostHistoryEndToEndTest.afterGoingOnWithALossAnIdThatIsUsedAgainNeverGivesItsOldAlerts` checks the wait.

@@ -81,11 +81,16 @@ final class ModelLog {
     return observer;
   }
 
-  /** Commits an entry as if an earlier release had. */
+  /** Commits an entry as if an earlier release had, or as one that an earlier leader left. */
   void commit(byte[] entry) {
     committed.add(entry);
     leader.orElseThrow().folder.lastIndex = committed.size();
     leader.get().life.execute(leader.get()::feed);
+  }
+
+  /** The entries that the leader has appended, and not yet committed. */
+  List<byte[]> uncommitted() {
+    return proposals.stream().flatMap(it -> it.entry().stream()).toList();
   }
 
   /** Gives every voter, of which none may be running, this snapshot in place of its entries. */

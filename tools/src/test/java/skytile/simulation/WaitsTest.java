@@ -14,6 +14,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.node.Services;
+import skytile.world.KnownBug;
 
 /** The recorded wait is the true one, whoever publishes the exposure and whatever follows. */
 class WaitsTest {
@@ -119,9 +120,35 @@ class WaitsTest {
     story.site.close();
   }
 
+  @Test
+  @KnownBug("unacknowledged-upload-counted-as-late")
+  void anOutageBeforeTheAcknowledgmentIsNoWait() {
+    Site site = sites().findFirst().orElseThrow();
+    site.timeline.rest(Duration.ofSeconds(20));
+    site.log.stallsEntries = true;
+    var _ = site.any().services.ledger().save(Exposure.blank(1, 61_000, Band.R, 1), 0, false);
+    site.timeline.rest(Duration.ofSeconds(2));
+    List<byte[]> left = site.log.uncommitted();
+    site.machines.forEach(machine -> machine.life.kill());
+    site.timeline.rest(HELD);
+    site.log.stallsEntries = false;
+    site.machines.forEach(site::start);
+    site.timeline.runUntil(() -> site.log.leader().isPresent(), HOUR);
+    left.forEach(site.log::commit);
+    site.timeline.rest(Duration.ofSeconds(30));
+
+    List<ExposureRecord> register = new ArrayList<>();
+    site.insist(node -> node.ledger().exposures(1, 0, 1), register::addAll);
+    site.timeline.rest(Duration.ofSeconds(5));
+    site.close();
+    assertThat(register.getFirst().waitSeconds().orElseThrow()).isLessThan(30);
+  }
+
   private static Stream<Story> stories() {
-    return Site.allWhere(site -> site.machines.size() == 3 && site.first.voters().size() == 3)
-        .limit(5)
-        .map(Story::new);
+    return sites().limit(5).map(Story::new);
+  }
+
+  private static Stream<Site> sites() {
+    return Site.allWhere(site -> site.machines.size() == 3 && site.first.voters().size() == 3);
   }
 }

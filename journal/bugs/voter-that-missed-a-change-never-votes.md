@@ -1,6 +1,6 @@
-# lagging-voter-refuses-the-newcomer
+# voter-that-missed-a-change-never-votes
 
-**Found by** asking where else [Ratis's rule for votes](go-on-sticks-in-a-grown-cluster.md) could bite, and then shown with the real log. Node 1 is away while node 3 replaces node 0. It returns, and node 2 dies before it has caught up. Nodes 1 and 3 are a sound majority, and never had a leader.
+**Found by** asking where else [Ratis's rule for votes](go-on-sticks-in-a-grown-cluster.md) could bite, and in the same minutes by an independent test, which showed it on 3.0.0 too. Node 1 is away while node 3 replaces node 0. It returns, and node 2 dies before it has caught up. Nodes 1 and 3 are a sound majority, and never had a leader.
 
 **Cause.** Raft has a voter answer a candidate whatever its own list of voters says. Ratis refuses one that its log does not name. Node 1 could not win either, with the shorter log.
 
