@@ -6,7 +6,7 @@
 
 **Fix.** Once a node has been removed or given up for dead, and a shard of its waits for room, the watermark no longer waits for its replicas. The others must all have synced, and be most of the shard's.
 
-**On the real programs** the files now go, uploads go on, and half of the shards move. The others still wait, since each disk of 130 MiB then has less free than twice the reserve and a shard. That is the rule for moves, so the tester's script still fails.
+**On the real programs** the files now go, uploads go on, and the shards move as far as there is room. In one run half of them waited, since each disk of 130 MiB had less free than twice the reserve and a shard, which is the rule for moves. In a later run all moved.
 Only the leader's log said why. Now `problems` names the nodes that lack room, and `remove-node` prints it.
 
 **Cost.** Until the moves end, what is deleted has two copies. Losing both is then the loss of all of that shard's replicas.
