@@ -12,3 +12,5 @@ The 4 s run from the first failure and not from the first ping, or a leader that
 **Cost.** One ping a second for each node. A new leader takes 4 to 8 s to notice again.
 
 **Test.** `GivingWayTest.aNodeThatNobodyCanCallIsNotReachable`.
+
+**`/readyz` at `reserve-mib`** was listed with this bug, and stays 200. It routes clients. Disks tend to reach the reserve together, so a 503 would take every node out of a balancer while all alerts can still be had, which the manual promises for that case. `status` names the refusal of uploads, and exits 3.
