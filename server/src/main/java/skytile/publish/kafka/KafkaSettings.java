@@ -54,8 +54,9 @@ public record KafkaSettings(
 
   private static final int SIZED_BY_THE_KERNEL = -1;
 
-  static String transactionalId(UUID cluster) {
-    return "skytile-" + cluster;
+  /** A cluster has the first of its ids that the brokers are not stuck on. */
+  static String transactionalId(UUID cluster, int stuckIds) {
+    return "skytile-" + cluster + (stuckIds == 0 ? "" : "-" + stuckIds);
   }
 
   /**
@@ -88,13 +89,13 @@ public record KafkaSettings(
     return Duration.ofMillis(set == null ? REQUEST_MILLIS : Integer.parseInt(set.strip()));
   }
 
-  Producer<byte[], byte[]> positionProducer() {
+  Producer<byte[], byte[]> positionProducer(String transactionalId) {
     return producer(
         properties(
             Map.of(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS),
             Map.of(
                 ProducerConfig.TRANSACTIONAL_ID_CONFIG,
-                transactionalId(cluster),
+                transactionalId,
                 ProducerConfig.CLIENT_ID_CONFIG,
                 "skytile-positions")));
   }

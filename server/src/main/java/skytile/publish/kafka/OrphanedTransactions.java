@@ -1,13 +1,18 @@
 package skytile.publish.kafka;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.AbortTransactionOptions;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeProducersOptions;
+import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.slf4j.Logger;
@@ -15,40 +20,78 @@ import org.slf4j.LoggerFactory;
 import skytile.world.BadInput;
 
 /**
- * Open transactions whose producers no coordinator knows, as after a power cut that kept a record
- * and lost the coordinator's log. No fence or timeout ends one, and no reader gets past it.
+ * What a power cut leaves if the positions' partition reached the disk and the coordinator's log
+ * did not. The coordinator has then forgotten a producer, or is stuck on an old transaction whose
+ * marker the partition refuses. No fence or timeout ends either, and no reader gets past what is
+ * open.
  */
 final class OrphanedTransactions {
   private static final Logger LOG = LoggerFactory.getLogger(OrphanedTransactions.class);
+  private static final Set<TransactionState> ENDING =
+      Set.of(
+          TransactionState.PREPARE_ABORT,
+          TransactionState.PREPARE_COMMIT,
+          TransactionState.PREPARE_EPOCH_FENCE);
 
   private OrphanedTransactions() {}
 
   /** Throws {@link BadInput} if there is one that the publisher may not end. */
   static void abort(Admin admin, TopicPartition partition)
       throws ExecutionException, InterruptedException {
-    List<ProducerState> producers =
-        admin
-            .describeProducers(
-                List.of(partition),
-                new DescribeProducersOptions().timeoutMs(KafkaSettings.CALL_MILLIS))
-            .partitionResult(partition)
-            .get()
-            .activeProducers();
-    for (ProducerState producer : producers) {
-      if (producer.currentTransactionStartOffset().isPresent() && !isKnown(admin, producer)) {
+    for (ProducerState producer : producers(admin, partition)) {
+      if (producer.currentTransactionStartOffset().isPresent()
+          && isOrphan(admin, partition, producer)) {
         abort(admin, partition, producer);
       }
     }
   }
 
+  /**
+   * For an id that has been waited for in vain: whether its transaction is being ended with an
+   * epoch that the partition has reached, or has forgotten by now. False if the brokers do not say.
+   */
+  static boolean isStuck(Admin admin, TopicPartition partition, String id)
+      throws InterruptedException {
+    try {
+      TransactionDescription told =
+          admin
+              .describeTransactions(
+                  List.of(id),
+                  new DescribeTransactionsOptions().timeoutMs(KafkaSettings.CALL_MILLIS))
+              .description(id)
+              .get();
+      return ENDING.contains(told.state())
+          && producers(admin, partition).stream()
+              .filter(producer -> producer.producerId() == told.producerId())
+              .allMatch(producer -> producer.producerEpoch() >= told.producerEpoch());
+    } catch (ExecutionException _) {
+      return false;
+    }
+  }
+
+  private static List<ProducerState> producers(Admin admin, TopicPartition partition)
+      throws ExecutionException, InterruptedException {
+    return admin
+        .describeProducers(
+            List.of(partition), new DescribeProducersOptions().timeoutMs(KafkaSettings.CALL_MILLIS))
+        .partitionResult(partition)
+        .get()
+        .activeProducers();
+  }
+
   /** It fails unless every broker answers. */
-  private static boolean isKnown(Admin admin, ProducerState producer)
+  private static boolean isOrphan(Admin admin, TopicPartition partition, ProducerState producer)
       throws ExecutionException, InterruptedException {
     ListTransactionsOptions its =
         new ListTransactionsOptions()
             .filterProducerIds(List.of(producer.producerId()))
             .timeoutMs(KafkaSettings.CALL_MILLIS);
-    return !admin.listTransactions(its).all().get().isEmpty();
+    for (TransactionListing known : admin.listTransactions(its).all().get()) {
+      if (!isStuck(admin, partition, known.transactionalId())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static void abort(Admin admin, TopicPartition partition, ProducerState producer)

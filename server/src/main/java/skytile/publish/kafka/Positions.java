@@ -26,6 +26,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -40,10 +42,12 @@ import skytile.world.Unavailable;
 final class Positions implements AutoCloseable {
   static final String TOPIC = "skytile-positions";
 
+  private static final Logger LOG = LoggerFactory.getLogger(Positions.class);
+
   /** No topic may have this name. */
   private static final String MARK = "_mark";
 
-  private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
+  static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
   private static final Duration POLL = Duration.ofMillis(20);
   static final Duration STALL = Duration.ofSeconds(15);
   private static final ObjectMapper JSON =
@@ -79,13 +83,41 @@ final class Positions implements AutoCloseable {
   private final KafkaSettings settings;
   private final BrokerTime time;
   private final Runnable requireLead;
-  private final Producer<byte[], byte[]> producer;
+  private Producer<byte[], byte[]> producer;
+  private int stuckIds;
 
   Positions(KafkaSettings settings, BrokerTime time, Runnable requireLead) {
     this.settings = settings;
     this.time = time;
     this.requireLead = requireLead;
-    producer = settings.positionProducer();
+    producer = settings.positionProducer(transactionalId());
+  }
+
+  /**
+   * Fences under the first of the cluster's ids that works. Nobody can store a position under one
+   * that is stuck, and every leader passes over the same ones.
+   */
+  void fence(Topics topics, SurveyView survey) throws ExecutionException, InterruptedException {
+    while (true) {
+      survey.confirmLead();
+      try {
+        fence();
+        return;
+      } catch (TimeoutException slow) {
+        if (!topics.isStuck(transactionalId())) {
+          throw slow;
+        }
+      }
+      LOG.warn(
+          "the brokers cannot end a transaction of {}, so another id is used", transactionalId());
+      close();
+      stuckIds++;
+      producer = settings.positionProducer(transactionalId());
+    }
+  }
+
+  private String transactionalId() {
+    return KafkaSettings.transactionalId(settings.cluster(), stuckIds);
   }
 
   /**
@@ -112,7 +144,7 @@ final class Positions implements AutoCloseable {
     try {
       return read(0, end);
     } catch (Stalled stalled) {
-      topics.abortOrphans(PARTITION);
+      topics.abortOrphans();
       throw stalled;
     }
   }
@@ -182,7 +214,7 @@ final class Positions implements AutoCloseable {
     producer.beginTransaction();
     Future<RecordMetadata> written = send(MARK, "{}");
     awaitAnswer(written);
-    topics.transactionStartMillis().ifPresent(time::set);
+    topics.transactionStartMillis(transactionalId()).ifPresent(time::set);
     long offset = written.get().offset();
     awaitCommit();
     return offset;

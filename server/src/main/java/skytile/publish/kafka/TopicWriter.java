@@ -92,8 +92,7 @@ final class TopicWriter implements AutoCloseable {
    */
   Map<String, String> begin(Map<String, String> inUse, Map<String, Remembered> remembered)
       throws ExecutionException, InterruptedException, IOException {
-    survey.confirmLead();
-    stored.fence();
+    stored.fence(topics, survey);
     watch.requireSame(inUse);
     positions.putAll(
         new TakeOver(settings, survey, stored, topics, remembered).claim(topics.provide()));

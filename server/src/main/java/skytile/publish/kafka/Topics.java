@@ -24,6 +24,7 @@ import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -255,19 +256,40 @@ final class Topics implements AutoCloseable {
 
   /** Stops these clusters' publishers from storing another position. */
   void fence(Collection<UUID> clusters) throws ExecutionException, InterruptedException {
-    admin
-        .fenceProducers(clusters.stream().map(KafkaSettings::transactionalId).toList())
-        .all()
-        .get();
+    for (UUID cluster : clusters) {
+      int stuckIds = 0;
+      while (!fenceUnlessStuck(KafkaSettings.transactionalId(cluster, stuckIds))) {
+        stuckIds++;
+      }
+    }
   }
 
-  void abortOrphans(TopicPartition partition) throws ExecutionException, InterruptedException {
-    OrphanedTransactions.abort(admin, partition);
+  private boolean fenceUnlessStuck(String id) throws ExecutionException, InterruptedException {
+    int limitMillis = (int) settings.requestLimit().toMillis();
+    try {
+      admin
+          .fenceProducers(List.of(id), new FenceProducersOptions().timeoutMs(limitMillis))
+          .all()
+          .get();
+      return true;
+    } catch (ExecutionException failure) {
+      if (!isStuck(id)) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  boolean isStuck(String transactionalId) throws InterruptedException {
+    return OrphanedTransactions.isStuck(admin, Positions.PARTITION, transactionalId);
+  }
+
+  void abortOrphans() throws ExecutionException, InterruptedException {
+    OrphanedTransactions.abort(admin, Positions.PARTITION);
   }
 
   /** When the publisher's open transaction began, by the brokers' clock. */
-  OptionalLong transactionStartMillis() throws ExecutionException, InterruptedException {
-    String id = KafkaSettings.transactionalId(settings.cluster());
+  OptionalLong transactionStartMillis(String id) throws ExecutionException, InterruptedException {
     try {
       TransactionDescription told = admin.describeTransactions(List.of(id)).description(id).get();
       return told.state() == TransactionState.ONGOING

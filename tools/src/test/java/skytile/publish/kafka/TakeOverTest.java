@@ -44,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
+import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 /** One publisher after another, on a broker whose first topics take no time over an hour off. */
@@ -238,6 +239,17 @@ class TakeOverTest {
       assertThatThrownBy(ancestor::publishNext).isInstanceOf(KafkaException.class);
     }
     assertHasTwoExposuresOnce("restored");
+  }
+
+  @Test
+  @KnownBug("old-cluster-takes-its-topics-back")
+  void anAncestorThatStillRunsDoesNotTakeItsTopicBack() throws Exception {
+    KafkaSettings ancestor = settings("retaken");
+    publishNext(ancestor, InstantSource.system());
+    try (TestWriter _ = new TestWriter(settings("retaken")).begin();
+        TestWriter again = new TestWriter(ancestor)) {
+      assertThatThrownBy(again::begin);
+    }
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -141,32 +142,74 @@ class TopicWatchTest {
       try (TestWriter writer = new TestWriter(settings).begin()) {
         writer.publishNext();
       }
-      Producer<byte[], byte[]> open = settings.positionProducer();
-      open.initTransactions();
-      open.beginTransaction();
-      open.send(new ProducerRecord<>(Positions.TOPIC, new byte[1], new byte[1])).get();
-      open.close(Duration.ZERO);
+      leaveOpen(settings);
       cut.restartWith("__transaction_state", 0);
 
-      List<String> failures = new ArrayList<>();
-      Throwable failure;
-      do {
-        assertThat(failures).filteredOn(it -> it.contains("to its end")).hasSizeLessThan(3);
-        try (TestWriter next = new TestWriter(settings)) {
-          failure = catchThrowable(() -> next.begin().publishNext());
-          failures.add(String.valueOf(failure));
-        }
-      } while (failure != null);
-
-      assertThat(failures).anyMatch(it -> it.contains("to its end"));
+      assertThat(failuresBeforePublishing(settings)).anyMatch(it -> it.contains("to its end"));
       assertThat(TopicReader.read(cut.access(), "forgotten"))
           .containsOnlyKeys(1L, 2L)
           .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
     }
   }
 
+  /** The coordinator's log goes back into a transaction, whose marker the partition refuses. */
+  @Test
+  void aTransactionThatTheBrokersCannotEndHoldsNoPublisherForGood(@TempDir Path other)
+      throws Exception {
+    try (StaleBroker cut = new StaleBroker(other, Map.of())) {
+      KafkaSettings settings = TestWriter.settings(cut.address(), "unended", 1);
+      new TestWriter(settings).begin().close();
+      leaveOpen(settings);
+      long synced = cut.size("__transaction_state");
+      try (TestWriter writer = new TestWriter(settings).begin()) {
+        writer.publishNext();
+      }
+      leaveOpen(settings);
+      cut.restartWith("__transaction_state", synced);
+
+      var _ = failuresBeforePublishing(settings);
+      try (Admin operator = settings.admin()) {
+        assertThat(operator.listTransactions().all().get())
+            .anyMatch(it -> it.transactionalId().equals("skytile-" + settings.cluster() + "-1"));
+      }
+      try (TestWriter same = new TestWriter(settings).begin();
+          TestWriter restored = new TestWriter(TestWriter.settings(cut.address(), "unended", 1))) {
+        restored.begin().publishNext();
+        assertThatThrownBy(same::publishNext).isInstanceOf(KafkaException.class);
+      }
+      assertThat(TopicReader.read(cut.access(), "unended"))
+          .containsOnlyKeys(1L, 2L, 3L)
+          .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+    }
+  }
+
+  private static void leaveOpen(KafkaSettings settings) throws Exception {
+    Producer<byte[], byte[]> open =
+        settings.positionProducer(KafkaSettings.transactionalId(settings.cluster(), 0));
+    open.initTransactions();
+    open.beginTransaction();
+    open.send(new ProducerRecord<>(Positions.TOPIC, new byte[1], new byte[1])).get();
+    open.close(Duration.ZERO);
+  }
+
+  /** Tries as a leader does, until one more exposure is published. */
+  private static List<String> failuresBeforePublishing(KafkaSettings settings) {
+    long endNanos = System.nanoTime() + Duration.ofSeconds(90).toNanos();
+    List<String> failures = new ArrayList<>();
+    while (true) {
+      try (TestWriter next = new TestWriter(settings)) {
+        Throwable failure = catchThrowable(() -> next.begin().publishNext());
+        if (failure == null) {
+          return failures;
+        }
+        failures.add(failure.toString());
+        assertThat(System.nanoTime() - endNanos).as("after %s", failures).isNegative();
+      }
+    }
+  }
+
   private static void fence(KafkaSettings settings) throws Exception {
-    admin.fenceProducers(List.of(KafkaSettings.transactionalId(settings.cluster()))).all().get();
+    admin.fenceProducers(List.of(KafkaSettings.transactionalId(settings.cluster(), 0))).all().get();
   }
 
   @Test
