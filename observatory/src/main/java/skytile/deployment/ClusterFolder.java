@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -149,8 +151,8 @@ public record ClusterFolder(Path dir) {
     if (given.isEmpty() && !newest.isOnThisMachine()) {
       throw new BadInput("give the new node's address, as the other machines will reach it");
     }
-    Address last = addresses.getLast();
-    Address next = new Address(last.host(), last.port() + Address.PORTS_APART);
+    Address highest = Collections.max(addresses.reversed(), Comparator.comparingInt(Address::port));
+    Address next = new Address(highest.host(), highest.port() + Address.PORTS_APART);
     Address address = given.orElse(unfinishedAdd().orElse(next));
     if (Settings.isLoopback(address.host()) != newest.isOnThisMachine()) {
       throw new BadInput(

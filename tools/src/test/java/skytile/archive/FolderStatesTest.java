@@ -254,6 +254,17 @@ class FolderStatesTest {
     }
   }
 
+  @Test
+  void aNodeWithoutAnAddressIsNewThoughTheLastToJoinHasLowPorts() throws IOException {
+    int base = Ports.freeBase(3);
+    String high = "127.0.0.1:" + (base + Address.PORTS_APART);
+    succeeds("cluster", "plan", high, "127.0.0.1:" + base, "--dir", dir);
+
+    Settings node = new ClusterFolder(dir).draftNode(Optional.empty(), Optional.empty(), false);
+
+    assertThat(node.nodeId()).isEqualTo(2);
+  }
+
   private void create(int nodes) throws IOException {
     LocalSetup.create(dir, nodes, Ports.freeBase(nodes), SMALL);
   }
