@@ -33,6 +33,9 @@ public final class NodeMain {
 
   private static final int EXIT_BUG = 70;
 
+  /** The error may pass by itself, so a service manager should try again. */
+  private static final int EXIT_IO_ERROR = 74;
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
 
   private NodeMain() {}
@@ -50,7 +53,8 @@ public final class NodeMain {
           !e.toString().contains("No space left on device"),
           "the node cannot start, because the disk of its data-dir or run-dir is full: "
               + e.getMessage());
-      throw e;
+      System.err.println("skytile: the node cannot start, after an I/O error: " + e.getMessage());
+      Runtime.getRuntime().halt(EXIT_IO_ERROR);
     }
   }
 

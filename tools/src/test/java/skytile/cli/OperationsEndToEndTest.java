@@ -150,6 +150,20 @@ class OperationsEndToEndTest {
   }
 
   @Test
+  void aDiskErrorAtAStartIsNamedAndIsNoBug() throws Exception {
+    run("cluster plan 127.0.0.1:" + port + " --set warm-up=false").succeeds();
+    Path pid = dir.resolve("node-0/pid");
+    Files.createSymbolicLink(pid, pid);
+    String file = dir.resolve("node-0/node.properties").toString();
+
+    Process node = CommandRun.process("node", "--settings", file).redirectErrorStream(true).start();
+
+    assertThat(node.getInputStream()).asString(UTF_8).contains("an I/O error", pid.toString());
+    assertThat(node.waitFor()).isEqualTo(74);
+    Files.delete(pid);
+  }
+
+  @Test
   void theNodeCommandBecomesTheNodeUnderItsOwnPidAndMemoryLimit() throws Exception {
     run("cluster plan 127.0.0.1:"
             + port
