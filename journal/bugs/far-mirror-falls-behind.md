@@ -23,6 +23,26 @@ The first run with 64 at once passed, and we wrongly took the bug for fixed. A g
 In the last run the four cores were 90 to 98% busy at those times, with a JVM that had just started. More cores were not tried.
 What is left is the count of requests and syncs: a fix needs one page, and one commit, for many shards. That is a new route of the feed, which there was no time for.
 
+**A second attempt failed, and none of it was kept.** The proxies logged each request and answer. Every row is one run on four shared cores, and the load fell from run to run, so the rates are rough.
+
+| change | load average at the end | longest wait |
+| --- | --- | --- |
+| none | 157 | 122 s |
+| the upstream's rest counts only the read of the shard, and no visits are asked for after an empty page of curves | 86 | 125 s |
+| that rest, a gap begun before the register has caught up, and all data in memory, so that syncs are free | 33 | 121 s |
+
+The time goes to four things:
+
+- **Starts.** After its 10 s away a mirror took up to 8 s to reach its upstream, and about 2 s more to ask for a page. An upstream mirror that had just started took 1 to 3 s for a page.
+  So the second mirror could copy for 1 to 5 s in every 20, and each kill threw away the shards under way, of which there are up to 64.
+- **The node's rest.** A page's turn includes two calls to the leader for digests, and waiting for them earns a rest as work does. Unchanged, the first mirror got to ask for about 230 of a gap's 512 pages in 18 s,
+  and they waited up to 8 s. With the turn around the read alone, that gap took 8 to 10 s.
+- **Commits.** By the code, a shard costs four syncs for each gap, and two are under the lock of all manifests. With pages answered in 0.17 s, a mirror still did only 50 shards a second. With free syncs it did 75 to 125.
+- **Requests.** Every gap touched all 256 shards, so leaving out the visits of untouched ones saved nothing.
+
+We guessed that round trips were the limit. They are not: 64 shards at once allow about 200 a second on this link, which no run reached. Nor is one commit for many shards enough, as the last row shows.
+A fix must fill a gap in about 2 s between two processes that have just started. One page and one commit for many shards might do that, but that was not tried.
+
 **Cost.** Strangers' small pages can keep one query thread busy beside an exposure, where they had an eighth of it. What that does to a subscriber's wait was not timed.
 Several gaps with files between them are filled one by one. A chain whose mirrors are never up together for as long as a gap takes still waits.
 
