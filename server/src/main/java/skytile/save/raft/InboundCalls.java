@@ -179,12 +179,11 @@ final class InboundCalls {
           if (request.getPreVote() && session.timer().outranks(candidate, theirs, session.last())) {
             return Futures.unavailable("this voter is standing itself");
           }
-          boolean lends = isNewcomer(candidate, theirs);
-          if (lends
-              && !request.getPreVote()
-              && !session.lentVote().lend(candidate, request.getCandidateTerm(), session.term())) {
-            return Futures.unavailable("this voter may have voted in that term");
-          }
+          // Otherwise Ratis refuses a newcomer, and so tells it this voter's term.
+          boolean lends =
+              isNewcomer(candidate, theirs)
+                  && (request.getPreVote()
+                      || session.lentVote().lend(candidate, request.getCandidateTerm(), session.term()));
           long startNanos = System.nanoTime();
           RequestVoteReplyProto reply = ratis().requestVote(lends ? inOwnName(request) : request);
           if (reply.getServerReply().getSuccess()) {

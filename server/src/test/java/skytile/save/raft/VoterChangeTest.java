@@ -1,5 +1,7 @@
 package skytile.save.raft;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import skytile.save.raft.Voters.Call;
 import skytile.save.raft.Voters.Node;
 import skytile.save.rejoin.Voter;
@@ -134,8 +136,9 @@ class VoterChangeTest {
 
   /** The two are a majority, though the one has never heard of the other. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aVoterThatMissedAReplacementElectsTheNewcomer(boolean restarts) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aVoterThatMissedAReplacementElectsTheNewcomer(boolean restarts, boolean hasLaterTerm)
+      throws IOException {
     try (Voters voters = new Voters(root, 3)) {
       voters.assertNothingLost(0, 1, 2);
       if (restarts) {
@@ -150,6 +153,13 @@ class VoterChangeTest {
       voters.stop(0, 2, 3);
       voters.lose(_ -> false);
       voters.start(3);
+      if (hasLaterTerm) {
+        for (Path file : Voters.files(voters.folder(1))) {
+          if (file.endsWith("raft-meta")) {
+            Files.writeString(file, "term=500\nvotedFor=1\n");
+          }
+        }
+      }
       if (restarts) {
         voters.start(1);
       }
