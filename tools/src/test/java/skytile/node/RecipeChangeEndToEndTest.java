@@ -132,6 +132,15 @@ class RecipeChangeEndToEndTest {
         alert -> alert.exposureId() == 301 || alert.exposureId() == 307);
   }
 
+  /** Where the stream starts decides whether its last block has a page of memory to itself. */
+  @Test
+  void theCutComesAfterTheLastOldAlertWhereverTheStreamStarts() throws IOException {
+    for (long from = LAST_OLD - 120; from <= LAST_OLD; from++) {
+      Body body = get("until=" + LAST + "&from=" + from, AvroContainer.MEDIA_TYPE);
+      assertThat(avroIds(body)).as("from %s", from).last().isEqualTo(old.getLast().alertId());
+    }
+  }
+
   @Test
   void aMirrorThatCopiedTheOldSurveyFollowsTheChange() throws Exception {
     try (AlertStream stream = mirror.client().alerts(Subscription.range(FIRST, LAST))) {

@@ -51,6 +51,7 @@ final class Outbox {
   private int marks;
   private long held;
   private long unsent;
+  private int writes;
   private boolean isSendDue;
   private boolean ending;
   private boolean cutting;
@@ -149,6 +150,7 @@ final class Outbox {
       return;
     }
     long startNanos = stream.nanoTime();
+    writes++;
     CompletableFuture<?> written = connection.write(bytes);
     if (overflows) {
       stream.queue().stuckUntil(written);
@@ -161,6 +163,7 @@ final class Outbox {
         stream.nanoTime() - startNanos < OpenStream.SLOW_NANOS
             ? Math.min(MOST_UNSENT_BYTES, mostUnsent + weight / 8)
             : LEAST_UNSENT_BYTES;
+    writes--;
     unsent -= weight;
     hold(-weight);
     settle();
@@ -171,7 +174,8 @@ final class Outbox {
       ending = false;
       connection.end();
     }
-    if (cutting && held == 0 && !overflow.isBusy()) {
+    // Not by what is held: a block that lies in its forerunner's page counts as no memory.
+    if (cutting && items.isEmpty() && writes == 0 && !overflow.isBusy()) {
       connection.abort();
     }
     checkRoom();

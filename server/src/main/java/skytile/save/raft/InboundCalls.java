@@ -183,7 +183,9 @@ final class InboundCalls {
           boolean lends =
               isNewcomer(candidate, theirs)
                   && (request.getPreVote()
-                      || session.lentVote().lend(candidate, request.getCandidateTerm(), session.term()));
+                      || session
+                          .lentVote()
+                          .lend(candidate, request.getCandidateTerm(), session.term()));
           long startNanos = System.nanoTime();
           RequestVoteReplyProto reply = ratis().requestVote(lends ? inOwnName(request) : request);
           if (reply.getServerReply().getSuccess()) {
