@@ -8,6 +8,8 @@
 
 **Fix.** After the counts, `ReplicaComparison` holds a sum over the shard's light curves against that of its other replicas. A proved one settles it. Without one, a majority must answer and all must agree. A majority that agrees does not outvote the third, since two copies of a wrong folder are as easily made as one.
 
+An independent reading found that our first version could wait for ever: the last replica waited for its emptied peers' sums, and they for a copy of it. A replica that awaits a copy now answers that it has nothing to compare. `ShardHistoryTest.theLastReplicaOfAnUnstampedShardIsProvedAndCopied` shows it.
+
 **Cost.** Once, and only for shards with neither stamp nor `lineage` file: each replica reads the shard once for every replica, and a majority of them must be there. Nodes of 3.0.0 cannot answer, but they have stamped their shards by then.
 
 **What stays open.** Every replica holds the same wrong shards, as on a single node. Only the register's hashes could tell. We considered these, and built none:

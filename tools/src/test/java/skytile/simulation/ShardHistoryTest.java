@@ -122,6 +122,33 @@ class ShardHistoryTest {
     }
   }
 
+  /** The others can only copy it, so it must not wait to be compared with them. */
+  @Test
+  void theLastReplicaOfAnUnstampedShardIsProvedAndCopied() {
+    site.close();
+    site =
+        Site.where(
+            it ->
+                it.machines.size() == 3
+                    && it.files.slackBytes() <= 4096
+                    && it.files.inlineBytes() == 0);
+    save(1, 1000);
+    save(2, 1000);
+    rest(120);
+    assertThat(site.machines).allMatch(it -> it.exposures.list().size() < 4);
+    site.machines.forEach(it -> it.life.kill());
+    unstamp(site.machines.getFirst().disk);
+    site.machines.stream().skip(1).forEach(it -> it.disk.list().forEach(it.disk::delete));
+    site.machines.forEach(site::start);
+    rest(60);
+
+    for (Site.Machine machine : site.machines) {
+      assertThat(machine.services.shards().reports())
+          .isNotEmpty()
+          .allMatch(it -> it.current() && it.applied() == 2);
+    }
+  }
+
   @Test
   @KnownBug("format-1-shard-proved-by-counts")
   void unstampedShardsOfAnotherHistoryOnEveryNodeAreFound() {

@@ -27,8 +27,12 @@ public final class ReplicaComparison {
   /** Asks for the sum over one page of a shard's light curves, as of an exposure. */
   public record SumCurves(int shard, long asOf, CurvePosition from) implements Request<Summed> {}
 
-  /** The sum up to a place, and whether the replica is proved. */
-  public record Summed(boolean proved, long sum, CurvePosition next) {}
+  /**
+   * The sum up to a place, and whether the replica is proved.
+   *
+   * @param awaitsCopy it has nothing to compare, and may be waiting for the asker's replica
+   */
+  public record Summed(boolean proved, long sum, CurvePosition next, boolean awaitsCopy) {}
 
   /**
    * Another replica with other content.
@@ -50,18 +54,22 @@ public final class ReplicaComparison {
   }
 
   static void serve(World world, Peers peers, Shards shards) {
-    peers.handle(
+    peers.handleOnLoop(
         SumCurves.class,
         ask ->
-            shards.inspect(
-                ask.shard(),
-                ask.asOf(),
-                world.background(),
-                (store, proved) -> {
-                  ShardStore.Page page =
-                      store.page(Region.ofExposures(0, ask.asOf()), ask.from(), Integer.MAX_VALUE);
-                  return new Summed(proved, sum(page.curves()), page.next());
-                }));
+            shards.awaitsCopy(ask.shard(), ask.asOf())
+                ? CompletableFuture.completedFuture(new Summed(false, 0, CurvePosition.END, true))
+                : shards.inspect(
+                    ask.shard(),
+                    ask.asOf(),
+                    world.background(),
+                    (store, proved) -> sum(store, ask, proved)));
+  }
+
+  private static Summed sum(ShardStore store, SumCurves ask, boolean proved) {
+    ShardStore.Page page =
+        store.page(Region.ofExposures(0, ask.asOf()), ask.from(), Integer.MAX_VALUE);
+    return new Summed(proved, sum(page.curves()), page.next(), false);
   }
 
   private static long sum(LightCurves curves) {
@@ -101,7 +109,7 @@ public final class ReplicaComparison {
 
   private static Optional<Difference> difference(Summed own, List<Answer> others) {
     return others.stream()
-        .filter(it -> it.total().sum() != own.sum())
+        .filter(it -> !it.total().awaitsCopy() && it.total().sum() != own.sum())
         .map(it -> new Difference(it.node(), it.total().proved()))
         .findFirst();
   }
@@ -114,7 +122,7 @@ public final class ReplicaComparison {
 
   private CompletableFuture<Summed> total(int node, int shard, long asOf) {
     CompletableFuture<Summed> total = new CompletableFuture<>();
-    addPages(node, shard, asOf, new Summed(true, 0, CurvePosition.at(0)), total);
+    addPages(node, shard, asOf, new Summed(true, 0, CurvePosition.at(0), false), total);
     return total;
   }
 
@@ -133,7 +141,10 @@ public final class ReplicaComparison {
                 shard,
                 asOf,
                 new Summed(
-                    before.proved() && page.proved(), before.sum() + page.sum(), page.next()),
+                    before.proved() && page.proved(),
+                    before.sum() + page.sum(),
+                    page.next(),
+                    page.awaitsCopy()),
                 total),
         total::completeExceptionally);
   }
