@@ -12,6 +12,6 @@ a restored cluster find the same one. What the stuck id has left open is aborted
 
 Not syncing the positions lost: the kernel can still write them back first, and a cut would then lose digests and gaps. The brokers' own topic is not the publisher's to change.
 
-**Cost.** Each later take-over waits 5 s for each stuck id. The permission must cover the prefix. If an id comes free again, one take-over does not fence the last leader, which then stops only by losing the lead.
+**Cost.** Each later take-over waited 5 s for each stuck id, and [a node's first still does](stuck-kafka-id-multiplies-the-next-outage.md). The permission must cover the prefix. If an id comes free again, one take-over does not fence the last leader, which then stops only by losing the lead.
 
 **Test.** `TopicWatchTest.aTransactionThatTheBrokersCannotEndHoldsNoPublisherForGood`.

@@ -1,6 +1,8 @@
 package skytile.publish.kafka;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.AbortTransactionOptions;
@@ -33,6 +35,9 @@ final class OrphanedTransactions {
           TransactionState.PREPARE_COMMIT,
           TransactionState.PREPARE_EPOCH_FENCE);
 
+  /** Tells one transaction from every other, even of the same id. */
+  record Stuck(String id, long producerId, int epoch, OptionalLong startMillis) {}
+
   private OrphanedTransactions() {}
 
   /** Throws {@link BadInput} if there is one that the publisher may not end. */
@@ -47,10 +52,10 @@ final class OrphanedTransactions {
   }
 
   /**
-   * For an id that has been waited for in vain: whether its transaction is being ended with an
-   * epoch that the partition has reached, or has forgotten by now. False if the brokers do not say.
+   * For an id that has been waited for in vain: its transaction, if that is being ended with an
+   * epoch that the partition has reached, or has forgotten by now. Empty if the brokers do not say.
    */
-  static boolean isStuck(Admin admin, TopicPartition partition, String id)
+  static Optional<Stuck> stuck(Admin admin, TopicPartition partition, String id)
       throws InterruptedException {
     try {
       TransactionDescription told =
@@ -60,12 +65,17 @@ final class OrphanedTransactions {
                   new DescribeTransactionsOptions().timeoutMs(KafkaSettings.CALL_MILLIS))
               .description(id)
               .get();
-      return ENDING.contains(told.state())
-          && producers(admin, partition).stream()
-              .filter(producer -> producer.producerId() == told.producerId())
-              .allMatch(producer -> producer.producerEpoch() >= told.producerEpoch());
+      boolean isStuck =
+          ENDING.contains(told.state())
+              && producers(admin, partition).stream()
+                  .filter(producer -> producer.producerId() == told.producerId())
+                  .allMatch(producer -> producer.producerEpoch() >= told.producerEpoch());
+      return isStuck
+          ? Optional.of(
+              new Stuck(id, told.producerId(), told.producerEpoch(), told.transactionStartTimeMs()))
+          : Optional.empty();
     } catch (ExecutionException _) {
-      return false;
+      return Optional.empty();
     }
   }
 
@@ -87,7 +97,7 @@ final class OrphanedTransactions {
             .filterProducerIds(List.of(producer.producerId()))
             .timeoutMs(KafkaSettings.CALL_MILLIS);
     for (TransactionListing known : admin.listTransactions(its).all().get()) {
-      if (!isStuck(admin, partition, known.transactionalId())) {
+      if (stuck(admin, partition, known.transactionalId()).isEmpty()) {
         return false;
       }
     }

@@ -97,22 +97,29 @@ final class Positions implements AutoCloseable {
    * Fences under the first of the cluster's ids that works. Nobody can store a position under one
    * that is stuck, and every leader passes over the same ones.
    */
-  void fence(Topics topics, SurveyView survey) throws ExecutionException, InterruptedException {
-    while (true) {
-      survey.confirmLead();
-      try {
-        fence();
-        return;
-      } catch (TimeoutException slow) {
-        if (!topics.isStuck(transactionalId())) {
-          throw slow;
-        }
-      }
+  void fence(Topics topics, SurveyView survey, StuckIds stuck)
+      throws ExecutionException, InterruptedException {
+    while (stuck.isStillStuck(topics, transactionalId())
+        || !fenceUnlessStuck(topics, survey, stuck)) {
       LOG.warn(
           "the brokers cannot end a transaction of {}, so another id is used", transactionalId());
       close();
       stuckIds++;
       producer = settings.positionProducer(transactionalId());
+    }
+  }
+
+  private boolean fenceUnlessStuck(Topics topics, SurveyView survey, StuckIds stuck)
+      throws ExecutionException, InterruptedException {
+    survey.confirmLead();
+    try {
+      fence();
+      return true;
+    } catch (TimeoutException slow) {
+      if (!stuck.provesStuck(topics, transactionalId())) {
+        throw slow;
+      }
+      return false;
     }
   }
 

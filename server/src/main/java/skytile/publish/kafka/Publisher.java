@@ -49,6 +49,7 @@ public final class Publisher {
   private final PublisherHealth health;
   private final SurveyView view = new View();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private final StuckIds stuckIds = new StuckIds();
   private volatile boolean isStopping;
 
   /** The ids of the topics that this leader has published to, by name, until it is refused. */
@@ -168,7 +169,7 @@ public final class Publisher {
   private Duration attempt() {
     Map<String, OpenStream> open = new HashMap<>();
     try (TopicWriter writer = new TopicWriter(settings, view, health, InstantSource.system())) {
-      topicIds = writer.begin(topicIds, remembered);
+      topicIds = writer.begin(topicIds, remembered, stuckIds);
       try {
         publish(writer, open);
       } finally {

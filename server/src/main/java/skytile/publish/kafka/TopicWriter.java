@@ -88,11 +88,13 @@ final class TopicWriter implements AutoCloseable {
    *
    * @param inUse the ids of the topics that this process was just publishing to, by their names
    * @param remembered the {@link #remembered} of this leader's last writer
+   * @param stuck shared by all of this process's writers
    * @return the ids of the topics now
    */
-  Map<String, String> begin(Map<String, String> inUse, Map<String, Remembered> remembered)
+  Map<String, String> begin(
+      Map<String, String> inUse, Map<String, Remembered> remembered, StuckIds stuck)
       throws ExecutionException, InterruptedException, IOException {
-    stored.fence(topics, survey);
+    stored.fence(topics, survey, stuck);
     watch.requireSame(inUse);
     positions.putAll(
         new TakeOver(settings, survey, stored, topics, remembered).claim(topics.provide()));

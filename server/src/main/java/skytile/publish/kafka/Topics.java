@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
@@ -273,15 +274,15 @@ final class Topics implements AutoCloseable {
           .get();
       return true;
     } catch (ExecutionException failure) {
-      if (!isStuck(id)) {
+      if (stuck(id).isEmpty()) {
         throw failure;
       }
       return false;
     }
   }
 
-  boolean isStuck(String transactionalId) throws InterruptedException {
-    return OrphanedTransactions.isStuck(admin, Positions.PARTITION, transactionalId);
+  Optional<OrphanedTransactions.Stuck> stuck(String transactionalId) throws InterruptedException {
+    return OrphanedTransactions.stuck(admin, Positions.PARTITION, transactionalId);
   }
 
   void abortOrphans() throws ExecutionException, InterruptedException {

@@ -25,6 +25,9 @@ final class TestWriter implements SurveyView, AutoCloseable {
   /** Only a quorum read shows it. */
   boolean isDeposed;
 
+  /** How often the lead was confirmed, which comes before each wait for a fence. */
+  int confirmations;
+
   private final String topic;
   private final TopicWriter writer;
 
@@ -64,13 +67,18 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   TestWriter begin() throws Exception {
-    writer.begin(Map.of(), Map.of());
+    return begin(new StuckIds());
+  }
+
+  TestWriter begin(StuckIds stuck) throws Exception {
+    writer.begin(Map.of(), Map.of(), stuck);
     return this;
   }
 
   /** As the next attempt of the same leader. */
   TestWriter beginAfter(TestWriter last) throws Exception {
-    writer.begin(Map.of(topic, last.position().topicId()), last.writer.remembered());
+    writer.begin(
+        Map.of(topic, last.position().topicId()), last.writer.remembered(), new StuckIds());
     return this;
   }
 
@@ -114,6 +122,7 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   @Override
   public void confirmLead() {
+    confirmations++;
     if (isDeposed) {
       throw new Unavailable("no majority answers");
     }

@@ -158,16 +158,7 @@ class TopicWatchTest {
       throws Exception {
     try (StaleBroker cut = new StaleBroker(other, Map.of())) {
       KafkaSettings settings = TestWriter.settings(cut.address(), "unended", 1);
-      new TestWriter(settings).begin().close();
-      leaveOpen(settings);
-      long synced = cut.size("__transaction_state");
-      try (TestWriter writer = new TestWriter(settings).begin()) {
-        writer.publishNext();
-      }
-      leaveOpen(settings);
-      cut.restartWith("__transaction_state", synced);
-
-      var _ = failuresBeforePublishing(settings);
+      stickFirstId(cut, settings);
       try (Admin operator = settings.admin()) {
         assertThat(operator.listTransactions().all().get())
             .anyMatch(it -> it.transactionalId().equals("skytile-" + settings.cluster() + "-1"));
@@ -181,6 +172,42 @@ class TopicWatchTest {
           .containsOnlyKeys(1L, 2L, 3L)
           .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
     }
+  }
+
+  @Test
+  void aStuckIdIsWaitedForOnceAndUsedAgainWhenItComesFree(@TempDir Path other) throws Exception {
+    try (StaleBroker cut = new StaleBroker(other, Map.of())) {
+      KafkaSettings settings = TestWriter.settings(cut.address(), "again", 1);
+      stickFirstId(cut, settings);
+      StuckIds stuck = new StuckIds();
+      try (TestWriter first = new TestWriter(settings).begin(stuck);
+          TestWriter next = new TestWriter(settings).begin(stuck)) {
+        assertThat(next.confirmations).as("one for each wait").isEqualTo(first.confirmations - 1);
+        assertThatThrownBy(first::publishNext).isInstanceOf(KafkaException.class);
+      }
+
+      cut.restartWith("__transaction_state", 0);
+      var _ = failuresBeforePublishing(settings);
+      try (TestWriter unaware = new TestWriter(settings).begin();
+          TestWriter aware = new TestWriter(settings).begin(stuck)) {
+        assertThatThrownBy(unaware::publishNext).isInstanceOf(KafkaException.class);
+        aware.publishNext();
+      }
+    }
+  }
+
+  /** Publishes two exposures, the second under the next id. */
+  private static void stickFirstId(StaleBroker cut, KafkaSettings settings) throws Exception {
+    new TestWriter(settings).begin().close();
+    leaveOpen(settings);
+    long synced = cut.size("__transaction_state");
+    try (TestWriter writer = new TestWriter(settings).begin()) {
+      writer.publishNext();
+    }
+    leaveOpen(settings);
+    cut.restartWith("__transaction_state", synced);
+
+    var _ = failuresBeforePublishing(settings);
   }
 
   private static void leaveOpen(KafkaSettings settings) throws Exception {
