@@ -7,7 +7,7 @@
 **Cause.** A coordinator that has lost N transactions takes about N take-overs to catch up with the partition's epoch. Each began afresh, and waited 5 s for each stuck id.
 
 **Fix.** The publisher remembers each transaction that it has waited for in vain, by id, producer, epoch and start. It passes over the id at once only if the brokers report that very transaction
-as still stuck. On any other answer, or none, it fences and waits as before. The same test then took 21 s.
+as still stuck. On any other answer, or none, it fences and waits as before. The same test then took 23 s. An earlier run, of 21 s, showed nothing: its first cut had left no id stuck.
 
 Remembering a count lost: an id can come free, and other leaders would then use it. Remembering the id and asking again lost too: a sound commit under a freed id looks stuck for a moment.
 
