@@ -32,6 +32,10 @@ public final class Envelope {
     return bytes.length >= HEADER_BYTES && ByteBuffer.wrap(bytes).getInt() == checksum(bytes);
   }
 
+  public static boolean isInFormat(byte[] bytes, int format) {
+    return isIntact(bytes) && bytes[FORMAT_AT] == format;
+  }
+
   private static int checksum(byte[] bytes) {
     return Checksum.of(bytes, FORMAT_AT, bytes.length - FORMAT_AT);
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.PrivateFiles;
@@ -102,9 +103,11 @@ public record Rekeying(ClusterFolder cluster) {
     }
   }
 
+  /** The certificate goes first, as it marks a rekeying. A killed write may have left a draft. */
   private void forgetNext() throws IOException {
-    for (String name : List.of("ca.pem", "ca.key", "")) {
-      Files.deleteIfExists(next().resolve(name));
+    Files.deleteIfExists(next().resolve("ca.pem"));
+    if (Files.exists(next())) {
+      PathUtils.deleteDirectory(next());
     }
   }
 

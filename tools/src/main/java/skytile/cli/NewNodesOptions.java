@@ -66,7 +66,14 @@ final class NewNodesOptions {
       Refounding.requireNewCluster(node);
       Preload.announce(List.of(node));
     } else if (new ClusterFolder(dir.get()).exists()) {
-      Preload.announce(new ClusterFolder(dir.get()).nodes());
+      List<Settings> all = new ClusterFolder(dir.get()).nodes();
+      BadInput.require(
+          all.getFirst().isOnThisMachine(),
+          "the cluster in "
+              + dir.get()
+              + " is planned for several machines. Run this on each of them, with --settings and"
+              + " its node.properties in place of --dir. For a trial here, name a new folder.");
+      Preload.announce(all);
     }
   }
 

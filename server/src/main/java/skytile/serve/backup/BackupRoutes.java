@@ -163,7 +163,12 @@ public final class BackupRoutes {
    * @param post gives the body of the answer to a path with its query, from any node
    */
   public static SurveySnapshot snapshot(Function<String, byte[]> post) {
-    Head head = ask(post, Head.class, "head");
+    byte[] first = post.apply(PATH + "head");
+    BadInput.require(
+        !Envelope.isInFormat(first, 1),
+        "this cluster runs release 1, so back it up with that release's skytile. This release"
+            + " can restore that backup, and export it with --backup.");
+    Head head = ask(_ -> first, Head.class, "head");
     long last = head.lastSaved();
     // The answer waits for that exposure's decision, so all that is listed next is decided.
     Lineage lineage =
