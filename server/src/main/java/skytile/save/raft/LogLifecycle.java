@@ -157,10 +157,7 @@ final class LogLifecycle implements Inquiry.Subject {
         hasWaited || found.standing().isLoneVoter() ? context.roster().witnesses() : List.of();
     Guard guard = inquiry.askAll(found.standing(), context.highWater().get(), witnesses).join();
     outside = guard.standing();
-    if (!guard.forgotten().isEmpty()) { // or it would lead alone again after a restart
-      context.roster().add(guard.forgotten());
-      context.highWater().set(HighWaterMark.NONE);
-    }
+    remember(guard.forgotten());
     long free = context.folder().freeBytes() + found.redundantBytes();
     if (free < LogFolder.MIN_FREE_BYTES && guard.dismissal().isEmpty()) {
       return new Verdict.Wait("the log's disk is full: it needs 32 MiB free");
@@ -169,6 +166,14 @@ final class LogLifecycle implements Inquiry.Subject {
     return Optional.ofNullable(order.getAndSet(null))
         .flatMap(guard::obey)
         .orElseGet(() -> guard.decide(found.identity(), entry));
+  }
+
+  /** Otherwise a lone voter would lead alone again as soon as its rivals are silent. */
+  private void remember(List<Voter> rivals) {
+    if (!rivals.isEmpty()) {
+      context.roster().add(rivals);
+      context.highWater().set(HighWaterMark.NONE);
+    }
   }
 
   private void takePart(LogFolder.Inspection found, Verdict.Enter entry)
@@ -209,7 +214,8 @@ final class LogLifecycle implements Inquiry.Subject {
     if (stopped || order.get() != null) {
       running.end("the node is stopping, or an operator said to go on");
     }
-    new Watchdog(running, inquiry, this::say).run();
+    Watchdog watchdog = new Watchdog(running, inquiry, this::say);
+    watchdog.run();
     session = null;
     needsPatience = running.candidacy().isFruitless();
     Session.Ending ending = running.ending().join();
@@ -218,6 +224,7 @@ final class LogLifecycle implements Inquiry.Subject {
       context.folder().install(ending.replacement().orElseThrow());
     }
     running.recordCommitBound();
+    remember(watchdog.forgotten());
   }
 
   private void say(String text) {

@@ -1,5 +1,6 @@
 package skytile.save.raft;
 
+import skytile.save.rejoin.Voter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -24,6 +25,7 @@ final class Watchdog {
   private final Session session;
   private final Inquiry inquiry;
   private final Consumer<String> say;
+  private volatile List<Voter> forgotten = List.of();
 
   /** It says what the log waits for, or nothing. */
   Watchdog(Session session, Inquiry inquiry, Consumer<String> say) {
@@ -41,11 +43,15 @@ final class Watchdog {
     } catch (IllegalStateException | IllegalArgumentException e) {
       session.end(e.toString()); // Ratis throws these once its log has closed
     }
-    say.accept("restarting the log: " + session.ending().join().reason());
     close();
     for (Thread helper : helpers) {
       helper.join();
     }
+  }
+
+  /** The voters of a rival history that this lone voter has heard of. */
+  List<Voter> forgotten() {
+    return forgotten;
   }
 
   private void watch() {
@@ -69,6 +75,9 @@ final class Watchdog {
     Futures.listen(
         session.standing().thenCompose(inquiry::askAll),
         guard -> {
+          if (!guard.forgotten().isEmpty()) {
+            forgotten = guard.forgotten();
+          }
           guard.reasonToLeave().ifPresent(session::end);
           var _ = session.inbound().admits(guard.descent());
           if (session.isLeaderless() && !session.ending().isDone()) {
@@ -119,6 +128,9 @@ final class Watchdog {
     FutureTask<Boolean> closing =
         new FutureTask<>(
             () -> {
+              // The lead has ended by the time that anybody reads why.
+              session.context().listenerCalls().following();
+              say.accept("restarting the log: " + session.ending().join().reason());
               session.close();
               return true;
             });

@@ -75,6 +75,23 @@ class RivalHistoriesTest {
     }
   }
 
+  @Test
+  void aLoneVoterThatHasHeardOfItsRivalsOnceNeverLeadsAgain() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      growAndRollBack(voters, 0, 1, 2);
+      Node first = voters.start(0);
+      voters.leader();
+
+      voters.lose(call -> call.from() == 0 && !first.log().waitingFor().isEmpty());
+      voters.start(1);
+      voters.await("it to stop", () -> !first.log().waitingFor().isEmpty());
+      voters.stop(1);
+
+      voters.await("the wait", () -> first.log().waitingFor().contains("waiting for node 1"));
+      voters.assertNoLeader();
+    }
+  }
+
   /** The other needs its vote, and Ratis gives none to a node that its own log does not name. */
   @Test
   void aFolderFromBeforeTheGrowthToTwoVotersIsRefilled() throws IOException {
