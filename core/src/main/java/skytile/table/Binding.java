@@ -241,17 +241,21 @@ public final class Binding {
         around.stream().filter(each -> each.aspect() != Aspect.TIME_ORIGIN).toList());
   }
 
-  /** An id such as MC_O_20270105_7 is the observatory's own, and WFC is a whole camera. */
+  /**
+   * An id such as MC_O_20270105_7 is the observatory's own, and WFC is a whole camera. FITS's own
+   * keywords, of up to eight capitals, are what tells files apart, so there a name is refused.
+   */
   private static boolean isName(Parameter parameter, Field field) {
-    return parameter.values().stream()
-        .allMatch(
-            value ->
-                value.chars().anyMatch(Character::isLetter)
-                    && switch (field) {
-                      case EXPOSURE_ID -> Double.isNaN(Conversion.number(value));
-                      case CHIP -> value.chars().noneMatch(Character::isDigit);
-                      default -> false;
-                    });
+    return !parameter.column().title().matches("[A-Z0-9_-]{1,8}")
+        && parameter.values().stream()
+            .allMatch(
+                value ->
+                    value.chars().anyMatch(Character::isLetter)
+                        && switch (field) {
+                          case EXPOSURE_ID -> Double.isNaN(Conversion.number(value));
+                          case CHIP -> value.chars().noneMatch(Character::isDigit);
+                          default -> false;
+                        });
   }
 
   private static boolean isMiddle(Parameter time) {

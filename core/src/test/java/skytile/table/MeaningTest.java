@@ -94,6 +94,8 @@ class MeaningTest {
     String both = "HIERARCH exposure_id = 'MC_O_7'|VISIT   = 9";
     assertThat(read(primary(STAMP) + chip(both)).getFirst().stamp.id()).isEqualTo(9);
     assertRefused(() -> read(primary(STAMP) + chip("DETECTOR= 'S17'")), "--column chip=");
+    assertRefused(() -> read(primary(STAMP) + chip("DETECTOR= 'A'")), "DETECTOR");
+    assertRefused(() -> read(primary(STAMP) + chip("EXPID   = 'MC_O_7'")), "EXPID");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package skytile.save.raft;
 
-import skytile.save.rejoin.Voter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import skytile.cluster.Timeouts;
 import skytile.save.rejoin.Inquiry;
 import skytile.save.rejoin.LogPosition;
+import skytile.save.rejoin.Voter;
 import skytile.world.Futures;
 
 /** Checks one session's health and reports what it waits for, until it ends. Then closes it. */
