@@ -95,7 +95,7 @@ class MeaningTest {
     assertThat(read(primary(STAMP) + chip(both)).getFirst().stamp.id()).isEqualTo(9);
     assertRefused(() -> read(primary(STAMP) + chip("DETECTOR= 'S17'")), "--column chip=");
     assertRefused(() -> read(primary(STAMP) + chip("DETECTOR= 'A'")), "DETECTOR");
-    assertRefused(() -> read(primary(STAMP) + chip("EXPID   = 'MC_O_7'")), "EXPID");
+    assertRefused(() -> read(primary(STAMP) + chip("EXPID   = 'MC_O_7'")), "MC_O_7");
   }
 
   @Test
