@@ -18,7 +18,7 @@ import skytile.table.Table.Column;
  * in any letter case and with any separator. A remark has numbers or little words among its names.
  */
 final class CsvComments {
-  private static final Set<String> LITTLE_WORDS =
+  static final Set<String> LITTLE_WORDS =
       Set.of(
           "after", "and", "are", "as", "at", "be", "before", "by", "for", "from", "has", "have",
           "in", "is", "not", "now", "of", "on", "or", "the", "then", "to", "was", "were", "with");
@@ -41,7 +41,7 @@ final class CsvComments {
       "(?i)flux|mag|jy|(?<![a-z])(?:ra|de|[ge]?l(?:on|at)|alpha|[lb](?![a-z])";
 
   private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}0-9_./-]++");
-  private static final Pattern RIGHT_ASCENSION = Pattern.compile("(?i)right ascension");
+  static final Pattern RIGHT_ASCENSION = Pattern.compile("(?i)right ascension");
 
   /** Judging a comment costs far more than reading a row, and anyone may send a watchlist. */
   private static final int MAX_JUDGED_CHARS = 2 << 20;
@@ -115,7 +115,7 @@ final class CsvComments {
       return false;
     }
     judgedChars += comment.length();
-    boolean contradicts = !isPastLimit() && judge(comment, isBelowARow);
+    boolean contradicts = !isPastLimit() && judgeBare(comment, isBelowARow);
     if (!contradicts && isBelowARow && remarks.size() < MAX_REMEMBERED) {
       remarks.add(comment);
     }
@@ -133,6 +133,13 @@ final class CsvComments {
   /** If so, comments are no longer judged, and the table must be refused. */
   boolean isPastLimit() {
     return judgedChars > MAX_JUDGED_CHARS;
+  }
+
+  private boolean judgeBare(String comment, boolean isBelowARow) {
+    String unnumbered = WordedHeader.withoutNumbering(comment);
+    String bare = StringUtils.replaceChars(unnumbered, WordedHeader.QUOTES, "");
+    return new WordedHeader(header, isBelowARow).differsIn(unnumbered)
+        || judge(bare, isBelowARow);
   }
 
   private boolean judge(String comment, boolean isBelowARow) {
@@ -278,13 +285,13 @@ final class CsvComments {
             .anyMatch(note -> note.value().contains(" ") && !isUnit(note.value()));
   }
 
-  private static boolean isUnit(String text) {
+  static boolean isUnit(String text) {
     return Units.scale(Field.RA, text) != null
         || NameHints.isBrightness(text)
         || FRAME_OR_SCALE.matcher(text).find();
   }
 
-  private static boolean isUsual(Column column, String unit) {
+  static boolean isUsual(Column column, String unit) {
     return unit.equalsIgnoreCase("J2000")
         || unit.equalsIgnoreCase("ICRS")
         || List.of(Field.RA, Field.DEC, Field.FLUX, Field.FLUX_ERR, Field.RADIUS).stream()

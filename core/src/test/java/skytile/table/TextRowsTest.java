@@ -2,6 +2,7 @@ package skytile.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
@@ -184,6 +185,69 @@ class TextRowsTest {
         sheet.assertWhole();
       }
     }
+  }
+
+  @Test
+  void aLaterHeaderWithWordedQuotedOrNumberedNamesIsRefusedIfItsMeaningDiffers() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed);
+      boolean hasFlags = sheet.random.nextBoolean();
+      sheet.names.add(hasFlags ? "flags" : "other");
+      sheet.header().rows(1).lines.replaceAll(line -> line.replaceFirst("\\bx$", "0"));
+      List<String> names = new ArrayList<>(sheet.names);
+      int ra = names.indexOf("ra");
+      int flux = names.indexOf("flux");
+      int fluxErr = names.indexOf("fluxErr");
+      String worded =
+          sheet.oneOf(List.of("signal to noise", "number of visits", "fwhm (in pixels)"));
+      boolean isWorded = sheet.random.nextBoolean();
+      if (isWorded) {
+        names.set(names.indexOf("note"), worded);
+        names.set(ra, sheet.oneOf(List.of("ra", "ra (decimal degrees)", "ra in deg")));
+        names.set(fluxErr, sheet.oneOf(List.of("fluxErr (1 sigma)", "fluxErr in nJy")));
+      }
+      int change = sheet.random.nextInt(isWorded ? 6 : 2);
+      switch (change) {
+        case 1 -> Collections.swap(names, ra, names.indexOf("dec"));
+        case 2 -> names.set(ra, sheet.oneOf(List.of("ra (decimal hours)", "ra in rad")));
+        case 3 -> names.set(flux, sheet.oneOf(List.of("flux [uJy]", "flux in uJy", "flux of sky")));
+        case 4 -> names.set(fluxErr, sheet.oneOf(List.of("err (1 sigma)", "error of flux")));
+        case 5 -> names.set(names.size() - 1, hasFlags ? worded : "flags");
+        default -> {}
+      }
+      String separator = sheet.oneOf(List.of(",", ", ", ";", "\t", " | ", " "));
+      String form =
+          isWorded && separator.equals(" ")
+              ? sheet.oneOf(List.of("'%2$s'", "\"%2$s\""))
+              : sheet.oneOf(List.of("%2$s", "'%2$s'", "%s:%s", "(%s)%s", "[%s]%s"));
+      sheet.lines.add(
+          IntStream.range(0, names.size())
+              .mapToObj(at -> form.formatted(at + 1, names.get(at)))
+              .collect(Collectors.joining(separator, "# ", "")));
+      int line = sheet.lines.size();
+      sheet.rows(1).lines.replaceAll(text -> text.replaceFirst("\\bx$", "0"));
+      if (change == 0) {
+        assertThatCode(() -> uploaded(sheet.bytes())).as(sheet.text()).doesNotThrowAnyException();
+        sheet.assertWhole();
+      } else {
+        sheet.assertRefused("line " + line + ": it names the columns in another");
+      }
+    }
+  }
+
+  @Test
+  void aRemarkMayExplainEachColumn() {
+    for (String remark :
+        List.of(
+            "# right ascension, declination, flux in nJy, flux error\n1,2,3,4",
+            "# ra (of the centroid), dec (of the centroid), flux (PSF fit), fluxErr\n1,2,3,4",
+            "1,2,3,4\n# ra, dec, flux, fluxErr are recalibrated from here on",
+            "1,2,3,4\n# clouds, wind, flux is low, dome closed")) {
+      String text = "ra,dec,flux,fluxErr\n" + remark + "\n2,2,3,4\n";
+      assertThat(uploaded(text.getBytes(UTF_8))).as(text).containsExactly(1.0, 2.0);
+    }
+    refused("# ra,dec,flux,fluxErr\n# dec,ra,flux,error of flux\n1,2,3,4\n", "line 2: it names");
+    refused("ra,dec,flux,fluxErr\n# ra,dec,flux in uJy,error\n1,2,3,4\n", "line 2: it names");
   }
 
   @Test
