@@ -10,6 +10,6 @@ The search runs for every id from a header or a path, and so covers partition fo
 
 **What lost.** Comparing rows with the saved exposure misses a file whose rows are now read differently too, and refuses simulated surveys that repeat their rows.
 
-**Cost.** Two exposures with ids in their headers and exactly the same time, band and number of rows need `--id` for the second, unless they are sent in one run. A hundred more rows of the register are read.
+**Cost.** Two exposures with ids in their headers and exactly the same time, band and number of rows need `--id` for the second, unless they are sent in one run ([since narrowed](new-exposure-taken-for-a-resend.md)). A hundred more rows of the register are read.
 
 **Test.** `FilesTest.aFileThatWasSavedByAnotherOfItsTimesOrWithoutItsIdIsNoNewExposure`.

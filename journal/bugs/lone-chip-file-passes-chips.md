@@ -17,7 +17,7 @@ only file that is named alike and has them.
 **What lost.** Holding every table to the last exposures' chips would refuse `e2.csv` on each quiet night. A marker is no evidence, since rsync brings it first.
 
 **Cost.** A sparse camera whose whole exposures are named like `e2/cat.csv` or `e2/part-0.csv` needs `--chips any`, and such a file costs a read of the last two
-exposures. A loose file such as `e2_north.csv` is still a whole exposure to the watcher, and to `ingest` without `--chips`: the manual has always defined it so.
+exposures. A loose file such as `e2_north.csv` is still a whole exposure to `ingest` without `--chips`: the manual has always defined it so. The watcher was [mended later](watcher-saves-a-loose-part-short.md).
 
 **Test.** `FilesTest.aLoneFileOfSomeChipsIsHeldToTheChips`, `unaskedALonePartIsHeldToTheChipsOfTheOthers` and `aWholeExposureMayHaveQuietChips`, which had required
 that `e2/cat.csv` pass; `WatcherTest.aLooseFileOfOneRaftIsNoExposure`.

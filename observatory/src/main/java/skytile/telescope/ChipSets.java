@@ -86,13 +86,19 @@ final class ChipSets {
         client);
   }
 
-  /** The same for a watched file that is not named as a chip's, but says that it holds some. */
+  /**
+   * The same for a watched file that is an entry by itself. No sibling can join it, so whatever may
+   * be a part gets the advice for an unclear file.
+   */
   void checkStated(List<Step> fresh, Optional<BitSet> given, Client client)
       throws InterruptedException {
     check(
         fresh,
         spooled -> statesItsChips(spooled, given.isPresent()),
-        step -> loneFiles.isRaft(step.group()),
+        step ->
+            given
+                .map(chips -> isChipFiles(step.group(), true) || loneFiles.mayBeAPart(step, chips))
+                .orElseGet(() -> loneFiles.isRaft(step.group())),
         given,
         Optional.of(client));
   }

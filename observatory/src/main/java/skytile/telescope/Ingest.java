@@ -110,7 +110,8 @@ public final class Ingest {
             client.isPresent()
                 ? new SavedExposures(client::get).toNumber(spooled)
                 : Collections.emptyNavigableMap(),
-            settings);
+            settings,
+            new SavedRows(staged, client::orElseThrow));
     ChipSets chipSets = new ChipSets(staged, inputs.missingChips());
     Optional<String> gap = plan.gap(chipSets.ofExposures(inputs.skips()));
     if (gap.isPresent() && !settings.allowGaps()) {

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import skytile.client.Client.SavedExposure;
 import skytile.exposure.Ids;
@@ -72,7 +73,8 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
   static Numbering of(
       List<SpooledExposure> spooled,
       NavigableMap<Long, SavedExposure> saved,
-      IngestSettings settings) {
+      IngestSettings settings,
+      BiPredicate<Step, SavedExposure> hasSameRows) {
     Numbering plan = new Numbering(new ArrayList<>(), new ArrayList<>());
     long lastSaved = saved.isEmpty() ? 0 : saved.lastKey();
     if (keepsIds(spooled)) {
@@ -81,7 +83,7 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
       plan.numberOn(spooled, saved, lastSaved);
       plan.checkApartInTime(saved);
     }
-    plan.checkNoneIsSavedOtherwise(saved);
+    plan.checkNoneIsSavedOtherwise(saved, hasSameRows);
     if (!settings.partialCoverage()) {
       plan.fresh.forEach(step -> step.group().checkCoverageFits());
     }
@@ -185,7 +187,7 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
   }
 
   /** An earlier release may have read another time from a file, or passed over its id. */
-  private void checkNoneIsSavedOtherwise(Map<Long, SavedExposure> saved) {
+  private void checkNoneIsSavedOtherwise(Map<Long, SavedExposure> saved, BiPredicate<Step, SavedExposure> hasSameRows) {
     List<Step> steps =
         fresh.stream()
             .filter(step -> !step.keepsItsId() || step.group().earlier.mayHaveMissedId())
@@ -203,13 +205,13 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
       for (double mjd : step.group().earlier.times(step.group().stamp.mjd()).toArray()) {
         for (List<SavedExposure> near :
             byTime.subMap(mjd - MINUTE_DAYS, mjd + MINUTE_DAYS).values()) {
-          near.forEach(each -> checkIsNot(step, each));
+          near.forEach(each -> checkIsNot(step, each, hasSameRows));
         }
       }
     }
   }
 
-  private static void checkIsNot(Step step, SavedExposure saved) {
+  private static void checkIsNot(Step step, SavedExposure saved, BiPredicate<Step, SavedExposure> hasSameRows) {
     SpooledExposure group = step.group();
     ExposureStamp stamp = group.stamp;
     if (saved.alerts() != group.detections || !saved.band().equals(stamp.band().letter())) {
@@ -217,6 +219,10 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     }
     Optional<TimeScale> scale = group.earlier.scale(stamp.mjd(), saved.mjd());
     if (scale.isEmpty() && !group.earlier.states(saved.mjd())) {
+      return;
+    }
+    // A file whose id leaps ahead is likelier an old one whose rows are now read otherwise.
+    if (step.keepsItsId() && step.id() == step.previous() + 1 && !hasSameRows.test(step, saved)) {
       return;
     }
     String twin =

@@ -69,6 +69,25 @@ class IngestEndToEndTest {
   }
 
   @Test
+  void theNextIdAtTheSameTimeIsSavedUnlessItsRowsAre() throws Exception {
+    Path home = dir.resolve("cluster");
+    try (TestCluster cluster = TestCluster.start(home, 1);
+        Client client = cluster.client()) {
+      String table = "mjd,band,ra,dec,flux,fluxErr\n61000.25,r,%s,1\n61000.25,r,9,9,NaN,NaN\n";
+      List<String> rows = List.of("10.1,5,100", "20.1,5,100", "20.1,6,100", "20.1,6,100.1");
+      for (int id = 1; id <= rows.size(); id++) {
+        Path file = write(dir, "exposureId=" + id + "/e.csv", table.formatted(rows.get(id - 1)));
+        assertThat(IngestRun.ingest("--dir", home, "--chips=any", file).results())
+            .containsExactly("saved 1 exposure (id " + id + ") with 2 detections");
+      }
+      Path twin = write(dir, "exposureId=5/e.csv", table.formatted(rows.get(1)));
+      assertThat(IngestRun.ingest("--dir", home, twin).refusal())
+          .contains("saved already as exposure 2", "--id 5");
+      assertThat(client.status().lastSaved()).isEqualTo(4);
+    }
+  }
+
+  @Test
   void everyFormatIsTheSameExposureAndARefusalSavesNothing() throws Exception {
     Path home = dir.resolve("cluster");
     try (TestCluster cluster = TestCluster.start(home, 1);

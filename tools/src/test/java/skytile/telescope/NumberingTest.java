@@ -100,7 +100,7 @@ class NumberingTest {
   void groupsWithoutIdsAreKnownByTimeAndBandAndNumberedOn() {
     List<SpooledExposure> spooled =
         List.of(at(60_021, Band.G), at(60_020, Band.Y), at(60_020, Band.R), at(60_010, Band.R));
-    Numbering plan = Numbering.of(spooled, saved(10, 20), IngestSettings.DEFAULT);
+    Numbering plan = Numbering.of(spooled, saved(10, 20), IngestSettings.DEFAULT, (_, _) -> true);
     assertThat(plan.repeats()).extracting(Numbering.Step::id).containsExactly(10L, 20L);
     assertThat(plan.fresh())
         .extracting(Numbering.Step::group)
@@ -116,7 +116,7 @@ class NumberingTest {
             Numbering.of(
                     early,
                     saved(10, 20),
-                    new IngestSettings(Mapping.NONE, false, false, true, false, Optional.empty()))
+                    new IngestSettings(Mapping.NONE, false, false, true, false, Optional.empty()), (_, _) -> true)
                 .fresh())
         .hasSize(1);
     assertThat(fresh(List.of(at(60_386, Band.R)), saved(10, 20))).hasSize(1);
@@ -131,14 +131,14 @@ class NumberingTest {
 
   private static List<String> fresh(
       List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved) {
-    return Numbering.of(spooled, saved, IngestSettings.DEFAULT).fresh().stream()
+    return Numbering.of(spooled, saved, IngestSettings.DEFAULT, (_, _) -> true).fresh().stream()
         .map(step -> step.id() + " after " + step.previous())
         .toList();
   }
 
   private static String gap(
       List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved, String... skips) {
-    return Numbering.of(spooled, saved, IngestSettings.DEFAULT)
+    return Numbering.of(spooled, saved, IngestSettings.DEFAULT, (_, _) -> true)
         .gap(Stream.of(skips).map(Path::of).toList())
         .orElse("");
   }

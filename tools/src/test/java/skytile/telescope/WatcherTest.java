@@ -267,11 +267,26 @@ class WatcherTest extends WatchedInbox {
     assertThat(rig.output()).contains("2 of the --chips", "subfolder");
   }
 
-  @Test
-  void aLooseFileWithQuietChipsIsAnExposure() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"e1.csv, 0 1", "20270105_0007.csv, 0 1", "dia_1.csv, 1", "e1_dia.csv, 0 1 2 3"})
+  void aLooseFileWithQuietChipsIsAnExposure(String name, String chips) throws Exception {
     rig.chips.set(0, 4);
     rig.restart();
-    deliver("e1_dia.csv", onChips("0 1"));
+    deliver(name, onChips(chips));
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"e1_half1, 0 1", "e1_north, 0 1", "e1_dia, 0 1", "e1_000, 0"})
+  void aLooseFileThatMayBeAPartWaitsForTheOtherChips(String name, String chips) throws Exception {
+    rig.chips.set(0, 4);
+    rig.restart();
+    deliver(name + ".csv", onChips(chips));
+    assertThat(rig.settle()).isEmpty();
+    assertThat(rig.output()).contains("may be only a part", "subfolder");
+    for (int chip = chips.split(" ").length; chip < 4; chip++) {
+      write(inbox, name + "-chip" + chip + ".csv.missing", "");
+    }
     assertThat(rig.settle()).containsExactly(1);
   }
 

@@ -1,0 +1,57 @@
+package skytile.telescope;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.avro.generic.GenericRecord;
+import skytile.client.AlertStream;
+import skytile.client.Client;
+import skytile.client.Client.SavedExposure;
+import skytile.client.StreamEvent;
+import skytile.client.Subscription;
+import skytile.exposure.Exposure;
+import skytile.telescope.Numbering.Step;
+import skytile.world.Unavailable;
+
+/**
+ * Whether a staged exposure has the positions and fluxes of a saved one, in any order. Its content
+ * hash cannot tell, since that covers the time and the chips too, which a release may read anew.
+ */
+record SavedRows(Staged staged, Supplier<Client> client)
+    implements BiPredicate<Step, SavedExposure> {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  @Override
+  public boolean test(Step step, SavedExposure saved) {
+    Exposure own = staged.exposure(step.group(), step.id());
+    int[] rows =
+        IntStream.range(0, own.size())
+            .map(row -> Objects.hash(own.ra()[row], own.dec()[row], own.flux()[row]))
+            .sorted()
+            .toArray();
+    try {
+      return Arrays.equals(rows, published(saved.exposureId()).sorted().toArray());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("interrupted while reading exposure " + saved.exposureId());
+    }
+  }
+
+  private IntStream published(long id) throws InterruptedException {
+    IntStream.Builder rows = IntStream.builder();
+    Subscription light = Subscription.range(id, id).with("history", false);
+    try (AlertStream stream = client.get().alerts(light.givingUpAfter(PATIENCE))) {
+      for (Optional<StreamEvent> event = stream.next(); event.isPresent(); event = stream.next()) {
+        if (event.get() instanceof StreamEvent.Alert alert) {
+          GenericRecord row = (GenericRecord) alert.decode().get("detection");
+          rows.add(Objects.hash(row.get("ra"), row.get("dec"), row.get("flux")));
+        }
+      }
+    }
+    return rows.build();
+  }
+}
