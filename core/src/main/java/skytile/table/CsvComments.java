@@ -138,8 +138,7 @@ final class CsvComments {
   private boolean judgeBare(String comment, boolean isBelowARow) {
     String unnumbered = WordedHeader.withoutNumbering(comment);
     String bare = StringUtils.replaceChars(unnumbered, WordedHeader.QUOTES, "");
-    return new WordedHeader(header, isBelowARow).differsIn(unnumbered)
-        || judge(bare, isBelowARow);
+    return new WordedHeader(header, isBelowARow).differsIn(unnumbered) || judge(bare, isBelowARow);
   }
 
   private boolean judge(String comment, boolean isBelowARow) {

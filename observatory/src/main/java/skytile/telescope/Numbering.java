@@ -187,7 +187,8 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
   }
 
   /** An earlier release may have read another time from a file, or passed over its id. */
-  private void checkNoneIsSavedOtherwise(Map<Long, SavedExposure> saved, BiPredicate<Step, SavedExposure> hasSameRows) {
+  private void checkNoneIsSavedOtherwise(
+      Map<Long, SavedExposure> saved, BiPredicate<Step, SavedExposure> hasSameRows) {
     List<Step> steps =
         fresh.stream()
             .filter(step -> !step.keepsItsId() || step.group().earlier.mayHaveMissedId())
@@ -211,7 +212,8 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     }
   }
 
-  private static void checkIsNot(Step step, SavedExposure saved, BiPredicate<Step, SavedExposure> hasSameRows) {
+  private static void checkIsNot(
+      Step step, SavedExposure saved, BiPredicate<Step, SavedExposure> hasSameRows) {
     SpooledExposure group = step.group();
     ExposureStamp stamp = group.stamp;
     if (saved.alerts() != group.detections || !saved.band().equals(stamp.band().letter())) {

@@ -571,7 +571,8 @@ class FilesTest {
               Numbering.of(
                   staged.groups(),
                   new TreeMap<>(Map.of(1L, new SavedExposure(1, mjd, "r", 1))),
-                  settings, (_, _) -> true);
+                  settings,
+                  (_, _) -> true);
       assertThatThrownBy(() -> after.apply(61000.25))
           .hasMessageContainingAll("exposure 1", "--unit mjd=TAI");
       assertThat(after.apply(61000.2501).fresh()).hasSize(1);
@@ -655,7 +656,8 @@ class FilesTest {
       return Numbering.of(
           staged.groups(),
           new TreeMap<>(Map.of(1L, new SavedExposure(1, savedMjd, "r", 1))),
-          IngestSettings.DEFAULT, (_, _) -> true);
+          IngestSettings.DEFAULT,
+          (_, _) -> true);
     }
   }
 

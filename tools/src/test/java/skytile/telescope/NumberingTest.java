@@ -116,7 +116,8 @@ class NumberingTest {
             Numbering.of(
                     early,
                     saved(10, 20),
-                    new IngestSettings(Mapping.NONE, false, false, true, false, Optional.empty()), (_, _) -> true)
+                    new IngestSettings(Mapping.NONE, false, false, true, false, Optional.empty()),
+                    (_, _) -> true)
                 .fresh())
         .hasSize(1);
     assertThat(fresh(List.of(at(60_386, Band.R)), saved(10, 20))).hasSize(1);
