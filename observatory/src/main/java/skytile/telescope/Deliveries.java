@@ -77,7 +77,7 @@ final class Deliveries {
   private Numbering plan(Arrival arrival, Staged staged) throws Hold, InterruptedException {
     NavigableMap<Long, SavedExposure> saved = register.toNumber(staged.groups());
     try {
-      return Numbering.of(staged.groups(), saved, settings, new SavedRows(staged, connection::get));
+      return Numbering.of(staged.groups(), saved, settings, new SavedRows(staged, connection));
     } catch (BadInput e) {
       throw Hold.faultIn(arrival, e);
     }
