@@ -6,3 +6,5 @@
 - `RejoinEndToEndTest.whatTwoVotersAcknowledgedSurvivesOneDyingAndTheOtherForgetting`: after the dead voter returned, the log had a majority, and no two new exposures were published in 60 s. The nodes' logs were not kept, so we do not know whether it was only slow.
 
 Neither test was changed.
+
+**On two cores** of the same busy machine, at 0c8b2cd2, the suite took over two and a half hours and seven tests failed: that mirror test, two others of `RejoinEndToEndTest` in the same way, `WarmUpTest`, `CrowdEndToEndTest`, `FaultsEndToEndTest` (a worst wait of 132 s) and `test_purity.py`. Other work may have shared those cores. Only `WarmUpTest` has been looked into: it ran beside the Python tests, which on few cores now go first.
