@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +37,9 @@ import skytile.world.Futures;
  */
 final class LogLifecycle implements Inquiry.Subject {
 
+  /** An operator's order. It is settled once a session follows it, or the guard declines it. */
+  private record Order(Verdict.Enter entry, CompletableFuture<Boolean> settled) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(LogLifecycle.class);
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_A_SECOND = 10;
@@ -49,11 +51,12 @@ final class LogLifecycle implements Inquiry.Subject {
   private final SessionContext context;
   private final Inquiry inquiry;
   private final Semaphore wanted = new Semaphore(0);
-  private final AtomicReference<Verdict.@Nullable Enter> order = new AtomicReference<>();
+  private volatile @Nullable Order order;
   private volatile boolean stopped;
   private volatile @Nullable Session session;
   private volatile @Nullable LogStanding outside;
   private volatile String waitingFor = "reading the log";
+  private List<Voter> rivals = List.of();
   private boolean needsPatience;
   private boolean hasWaited;
   private boolean hasLeadersSnapshot;
@@ -95,6 +98,7 @@ final class LogLifecycle implements Inquiry.Subject {
   private void awaitEntry() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     context.highWater().load();
+    rememberRivals();
     LogFolder.Inspection found = context.folder().inspect();
     long readNanos = System.nanoTime() - startNanos;
     long rereadNanos = System.nanoTime() + Math.max(MIN_REREAD_NANOS, REREAD_FACTOR * readNanos);
@@ -154,25 +158,40 @@ final class LogLifecycle implements Inquiry.Subject {
   /** The voters that a node knows may all have been replaced, so one that waits asks further. */
   private Verdict judge(LogFolder.Inspection found) {
     List<Voter> witnesses =
-        hasWaited || found.standing().isLoneVoter() ? context.roster().witnesses() : List.of();
+        found.standing().isLoneVoter()
+            ? context.roster().witnesses()
+            : hasWaited ? context.roster().readableWitnesses() : List.of();
     Guard guard = inquiry.askAll(found.standing(), context.highWater().get(), witnesses).join();
     outside = guard.standing();
-    remember(guard.forgotten());
+    rivals = guard.forgotten();
+    rememberRivals();
     long free = context.folder().freeBytes() + found.redundantBytes();
     if (free < LogFolder.MIN_FREE_BYTES && guard.dismissal().isEmpty()) {
       return new Verdict.Wait("the log's disk is full: it needs 32 MiB free");
     }
     Optional<LogPosition> entry = inquiry.askForEntry(guard).join();
-    return Optional.ofNullable(order.getAndSet(null))
-        .flatMap(guard::obey)
-        .orElseGet(() -> guard.decide(found.identity(), entry));
+    Optional<Order> given = openOrder();
+    Optional<Verdict> obeyed = given.map(Order::entry).flatMap(guard::obey);
+    if (obeyed.isPresent()) {
+      return obeyed.get();
+    }
+    given.ifPresent(declined -> declined.settled().complete(false));
+    return guard.decide(found.identity(), entry);
   }
 
-  /** Otherwise a lone voter would lead alone again as soon as its rivals are silent. */
-  private void remember(List<Voter> rivals) {
+  private Optional<Order> openOrder() {
+    return Optional.ofNullable(order).filter(it -> !it.settled().isDone());
+  }
+
+  /**
+   * Otherwise a lone voter would lead alone again as soon as its rivals are silent. Each reading
+   * begins here, so it stays out until its disk has taken their names.
+   */
+  private void rememberRivals() {
     if (!rivals.isEmpty()) {
-      context.roster().add(rivals);
       context.highWater().set(HighWaterMark.NONE);
+      context.roster().add(rivals);
+      rivals = List.of();
     }
   }
 
@@ -210,13 +229,11 @@ final class LogLifecycle implements Inquiry.Subject {
     context.listenerCalls().restore(base);
     Session running = new Session(context, entry, base, needsPatience);
     running.start(stranded ? base.position() : log);
-    session = running;
-    if (stopped || order.get() != null) {
-      running.end("the node is stopping, or an operator said to go on");
-    }
+    begin(running, entry);
     Watchdog watchdog = new Watchdog(running, inquiry, this::say);
     watchdog.run();
     session = null;
+    rivals = watchdog.forgotten();
     needsPatience = running.candidacy().isFruitless();
     Session.Ending ending = running.ending().join();
     hasLeadersSnapshot = ending.replacement().isPresent();
@@ -224,7 +241,18 @@ final class LogLifecycle implements Inquiry.Subject {
       context.folder().install(ending.replacement().orElseThrow());
     }
     running.recordCommitBound();
-    remember(watchdog.forgotten());
+    rememberRivals();
+  }
+
+  private synchronized void begin(Session running, Verdict.Enter entry) {
+    session = running;
+    openOrder()
+        .filter(it -> entry.grounds() == Verdict.Grounds.OPERATOR)
+        .filter(it -> it.entry().term() == entry.term())
+        .ifPresent(it -> it.settled().complete(true));
+    if (stopped || openOrder().isPresent()) {
+      running.end("the node is stopping, or an operator said to go on");
+    }
   }
 
   private void say(String text) {
@@ -273,8 +301,16 @@ final class LogLifecycle implements Inquiry.Subject {
   }
 
   @Override
-  public void overruled(Verdict.Enter given) {
-    order.updateAndGet(other -> other != null && other.term() > given.term() ? other : given);
-    session().ifPresent(running -> running.end("an operator said to go on"));
+  public synchronized CompletableFuture<Boolean> overruled(Verdict.Enter given) {
+    Order latest = order;
+    if (latest == null
+        || (latest.settled().isDone()
+            ? !latest.entry().equals(given)
+            : latest.entry().term() < given.term())) {
+      latest = new Order(given, new CompletableFuture<>());
+      order = latest;
+      session().ifPresent(running -> running.end("an operator said to go on"));
+    }
+    return latest.settled().copy();
   }
 }

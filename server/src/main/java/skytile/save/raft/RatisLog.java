@@ -223,7 +223,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   /**
    * The operator's command: every voter that answers goes on from the best log among them, without
-   * whatever the others alone hold. Completes with that log's end, once the order has been given.
+   * whatever the others alone hold. Completes with that log's end, once they have taken the order.
    *
    * @param check is told which node holds the best log, and fails to leave everything as it is
    */
@@ -241,7 +241,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   private CompletableFuture<Guard> askAll(Started running) {
-    return running.lifecycle().standing().thenCompose(inquiry::askAll);
+    return leader().isPresent()
+        ? CompletableFuture.failedFuture(new HasLeader())
+        : running.lifecycle().standing().thenCompose(inquiry::askAllThatRun);
   }
 
   private Verdict.Enter overrule(Guard guard) {
@@ -264,8 +266,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
               if (!order.commitBound().equals(planned.commitBound())) {
                 throw new Unavailable("the best log changed meanwhile, so nothing was done");
               }
-              running.lifecycle().overruled(order);
-              return inquiry.overruleAll(order).thenApply(_ -> order.commitBound());
+              return inquiry.overruleAll(order, guard).thenApply(_ -> order.commitBound());
             });
   }
 

@@ -36,9 +36,18 @@ final class Roster {
     mapped = membersOfTheMap;
   }
 
-  /** They do not include this node. */
+  /** They do not include this node. It throws if the file cannot be read. */
   List<Voter> witnesses() {
-    return merged(merged(settings.listed(), read()), mapped).stream()
+    return witnessesWith(stored());
+  }
+
+  /** The same, for a voter whose safety does not rest on them. */
+  List<Voter> readableWitnesses() {
+    return witnessesWith(read());
+  }
+
+  private List<Voter> witnessesWith(List<Member> stored) {
+    return merged(merged(settings.listed(), stored), mapped).stream()
         .filter(it -> it.holdsTiles() && it.id() != settings.self().id())
         .map(Voter::of)
         .toList();
@@ -89,12 +98,21 @@ final class Roster {
   }
 
   /** Without the file, every node that the settings list is a witness. */
-  private List<Member> read() {
+  private List<Member> stored() {
     try {
       return disk.read(FILE)
           .flatMap(bytes -> Envelope.decode(Stored.class, bytes, "the log's folder"))
           .map(Stored::members)
           .orElse(List.of());
+    } catch (UncheckedIOException e) {
+      throw new UncheckedIOException(
+          settings.folder().resolve(FILE) + " cannot be read: " + e.getMessage(), e.getCause());
+    }
+  }
+
+  private List<Member> read() {
+    try {
+      return stored();
     } catch (UncheckedIOException _) {
       return List.of();
     }

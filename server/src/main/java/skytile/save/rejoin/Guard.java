@@ -68,6 +68,7 @@ public final class Guard {
   private final LogStanding own;
   private final HighWaterMark highWater;
   private final List<VoterReport> reports;
+  private final List<Integer> heard;
   private final LogStanding best;
   private final long starts;
   private final List<Voter> unheardWitnesses;
@@ -97,10 +98,8 @@ public final class Guard {
         reports.stream()
             .filter(it -> !own.isLoneVoter() || !Rivalry.overrules(own, it.standing()))
             .toList();
-    this.unheardWitnesses =
-        witnesses.stream()
-            .filter(it -> reports.stream().noneMatch(heard -> heard.standing().node() == it.id()))
-            .toList();
+    this.heard = reports.stream().map(it -> it.standing().node()).toList();
+    this.unheardWitnesses = witnesses.stream().filter(it -> !heard.contains(it.id())).toList();
     this.rivalry = Rivalry.among(everyone().toList(), LogStanding::descent);
     this.best = everyone().max(comparing(LogStanding::log)).orElseThrow();
     this.starts = Math.max(seen, highWater.starts());
@@ -114,6 +113,11 @@ public final class Guard {
   /** The node that holds the best log. */
   public int bestNode() {
     return best.node();
+  }
+
+  /** Whether that node's standing is among those that were heard of. */
+  public boolean hasHeard(int node) {
+    return node == own.node() || heard.contains(node);
   }
 
   /** A leader that could commit an entry for this node. */

@@ -13,6 +13,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.world.Futures;
+import skytile.world.Unavailable;
 
 /** The calls between voters that the {@link Guard} rests on, both made and answered. */
 public final class Inquiry {
@@ -36,7 +37,8 @@ public final class Inquiry {
     /** A peer counts this node as a voter, so an idle node should ask to be let in. */
     void wanted();
 
-    void overruled(Verdict.Enter order);
+    /** Completes once the node follows the order, with true, or has declined it. */
+    CompletableFuture<Boolean> overruled(Verdict.Enter order);
   }
 
   private final Peers peers;
@@ -54,12 +56,7 @@ public final class Inquiry {
   public void answerFor(Subject subject) {
     peers.handle(Ask.class, ask -> answer(ask, subject));
     peers.handle(Admit.class, _ -> subject.commitEntry());
-    peers.handle(
-        GoOn.class,
-        goOn -> {
-          subject.overruled(goOn.order());
-          return CompletableFuture.completedFuture(true);
-        });
+    peers.handle(GoOn.class, goOn -> subject.overruled(goOn.order()));
   }
 
   private CompletableFuture<VoterReport> answer(Ask ask, Subject subject) {
@@ -104,8 +101,42 @@ public final class Inquiry {
         .orElse(CompletableFuture.completedFuture(Optional.empty()));
   }
 
-  public CompletableFuture<List<Boolean>> overruleAll(Verdict.Enter order) {
-    return fromAll(node -> peers.call(node, new GoOn(order), Timeouts.SILENT));
+  /**
+   * The reports that an operator's order may rest on. A node that runs and gives none, say as it
+   * reads its folder, is not the silent one whose loss the operator has accepted. So it fails.
+   */
+  public CompletableFuture<Guard> askAllThatRun(LogStanding own) {
+    return askAll(own)
+        .thenCombine(
+            fromAll(
+                node -> peers.call(node, new Peers.Ping(), Timeouts.SILENT).thenApply(_ -> node)),
+            (guard, running) -> {
+              for (int node : running) {
+                if (guard.leader().isEmpty() && !guard.hasHeard(node)) {
+                  throw new Unavailable(
+                      ("node %s runs, but has not said what its log holds, so nothing was done. Try"
+                              + " again, or stop that node if its log is to be given up")
+                          .formatted(node));
+                }
+              }
+              return guard;
+            });
+  }
+
+  /**
+   * Gives the order to every node, and waits for the voters that answered to take it. An order that
+   * was made before then would leave out this one's break, and could make rivals of them.
+   */
+  public CompletableFuture<?> overruleAll(Verdict.Enter order, Guard guard) {
+    IntFunction<CompletableFuture<Boolean>> give =
+        node ->
+            peers.call(
+                node,
+                new GoOn(order),
+                guard.hasHeard(node) && order.voters().stream().anyMatch(it -> it.id() == node)
+                    ? Timeouts.SLOW
+                    : Timeouts.SILENT);
+    return CompletableFuture.allOf(orEmpty(give.apply(self.id())), fromAll(give));
   }
 
   /** Adds unknown voters only: an old log may hold an outdated address for a known one. */

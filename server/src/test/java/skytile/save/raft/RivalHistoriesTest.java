@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,56 @@ class RivalHistoriesTest {
 
       voters.await("the wait", () -> first.log().waitingFor().contains("waiting for node 1"));
       voters.assertNoLeader();
+    }
+  }
+
+  /** A folder in a file's place fails each read and write of it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"voter", "members"})
+  void notEvenIfItsDiskFailsAsItHearsOfThem(String failing) throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      growAndRollBack(voters, 0, 1, 2);
+      Node first = voters.start(0);
+      voters.leader();
+      Path file = voters.folder(0).resolve(failing);
+
+      voters.lose(call -> call.from() == 0 && !first.log().waitingFor().isEmpty());
+      voters.delayReplies(call -> call.from() == 0 && call.to() == 1 ? spoil(file) : Duration.ZERO);
+      voters.start(1);
+      voters.await("the error", () -> first.log().waitingFor().contains("disk fails"));
+      voters.delayReplies(_ -> Duration.ZERO);
+      voters.stop(1);
+      Files.delete(file);
+
+      voters.await("the wait", () -> first.log().waitingFor().contains("waiting for node 1"));
+      voters.assertNoLeader();
+    }
+  }
+
+  @Test
+  void aLoneVoterWaitsWhileItCannotReadWhoElseMayVote() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.assertNothingLost(0);
+      voters.stop(0);
+      voters.reboot(0);
+      Path roster = voters.folder(0).resolve("members");
+      Files.createDirectory(roster);
+
+      Node first = voters.start(0);
+      voters.assertNoLeader();
+      assertThat(first.log().waitingFor()).contains("disk fails", "members");
+      Files.delete(roster);
+      voters.assertNothingLost(0);
+    }
+  }
+
+  private static Duration spoil(Path file) {
+    try {
+      Files.deleteIfExists(file);
+      Files.createDirectory(file);
+      return Duration.ZERO;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,0 +1,113 @@
+package skytile.save.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import skytile.save.rejoin.Descent;
+
+/** An operator's order that comes at an awkward moment. */
+@Execution(ExecutionMode.CONCURRENT)
+class GoOnTest {
+  @TempDir Path root;
+
+  /** A voter gives no report while it reads its folder, or is being let in. */
+  @Test
+  void itPassesOverNoVoterThatRuns() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(2);
+      voters.save("held by two", 10);
+      voters.stop(0, 1);
+      voters.wipe(1);
+      IntStream.range(0, 3).forEach(voters::reboot);
+      voters.lose(call -> call.to() == 0 && call.kind().equals("Ask"));
+      IntStream.range(0, 3).forEach(voters::start);
+      awaitWaiting(voters, 1, 2);
+
+      assertThatThrownBy(voters.goOn(2)::join).hasMessageContaining("node 0 runs");
+
+      voters.lose(_ -> false);
+      voters.awaitGoOn(2);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("skytile.save.raft.RandomFaultsTest#seeds")
+  void itMayBeGivenAgainAndAgain(long seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(2);
+      for (int round = 0; round < 3; round++) {
+        reboot(voters, 0, 1);
+        voters.awaitGoOn(random.nextInt(2));
+        for (int again = 0; again < 4; again++) {
+          Voters.rest(Duration.ofMillis(random.nextInt(80)));
+          voters.goOn(random.nextInt(2)).exceptionally(_ -> null).join();
+        }
+        voters.assertNothingLost(0, 1);
+      }
+    }
+  }
+
+  /** Otherwise the next order could be made without it, and part the voters between the two. */
+  @Test
+  void itIsAnsweredOnceTheVotersHaveTakenIt() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(2);
+      reboot(voters, 0, 1);
+      voters.awaitGoOn(0);
+
+      assertThat(IntStream.of(0, 1).mapToObj(id -> voters.node(id).log().session()))
+          .allMatch(it -> it.filter(in -> !in.descent().equals(Descent.UNBROKEN)).isPresent());
+    }
+  }
+
+  @Test
+  void anOrderThatArrivesTwiceRestartsNoVoter() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(2);
+      reboot(voters, 0, 1);
+      List<Voters.Call> orders = new CopyOnWriteArrayList<>();
+      voters.lose(call -> call.kind().equals("GoOn") && call.to() == 1 && !orders.add(call));
+      voters.awaitGoOn(0);
+      voters.assertNothingLost(0, 1);
+      long starts = voters.starts(1);
+
+      voters.repeat(orders.getLast());
+
+      voters.assertNothingLost(0, 1);
+      assertThat(voters.starts(1)).isEqualTo(starts);
+    }
+  }
+
+  private static void reboot(Voters voters, int... ids) {
+    voters.stop(ids);
+    IntStream.of(ids).forEach(voters::reboot);
+    IntStream.of(ids).forEach(voters::start);
+    awaitWaiting(voters, ids);
+  }
+
+  private static void awaitWaiting(Voters voters, int... ids) {
+    voters.await(
+        "the wait",
+        () ->
+            IntStream.of(ids).allMatch(id -> voters.node(id).log().waitingFor().contains("go-on")));
+  }
+}
