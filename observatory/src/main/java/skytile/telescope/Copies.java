@@ -8,14 +8,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * What files' times show of a copy that keeps them, as {@code rsync -a} does.
@@ -23,7 +19,8 @@ import java.util.stream.Stream;
  * <p>rsync brings all of a folder's files, and so the markers, before it enters any subfolder. Such
  * a marker says that the original is finished, and nothing of the copy, which may lack files or
  * hold one that an earlier run took half written. It counts once rsync is seen to have been through
- * the subfolder since the marker came.
+ * the subfolder since the marker came. Subfolders that it enters earlier show nothing, however many
+ * it fills: it may have been stopped after them.
  */
 final class Copies {
   /** rsync sets a folder's time as it leaves, but also as a later run comes, which takes longer. */
@@ -54,19 +51,7 @@ final class Copies {
     }
   }
 
-  /**
-   * One run may be stopped just between two subfolders. Two would have to be, at the same place.
-   */
-  private static final int ENOUGH_RUNS = 2;
-
-  /** So many of the newest subfolders are searched for the ends of runs. */
-  private static final int NEWEST = 8;
-
-  /** The subfolder that was last in doubt. */
-  private Optional<Path> doubted = Optional.empty();
-
-  /** When runs left their last subfolder before it. The next run that adds to one erases that. */
-  private final Map<Path, Instant> ends = new HashMap<>();
+  private Copies() {}
 
   /**
    * Why a subfolder's marker does not yet vouch for it.
@@ -75,7 +60,7 @@ final class Copies {
    * @param mayBeRsyncs whether rsync may have brought the marker
    * @param others the other arrivals that wait
    */
-  Optional<String> doubt(
+  static Optional<String> doubt(
       Path folder, List<Path> tables, boolean isCounted, boolean mayBeRsyncs, List<Arrival> others)
       throws IOException {
     Path markerFile = FileNames.markerOf(folder);
@@ -101,8 +86,7 @@ final class Copies {
     }
     if (doubt.isEmpty()
         || (!lastCame.isBefore(marker.changed) && wasLeft(folder, lastCame))
-        || wasPassed(folder, marker.changed, others)
-        || wasOutlasted(folder, marker.changed, others)) {
+        || wasPassed(folder, marker.changed, others)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -117,74 +101,6 @@ final class Copies {
         && !own.changed.isBefore(lastCame)
         && own.changed.isBefore(lastCame.plus(AT_ONCE))
         && Listing.children(folder).stream().noneMatch(Listing::isFolder);
-  }
-
-  /**
-   * Whether runs have since finished all their other work, and found none here. No subfolder passes
-   * e9 until e90 comes, and runs that are stopped within a backlog never reach it.
-   */
-  private boolean wasOutlasted(Path folder, Instant marked, List<Arrival> others)
-      throws IOException {
-    Map<Path, Times> folders = new LinkedHashMap<>();
-    for (Arrival other : others) {
-      Path entry = other.paths().getFirst();
-      if (Listing.isFolder(entry)) {
-        folders.put(entry, Times.of(entry));
-      }
-    }
-    // A transfer that began here and failed has changed the subfolder.
-    Instant since = Collections.max(List.of(marked, Times.of(folder).changed));
-    if (!doubted.equals(Optional.of(folder))) {
-      doubted = Optional.of(folder);
-      ends.clear();
-    }
-    Map<Path, Instant> runs = new HashMap<>(ends);
-    for (Path newest : List.copyOf(folders.keySet()).reversed().stream().limit(NEWEST).toList()) {
-      Instant lastCame = Instant.MIN;
-      for (Path path : Listing.children(newest)) {
-        Times file = Times.of(path);
-        lastCame = file.mayBeCopy() && file.changed.isAfter(lastCame) ? file.changed : lastCame;
-      }
-      if (lastCame.isAfter(since)
-          && wasLeft(newest, lastCame)
-          && !wasAnyUnfinished(folders, Times.of(newest).changed)) {
-        runs.put(newest, lastCame);
-        if (folders.keySet().stream().noneMatch(other -> isEnteredAfter(other, newest))) {
-          ends.put(newest, lastCame);
-        }
-      }
-    }
-    return runs.values().stream().filter(since::isBefore).count() >= ENOUGH_RUNS;
-  }
-
-  /** rsync makes all subfolders as it begins, so those that it had yet to fill were there. */
-  private static boolean wasAnyUnfinished(Map<Path, Times> folders, Instant then)
-      throws IOException {
-    Optional<Instant> nextRun =
-        folders.values().stream().map(Times::born).filter(then::isBefore).min(Instant::compareTo);
-    for (Map.Entry<Path, Times> each : folders.entrySet()) {
-      if (!each.getValue().born.isAfter(then)) {
-        try (Stream<Path> files = Files.list(each.getKey())) {
-          if (files.findAny().isEmpty()
-              || (each.getValue().changed.isAfter(then)
-                  && !(nextRun.isPresent() && hadNothing(each.getKey(), then, nextRun.get())))) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
-  }
-
-  /** Whether all its files were written since then, and came with a later run. */
-  private static boolean hadNothing(Path folder, Instant then, Instant nextRun) throws IOException {
-    for (Path path : Listing.children(folder)) {
-      Times file = Times.of(path);
-      if (!file.written.isAfter(then) || file.came().isBefore(nextRun)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private static boolean isEnteredAfter(Path folder, Path other) {

@@ -43,7 +43,6 @@ public final class Readiness {
   private final Renames renames;
   private final LongSupplier nanoTime;
   private final Map<String, Look> looks = new HashMap<>();
-  private final Copies copies = new Copies();
 
   /**
    * Makes a judge.
@@ -147,7 +146,7 @@ public final class Readiness {
       return Optional.of("there is no marker " + FileNames.markerOf(entry));
     } else if (marked && Listing.isFolder(entry) && renames.of(entry) != Renames.Seen.RENAMED) {
       boolean mayBeRsyncs = !renames.wasMadeInPlace(FileNames.markerOf(entry));
-      return copies.doubt(entry, tables, isCounted, mayBeRsyncs, others);
+      return Copies.doubt(entry, tables, isCounted, mayBeRsyncs, others);
     } else if (marked || eachShowsItsEnd || hasSettled(arrival) || wasRenamed(entry)) {
       return Optional.empty();
     }

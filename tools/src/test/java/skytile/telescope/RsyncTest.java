@@ -101,48 +101,45 @@ class RsyncTest extends WatchedInbox {
   }
 
   @Test
-  void aDoubtedSubfolderThatSortsLastGoesOnceRunsHaveEndedTheirOtherWork() throws Exception {
+  @KnownBug("rsync-doubted-e9-waits-for-e90")
+  void aDoubtedSubfolderThatSortsLastGoesOnceRsyncHasFinished() throws Exception {
     rig.chips = Chips.parse("0-1");
     rig.restart();
     writeChips("e9", 9);
     rsync("-a", "out/", "inbox/");
     write(dir, "out/e9.done", "");
-    for (int number = 10; number <= 12; number++) {
+    for (int number = 10; number <= 13; number++) {
       writeChips("e" + number, number);
-    }
-    // Runs that are each stopped within a backlog show nothing.
-    for (int number = 10; number <= 12; number++) {
-      rsync("-a", "--include=e" + number + "/*", "--exclude=*.csv", "out/", "inbox/");
-      assertThat(rig.settle()).isEmpty();
-    }
-    // On a busy machine, not every run is seen to end.
-    for (int number = 13; number < 90 && rig.settle().isEmpty(); number++) {
-      writeChips("e" + number, number);
-      rsync("-a", "out/", "inbox/");
-    }
-    assertThat(rig.numbers()).containsExactly(9);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aDoubtedSubfolderGoesThoughThePipelineHasAlwaysBegunTheNext(boolean hasAChip)
-      throws Exception {
-    rig.chips = Chips.parse("0-1");
-    rig.restart();
-    writeChips("e9", 9);
-    rsync("-a", "out/", "inbox/");
-    write(dir, "out/e9.done", "");
-    // On a busy machine, not every run is seen to end.
-    for (int number = 10; number < 30 && rig.settle().isEmpty(); number++) {
-      writeChips("e" + number, number);
-      Path next = Files.createDirectory(dir.resolve("out/e" + (number + 1)));
-      if (hasAChip) {
-        write(next, "0.csv", table(number + 1, number + 1, 0));
-      }
       ageSubfolders();
       rsync("-a", "out/", "inbox/");
+      rig.settle();
     }
     assertThat(rig.settle()).containsExactly(9);
+  }
+
+  /** rsync enters e9 after e10 to e89, so a run that is stopped there has done all else. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 10})
+  void runsThatAreStoppedJustBeforeAStaleChipShowNothing(int subfoldersInARun) throws Exception {
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    writeChips("e9", 9);
+    ageSubfolders();
+    rsync("-a", "out/", "inbox/");
+    Files.writeString(dir.resolve("out/e9/1.csv"), row(9, 9, 2), APPEND);
+    write(dir, "out/e9.done", "");
+    for (int run = 1; run <= 4; run++) {
+      for (int number = 10 * run; number < 10 * run + subfoldersInARun; number++) {
+        writeChips("e" + number, number);
+      }
+      ageSubfolders();
+      rsync("-a", "--exclude=e9/*", "out/", "inbox/");
+      assertThat(rig.settle()).isEmpty();
+    }
+    rsync("-a", "out/", "inbox/");
+    assertThat(run("touch", "inbox/e9.done")).isZero();
+    assertThat(rig.settle()).containsExactly(9);
+    assertThat(rig.saved.get(9L).size()).isEqualTo(3);
   }
 
   @Test
