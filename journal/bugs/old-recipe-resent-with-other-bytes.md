@@ -10,6 +10,6 @@ Refusing the restore itself was the other choice. That would have kept an old ba
 
 **Cost.** One more step after such a restore, also where release 1 never had a later exposure.
 
-**Not covered.** `go-on` gives exposures up by the operator's own order, and does not leave one.
+**After `go-on`.** At first that only printed a warning. It has no step in which to leave a note, so a node whose epoch counts a go-on looks up the exposure that an upload follows, until it meets one of this release's. `resend` sent everything with `jump`, and so passed over both refusals; it now needs `--jump` for this one. The cost is a needless refusal in a cluster that once had a go-on and is then upgraded from release 1. After release 2 only the first exposure is checked. `soItIsAfterAGoOn` is the test.
 
 **Test.** `RecipeRestoreEndToEndTest`, which had pinned the old behaviour.

@@ -124,7 +124,9 @@ final class Node {
   private List<Route> routes(RestoreNote restored) {
     ClusterLedger ledger = services.ledger();
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
-    own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib, restored));
+    own.add(
+        PublicApi.ingest(
+            ledger, services.heartbeat()::leastMemoryMib, restored, services.heartbeat()::goOns));
     own.add(PointingRoute.of(services.pointings()::announce));
     own.add(
         RejoinRoute.of(

@@ -19,7 +19,7 @@ import skytile.world.Unavailable;
     })
 final class GoOnCommand extends Subcommand implements Callable<Integer> {
   private static final String RESENT =
-      "A lost exposure that an earlier release decided gets other alert bytes, under the same"
+      "A lost exposure that an earlier release decided can get other alert bytes, under the same"
           + " alert ids, if it is sent again.";
 
   /** The order waits for a reading of the whole log. */

@@ -18,6 +18,7 @@ import skytile.client.Upload;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
+import skytile.serve.api.EarlierRelease;
 import skytile.telescope.Uploads;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
@@ -45,6 +46,11 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
       description = "Skip the ids that are neither saved nor given. They can never be saved later.")
   private boolean allowGaps;
 
+  @Option(
+      names = "--jump",
+      description = "Send also what an earlier release may have published with other bytes.")
+  private boolean jump;
+
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Override
@@ -70,9 +76,14 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
   private void send(Client client, Exposure rows) throws InterruptedException {
     long id = rows.id();
     long previous = allowGaps ? Math.min(id - 1, client.status().lastSaved()) : id - 1;
-    // Its time, id and coverage were admitted once.
-    Upload upload = Uploads.checked(rows).with("previous", previous).with("jump", true);
-    switch (client.save(upload, PATIENCE)) {
+    Upload upload = Uploads.checked(rows).with("previous", previous);
+    Outcome outcome = client.save(upload, PATIENCE);
+    // Its time and id were admitted once, so only other bytes need the operator's word.
+    if (outcome instanceof Outcome.Refused refused
+        && (jump || !refused.message().contains(EarlierRelease.OTHER_BYTES))) {
+      outcome = client.save(upload.with("jump", true), PATIENCE);
+    }
+    switch (outcome) {
       case Outcome.Saved saved ->
           out().printf("exposure %s %s%n", id, saved.repeat() ? "was saved already" : "is saved");
       case Outcome.TooEarly early ->

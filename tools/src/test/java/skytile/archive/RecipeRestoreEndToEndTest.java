@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.archive.ArchiveEndToEndTest.clientOf;
+import static skytile.archive.ArchiveEndToEndTest.fails;
 import static skytile.archive.ArchiveEndToEndTest.start;
 import static skytile.archive.ArchiveEndToEndTest.stream;
 import static skytile.archive.ArchiveEndToEndTest.succeeds;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +30,14 @@ import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalSetup;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.exposure.ExposureFile;
+import skytile.exposure.Heading;
 import skytile.node.Ports;
+import skytile.node.TestCluster;
+import skytile.table.UploadFormat;
+import skytile.table.UploadReader;
 import skytile.world.Folders;
 
 /**
@@ -98,17 +107,51 @@ class RecipeRestoreEndToEndTest {
     }
   }
 
+  /** Without the restore's note, the folders are those of a cluster that was upgraded in place. */
+  @Test
+  void soItIsAfterAGoOn() throws Exception {
+    Path dir = folder.resolve("upgraded");
+    try (TestCluster cluster = TestCluster.create(dir, 3, Map.of("shards", "2"));
+        Client client = cluster.client()) {
+      succeeds("restore", unzip("backup-format-1"), "--dir", dir);
+      for (int node = 0; node < 3; node++) {
+        Files.delete(cluster.dataDir(node).resolve("shards/earlier-release"));
+      }
+      cluster.local().start();
+      cluster.kill(0);
+      cluster.reboot(1);
+      cluster.restart(1);
+      succeeds("go-on", "--accept-loss", "--wait", 90, "--dir", dir);
+
+      assertThat(client.save(FOURTH, PATIENCE))
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class,
+              refused -> assertThat(refused.message()).contains("other alert bytes"));
+      var table = UploadReader.Part.whole(UploadFormat.CSV, ByteBuffer.wrap(FOURTH.body()));
+      Exposure rows = UploadReader.read(new Heading(4, 61_004, Band.R), List.of(table)).whole();
+      Path file = Files.write(folder.resolve("rows-4"), ExposureFile.encode(rows));
+      assertThat(fails("resend", file, "--dir", dir)).contains("other alert bytes", "--jump");
+      assertThat(succeeds("resend", file, "--jump", "--dir", dir)).contains("exposure 4 is saved");
+      Upload fifth = new Upload(5, 61_005, "r", Upload.CSV, FOURTH.body());
+      assertThat(client.save(fifth, PATIENCE)).isInstanceOf(Outcome.Saved.class);
+    }
+  }
+
   private Path restore(String fixture) throws IOException {
     return restore(fixture, 1);
   }
 
   private Path restore(String fixture, int nodes) throws IOException {
-    Path backup = Files.createDirectory(folder.resolve(fixture));
-    Folders.unzip(RecipeRestoreEndToEndTest.class.getResourceAsStream(fixture + ".zip"), backup);
     Path dir = folder.resolve(fixture + "-cluster");
     LocalSetup.create(dir, nodes, Ports.freeBase(nodes), Map.of("warm-up", "false", "shards", "2"));
-    succeeds("restore", backup, "--dir", dir);
+    succeeds("restore", unzip(fixture), "--dir", dir);
     return dir;
+  }
+
+  private Path unzip(String fixture) throws IOException {
+    Path backup = Files.createDirectory(folder.resolve(fixture));
+    Folders.unzip(RecipeRestoreEndToEndTest.class.getResourceAsStream(fixture + ".zip"), backup);
+    return backup;
   }
 
   private static Ending fourth(Client client) throws InterruptedException {

@@ -21,6 +21,9 @@ import skytile.world.Unavailable;
  * @param endMjd the end of the day of the restore. No exposure from then on can have been published
  */
 public record EarlierRelease(long through, int recipe, double endMjd) {
+  /** Words that only this refusal has. */
+  public static final String OTHER_BYTES = "other alert bytes under the same ids";
+
   private static final String FILE = "earlier-release";
 
   private static final String REMEDY =
@@ -61,10 +64,10 @@ public record EarlierRelease(long through, int recipe, double endMjd) {
   Optional<String> objection(Exposure exposure, long previous, boolean hasOtherCoverage) {
     boolean differs = recipe < Recipe.CURRENT ? previous == through : hasOtherCoverage;
     return Optional.of(
-            ("this cluster was restored from a backup of an earlier release, through exposure %s."
+            ("a restore or a go-on took this cluster back to exposure %s, of an earlier release."
                     + " If that release published exposure %s and those after it, they would now"
-                    + " get other alert bytes under the same ids. %s")
-                .formatted(through, exposure.id(), REMEDY))
+                    + " get %s. %s")
+                .formatted(through, exposure.id(), OTHER_BYTES, REMEDY))
         .filter(_ -> differs && exposure.id() > through && exposure.mjd() < endMjd);
   }
 }

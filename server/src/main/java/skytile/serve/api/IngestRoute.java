@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import skytile.exposure.Band;
@@ -68,7 +69,7 @@ final class IngestRoute {
   private final Saver saver;
   private final Finder finder;
   private final IntSupplier leastMemoryMib;
-  private final Supplier<Optional<EarlierRelease>> restored;
+  private final LongFunction<Optional<EarlierRelease>> earlierRelease;
   private final BodyReader bodies =
       new BodyReader(MAX_BODY_BYTES, BUDGET_BYTES, MemoryShare.UPLOADS.statedBytes() / 3);
 
@@ -76,13 +77,14 @@ final class IngestRoute {
    * Makes the route.
    *
    * @param leastMemoryMib of the nodes that must carry an exposure
+   * @param earlierRelease that may have published what follows a given exposure
    */
   IngestRoute(
       Saver saver,
       Finder finder,
       IntSupplier leastMemoryMib,
-      Supplier<Optional<EarlierRelease>> restored) {
-    this.restored = restored;
+      LongFunction<Optional<EarlierRelease>> earlierRelease) {
+    this.earlierRelease = earlierRelease;
     this.leastMemoryMib = leastMemoryMib;
     this.saver = saver;
     this.finder = finder;
@@ -220,8 +222,8 @@ final class IngestRoute {
     Exposure exposure = toSave(parameters, checked);
     boolean hasOtherCoverage = !exposure.coverage().equals(checked.version2Coverage());
     Optional<String> objection =
-        restored
-            .get()
+        earlierRelease
+            .apply(parameters.previous())
             .flatMap(it -> it.objection(exposure, parameters.previous(), hasOtherCoverage));
     if (objection.isPresent() && !parameters.jump() && !isSaved(exposure)) {
       throw new HttpError(409, objection.get());

@@ -1,5 +1,6 @@
 package skytile.serve.api;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
@@ -16,12 +17,14 @@ public final class PublicApi {
   private PublicApi() {}
 
   public static Route ingest(
-      ClusterLedger ledger, IntSupplier leastMemoryMib, RestoreNote restored) {
+      ClusterLedger ledger, IntSupplier leastMemoryMib, RestoreNote restored, IntSupplier goOns) {
+    IngestRoute.Finder finder = id -> ledger.exposures(id, 0, 1);
+    LostByGoOn lost = new LostByGoOn(goOns, finder, Instant.now());
     return new IngestRoute(
             ledger::save,
-            id -> ledger.exposures(id, 0, 1),
+            finder,
             leastMemoryMib,
-            () -> Call.await(restored.get()))
+            previous -> Call.await(restored.get()).or(() -> lost.after(previous)))
         .route();
   }
 

@@ -54,7 +54,7 @@ class CoverageUploadTest {
             },
             _ -> CompletableFuture.completedFuture(register),
             () -> 4096,
-            () -> restored);
+            _ -> restored);
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 

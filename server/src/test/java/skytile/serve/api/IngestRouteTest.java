@@ -54,7 +54,7 @@ class IngestRouteTest {
             },
             _ -> CompletableFuture.completedFuture(List.of()),
             () -> memoryMib,
-            Optional::empty);
+            _ -> Optional.empty());
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 

@@ -68,7 +68,7 @@ class MalformedRequestTest {
                 (_, _, _) -> CompletableFuture.completedFuture(new Admission.Saved()),
                 _ -> CompletableFuture.completedFuture(List.of()),
                 () -> 4096,
-                Optional::empty)
+                _ -> Optional.empty())
             .route();
     int places = 2 * CLIENTS;
     HttpLimits limits = new HttpLimits(1000, places, places, 1 << 20, SHORT, SHORT, SHORT);
