@@ -17,6 +17,10 @@ final class KnownEnds {
     byTopic.put(topic, new ArrayList<>(ends));
   }
 
+  synchronized boolean has(String topic) {
+    return byTopic.containsKey(topic);
+  }
+
   synchronized List<PartitionEnd> of(String topic) {
     return List.copyOf(ends(topic));
   }

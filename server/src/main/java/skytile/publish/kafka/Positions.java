@@ -8,11 +8,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -44,8 +47,10 @@ final class Positions implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Positions.class);
 
-  /** No topic may have this name. */
+  /** No topic may have these names. */
   private static final String MARK = "_mark";
+
+  private static final String CLAIM = "_claim";
 
   static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
   private static final Duration POLL = Duration.ofMillis(20);
@@ -54,23 +59,30 @@ final class Positions implements AutoCloseable {
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   /** Of each topic, for going back after a loss. Compaction may leave fewer. */
-  private static final int POSITIONS_KEPT = 1024;
+  static final int POSITIONS_KEPT = 1024;
 
   /** The positions of the topics that are published to, as committed before an offset. */
   record Reading(long end, Map<String, Deque<byte[]>> byTopic) {
     Optional<TopicPosition> last(String topic) throws IOException {
       Deque<byte[]> all = byTopic.get(topic);
-      return all == null
-          ? Optional.empty()
-          : Optional.of(JSON.readValue(all.getLast(), TopicPosition.class));
+      return all == null ? Optional.empty() : Optional.of(parse(all.getLast()));
     }
 
     List<TopicPosition> newestFirst(String topic) throws IOException {
       List<TopicPosition> positions = new ArrayList<>();
       for (byte[] json : byTopic.getOrDefault(topic, new ArrayDeque<>())) {
-        positions.add(JSON.readValue(json, TopicPosition.class));
+        positions.add(parse(json));
       }
       return positions.reversed();
+    }
+
+    /** The topics that have a position or a claim in it. */
+    Set<String> touched() throws IOException {
+      Set<String> names = new HashSet<>(byTopic.keySet());
+      for (byte[] json : byTopic.getOrDefault(CLAIM, new ArrayDeque<>())) {
+        names.addAll(List.of(JSON.readValue(json, String[].class)));
+      }
+      return names;
     }
   }
 
@@ -158,40 +170,52 @@ final class Positions implements AutoCloseable {
 
   /** Returns once they are committed. */
   void write(Map<String, TopicPosition> positions) throws ExecutionException, InterruptedException {
-    var _ = begin(positions);
+    producer.beginTransaction();
+    sendAll(positions);
     awaitCommit();
   }
 
   /**
-   * The same, unless another cluster has stored a position since that reading. Of two that claim at
-   * once, the later in the topic waits for the outcome of the earlier, and so sees it.
+   * The same, unless another cluster has claimed one of the topics, or stored a position of it,
+   * since that reading. Of two that claim at once, the later in the topic waits for the outcome of
+   * the earlier, and so sees its first record, which names all that it claims.
    */
   void claim(Map<String, TopicPosition> positions, Reading basis)
-      throws ExecutionException, InterruptedException {
-    Future<RecordMetadata> first = begin(positions).getFirst();
+      throws ExecutionException, InterruptedException, IOException {
+    if (positions.isEmpty()) {
+      return;
+    }
+    producer.beginTransaction();
+    Future<RecordMetadata> first = send(CLAIM, JSON.writeValueAsString(positions.keySet()));
     awaitAnswer(first);
-    if (!read(basis.end(), first.get().offset()).byTopic().isEmpty()) {
+    if (!Collections.disjoint(
+        read(basis.end(), first.get().offset()).touched(), positions.keySet())) {
       producer.abortTransaction();
       throw new Unavailable("another cluster is writing to the same topics");
     }
+    sendAll(positions);
     awaitCommit();
   }
 
-  /** In the settings' order, so that a claim begins with the topic that all clusters have. */
-  private List<Future<RecordMetadata>> begin(Map<String, TopicPosition> positions)
+  static String keyOf(ConsumerRecord<byte[], byte[]> record) {
+    return new String(record.key(), UTF_8);
+  }
+
+  static TopicPosition parse(byte[] json) throws IOException {
+    return JSON.readValue(json, TopicPosition.class);
+  }
+
+  private void sendAll(Map<String, TopicPosition> positions)
       throws ExecutionException, InterruptedException {
-    producer.beginTransaction();
-    List<Future<RecordMetadata>> sent = new ArrayList<>();
     for (Topic topic : settings.topics()) {
       TopicPosition position = positions.get(topic.name());
       if (position != null) {
-        sent.add(send(topic.name(), JSON.valueToTree(position).toString()));
-        if (sent.getLast().isDone()) {
-          sent.getLast().get(); // or each of the rest would wait its own time for absent brokers
+        Future<RecordMetadata> sent = send(topic.name(), JSON.valueToTree(position).toString());
+        if (sent.isDone()) {
+          sent.get(); // or each of the rest would wait its own time for absent brokers
         }
       }
     }
-    return sent;
   }
 
   /** Leaves an open transaction for the next publisher's fencing to abort. */
@@ -278,8 +302,8 @@ final class Positions implements AutoCloseable {
       long heardNanos = System.nanoTime();
       while (consumer.position(PARTITION, call) < end) {
         for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
-          String name = new String(record.key(), UTF_8);
-          if (record.offset() < end && names.contains(name)) {
+          String name = keyOf(record);
+          if (record.offset() < end && (names.contains(name) || name.equals(CLAIM))) {
             Deque<byte[]> ofTopic = stored.computeIfAbsent(name, _ -> new ArrayDeque<>());
             ofTopic.addLast(record.value());
             if (ofTopic.size() > POSITIONS_KEPT) {

@@ -50,6 +50,7 @@ public final class Publisher {
   private final SurveyView view = new View();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final StuckIds stuckIds = new StuckIds();
+  private final Rivals rivals = new Rivals(System::nanoTime);
   private volatile boolean isStopping;
 
   /** The ids of the topics that this leader has published to, by name, until it is refused. */
@@ -168,7 +169,8 @@ public final class Publisher {
    */
   private Duration attempt() {
     Map<String, OpenStream> open = new HashMap<>();
-    try (TopicWriter writer = new TopicWriter(settings, view, health, InstantSource.system())) {
+    try (TopicWriter writer =
+        new TopicWriter(settings, view, health, rivals, InstantSource.system())) {
       topicIds = writer.begin(topicIds, remembered, stuckIds);
       try {
         publish(writer, open);
@@ -188,11 +190,17 @@ public final class Publisher {
     }
   }
 
-  /** Ends with a checkpoint: at a stop, with the lead, or so that a held topic is tried again. */
+  /**
+   * Ends with a checkpoint: at a stop, with the lead, or so that a held topic is tried again, or a
+   * silent publisher's is taken.
+   */
   private void publish(TopicWriter writer, Map<String, OpenStream> open)
-      throws ExecutionException, InterruptedException {
+      throws ExecutionException, InterruptedException, IOException {
     Queue<TopicSubscriber.Event> events = new ArrayDeque<>();
     for (Topic topic : settings.topics()) {
+      if (!writer.writes(topic.name())) {
+        continue;
+      }
       Selection.Bounds rest = writer.position(topic.name()).rest();
       OpenStream stream =
           streams.open(new Selection(rest, StreamPart.WHOLE, topic.filter(), true)).get();
@@ -212,6 +220,9 @@ public final class Publisher {
         write(events.remove(), writer, open);
       }
       writer.checkpointIfDue(!steps.isEmpty());
+      if (writer.findsAnotherSilent()) {
+        break;
+      }
       long lastPublished = ledger.lastWatermarks().lastPublished();
       health.idle(lastPublished);
       if (writer.owesOnlyHeldTopics(lastPublished) && System.nanoTime() - retryNanos > 0) {

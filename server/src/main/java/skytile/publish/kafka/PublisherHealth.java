@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -74,6 +75,9 @@ final class PublisherHealth {
   /** The topics that have yet to get past the last setback. */
   private final Set<String> unrecovered = new HashSet<>();
 
+  /** The topics that are left to other publishers. */
+  private final Set<String> others = new TreeSet<>();
+
   private Condition setback = STARTING;
   private Condition logged = STARTING;
   private final Map<String, FailedAlert> failedAlerts = new ConcurrentHashMap<>();
@@ -118,6 +122,7 @@ final class PublisherHealth {
 
   synchronized void offDuty() {
     positions.clear();
+    others.clear();
     unrecovered.addAll(topics);
     setback = STARTING;
     logged = STARTING;
@@ -132,6 +137,19 @@ final class PublisherHealth {
   /** Taking over is not progress, since an attempt may get that far and fail every time. */
   synchronized void resumed(Map<String, TopicPosition> stored) {
     positions.putAll(stored);
+    others.removeAll(stored.keySet());
+  }
+
+  /** Another publisher's progress counts as ours. */
+  synchronized void standsBy(Map<String, TopicPosition> theirs) {
+    others.addAll(theirs.keySet());
+    theirs.forEach(
+        (topic, position) -> {
+          TopicPosition before = positions.put(topic, position);
+          if (before != null && position.isPast(before)) {
+            progressed(topic, position);
+          }
+        });
   }
 
   synchronized void advanced(String topic) {
@@ -175,6 +193,7 @@ final class PublisherHealth {
     }
     setback = new Condition(refusal.isPresent() ? State.HALTED : State.WAITING, problem);
     unrecovered.addAll(topics);
+    others.clear();
     log(setback, failure);
   }
 
@@ -191,12 +210,25 @@ final class PublisherHealth {
   }
 
   private Condition condition() {
-    if (!unrecovered.isEmpty()) {
+    if (!others.containsAll(unrecovered)) {
       return setback;
     }
     long now = nanoTime.getAsLong();
-    if (advancedNanos.values().stream().allMatch(then -> now - then <= STALL.toNanos())) {
+    Set<String> behind = new TreeSet<>(unrecovered);
+    advancedNanos.forEach(
+        (topic, then) -> {
+          if (now - then > STALL.toNanos()) {
+            behind.add(topic);
+          }
+        });
+    if (behind.isEmpty()) {
       return new Condition(State.PUBLISHING, "");
+    }
+    if (others.containsAll(behind)) {
+      return new Condition(
+          State.WAITING,
+          "another cluster or mirror publishes topic '%s', and is behind. This one takes over after %s s of silence"
+              .formatted(behind.iterator().next(), Rivals.SILENCE.toSeconds()));
     }
     return new Condition(
         State.WAITING,

@@ -1,5 +1,7 @@
 package skytile.publish.kafka;
 
+import static skytile.publish.kafka.OwnHistory.BEGIN_AGAIN;
+
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -9,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,7 +22,8 @@ import skytile.world.BadInput;
 /**
  * Finds where a new publisher goes on. It fences the earlier ones before it trusts a position, and
  * accepts a topic only if this survey's history is the one that the topic's alerts came from, and
- * only as far as the brokers still hold them.
+ * only as far as the brokers still hold them. A topic that another cluster may keep, as {@link
+ * Rivals} decides, goes to the standby.
  *
  * @param remembered what this leader last knew, which outlives the loss of the stored positions
  */
@@ -28,21 +32,31 @@ record TakeOver(
     SurveyView survey,
     Positions stored,
     Topics topics,
-    Map<String, Remembered> remembered) {
+    Map<String, Remembered> remembered,
+    Rivals rivals,
+    Standby standby) {
   private static final Logger LOG = LoggerFactory.getLogger(TakeOver.class);
-  private static final String BEGIN_AGAIN = "delete the topic to begin it again";
 
-  /** Stores each topic's position as this cluster's. Throws {@link BadInput} to refuse. */
+  /**
+   * Stores as this cluster's the position of each topic that it takes. Throws {@link BadInput} to
+   * refuse.
+   */
   Map<String, TopicPosition> claim(Collection<TopicDescription> described)
       throws ExecutionException, InterruptedException, IOException {
+    // One that died in a transaction would hold up the reading until that expires.
+    topics.fence(rivals.newlySilent());
     Positions.Reading reading = stored.read(topics);
     Map<String, List<PartitionEnd>> ends = topics.ends(described);
     Map<String, TopicPosition> positions = new HashMap<>();
     for (TopicDescription topic : described) {
       String name = topic.name();
       List<PartitionEnd> told = Objects.requireNonNull(ends.get(name));
-      TopicPosition position = ofThisHistory(topic, last(name, reading), told);
-      positions.put(name, asHeld(name, position, told.subList(0, position.partitions()), reading));
+      TopicPosition last = last(name, reading);
+      if (last == null || !leaves(topic, last, reading)) {
+        TopicPosition position = ofThisHistory(topic, last, told);
+        positions.put(
+            name, asHeld(name, position, told.subList(0, position.partitions()), reading));
+      }
     }
     List<UUID> predecessors =
         positions.values().stream()
@@ -59,7 +73,33 @@ record TakeOver(
     for (String name : positions.keySet()) {
       topics.syncIfMadeEarlier(name);
     }
+    topics.syncIfMadeEarlier(Positions.TOPIC);
     return positions;
+  }
+
+  /** Gives the topic to the standby if it is another's to keep. */
+  private boolean leaves(TopicDescription topic, TopicPosition last, Positions.Reading reading)
+      throws ExecutionException, InterruptedException, IOException {
+    String name = topic.name();
+    if (last.cluster().equals(settings.cluster())
+        || !last.topicId().equals(Topics.idOf(topic))
+        || last.digest() == null
+        || last.hasGap()) {
+      return false;
+    }
+    Optional<TopicPosition> ours =
+        Stream.concat(
+                Stream.ofNullable(remembered.get(name)).map(Remembered::stored),
+                reading.newestFirst(name).stream())
+            .filter(each -> each.cluster().equals(settings.cluster()))
+            .filter(each -> each.topicId().equals(last.topicId()))
+            .findFirst();
+    TopicPosition first = rivals.meet(name, last, ours);
+    if (rivals.mayTake(name, survey.lastDecided())) {
+      return false;
+    }
+    standby.leave(name, first, reading);
+    return true;
   }
 
   /** Also stores a gap that the last writer saw, and could not store itself. */
@@ -132,25 +172,15 @@ record TakeOver(
     if (last.digest() == null && (isEmpty || last.cluster().equals(settings.cluster()))) {
       return stamp(last);
     }
-    long reached = last.digest() == null ? last.exposureId() : last.digestAsOf();
-    Optional<HistoryDigest> ours = survey.digestAsOf(reached);
-    BadInput.require(
-        ours.isPresent(),
-        ("topic '%s' has reached exposure %s, which this survey has not. After a restore or go-on,"
-                + " send the lost exposures again and it goes on. If it is another survey's, %s")
-            .formatted(name, reached, BEGIN_AGAIN));
     if (last.digest() == null) {
+      HistoryDigest ours = new OwnHistory(survey).requireReached(name, last.exposureId());
       BadInput.require(
           new OlderTopics(settings, survey).endsWithOurAlerts(name, last.partitions()),
           "topic '%s' is another cluster's, and does not end with this survey's alerts: %s"
               .formatted(name, BEGIN_AGAIN));
-      return last.withDigest(reached, ours.orElseThrow());
+      return last.withDigest(last.exposureId(), ours);
     }
-    BadInput.require(
-        ours.orElseThrow().toString().equals(last.digest()),
-        ("topic '%s' is another survey's, or from history that was given up: its exposures up to"
-                + " %s are not this survey's. Warn its consumers, and %s")
-            .formatted(name, last.digestAsOf(), BEGIN_AGAIN));
+    new OwnHistory(survey).requireSame(name, last);
     return last;
   }
 

@@ -82,6 +82,13 @@ record TopicPosition(
         cluster, topicId, partitions, completeThrough, lastAlert, digestAsOf, digest, ends, true);
   }
 
+  /**
+   * Whether it holds all that may have been sent, and its writer must store another to send more.
+   */
+  boolean isAtRest() {
+    return completeThrough >= digestAsOf;
+  }
+
   /** The last exposure that it has reached, in whole or in part. */
   long exposureId() {
     return lastAlert == 0 ? completeThrough : Ids.exposureOf(lastAlert);

@@ -134,6 +134,7 @@ final class TopicWatch implements AutoCloseable {
     topics.requireLossless(described);
     topics.requireLastingPositions();
     Map<String, List<PartitionEnd>> before = new HashMap<>();
+    described.removeIf(topic -> !ends.has(topic.name())); // its own publisher knows its ends
     described.forEach(topic -> before.put(topic.name(), ends.of(topic.name())));
     for (var told : topics.ends(described).entrySet()) {
       String name = told.getKey();

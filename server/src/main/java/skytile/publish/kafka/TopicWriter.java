@@ -49,6 +49,10 @@ final class TopicWriter implements AutoCloseable {
   private final Topics topics;
   private final KnownEnds ends = new KnownEnds();
   private final TopicWatch watch;
+  private final Rivals rivals;
+  private final Standby standby;
+
+  /** Of the topics that it has taken. */
   private final Map<String, TopicPosition> positions = new HashMap<>();
 
   /** The topics that have moved since the last checkpoint, and where to. */
@@ -68,10 +72,16 @@ final class TopicWriter implements AutoCloseable {
   private boolean endsAnExposure;
 
   TopicWriter(
-      KafkaSettings settings, SurveyView survey, PublisherHealth health, InstantSource ownClock) {
+      KafkaSettings settings,
+      SurveyView survey,
+      PublisherHealth health,
+      Rivals rivals,
+      InstantSource ownClock) {
     this.settings = settings;
     this.survey = survey;
     this.health = health;
+    this.rivals = rivals;
+    standby = new Standby(settings, survey, rivals);
     time = new BrokerTime(ownClock);
     stored = new Positions(settings, time, this::requireLeadAndTopics);
     try {
@@ -89,7 +99,7 @@ final class TopicWriter implements AutoCloseable {
    * @param inUse the ids of the topics that this process was just publishing to, by their names
    * @param remembered the {@link #remembered} of this leader's last writer
    * @param stuck shared by all of this process's writers
-   * @return the ids of the topics now
+   * @return the ids of the topics now, also of those that it stands by for
    */
   Map<String, String> begin(
       Map<String, String> inUse, Map<String, Remembered> remembered, StuckIds stuck)
@@ -97,17 +107,37 @@ final class TopicWriter implements AutoCloseable {
     stored.fence(topics, survey, stuck);
     watch.requireSame(inUse);
     positions.putAll(
-        new TakeOver(settings, survey, stored, topics, remembered).claim(topics.provide()));
+        new TakeOver(settings, survey, stored, topics, remembered, rivals, standby)
+            .claim(topics.provide()));
     Map<String, String> ids = new HashMap<>();
     positions.forEach(
         (name, position) -> {
           ids.put(name, position.topicId());
           ends.begin(name, Objects.requireNonNull(position.ends()));
         });
+    standby.positions().forEach((name, position) -> ids.put(name, position.topicId()));
     watch.watch(ids);
     openProducer();
     health.resumed(positions);
+    health.standsBy(standby.positions());
     return ids;
+  }
+
+  /** False for a topic that it leaves to another publisher. */
+  boolean writes(String topic) {
+    return positions.containsKey(topic);
+  }
+
+  /** Hears of the other publishers, and says whether the next writer should take a topic. */
+  boolean findsAnotherSilent() throws ExecutionException, InterruptedException, IOException {
+    try {
+      standby.follow();
+    } catch (ExecutionException | RuntimeException failure) {
+      checkpoint(); // its own topics are sound, and must repeat nothing
+      throw failure;
+    }
+    health.standsBy(standby.positions());
+    return standby.hasTopicToTake();
   }
 
   /** As it is stored. */
@@ -203,6 +233,7 @@ final class TopicWriter implements AutoCloseable {
       producer.close();
     }
     storeGaps();
+    standby.close();
     topics.close();
     stored.close();
   }
@@ -262,7 +293,10 @@ final class TopicWriter implements AutoCloseable {
     int partitions = positions.values().stream().mapToInt(TopicPosition::partitions).sum();
     producer =
         new AlertProducer(
-            settings.alertProducer(partitions), ends, this::requireLeadAndTopics, health::advanced);
+            settings.alertProducer(Math.max(1, partitions)),
+            ends,
+            this::requireLeadAndTopics,
+            health::advanced);
     var _ = watch.verdict().thenAccept(producer::fail);
   }
 

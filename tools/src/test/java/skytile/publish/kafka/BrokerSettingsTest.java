@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,13 +79,33 @@ class BrokerSettingsTest {
       publishTo(admin, "handmade", Map.of("cleanup.policy", "delete"));
       publishTo(admin, "earlier", earlier);
 
-      long endNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
-      while (!TopicConfigs.get(admin, "earlier", "flush.messages").equals("1")) {
-        assertThat(System.nanoTime() - endNanos).as("the broker hears of it").isNegative();
-        Thread.sleep(10);
-      }
+      awaitFlushing(admin, "earlier", "1");
       assertThat(TopicConfigs.get(admin, "chosen", "flush.messages")).isEqualTo("500");
       assertThat(TopicConfigs.get(admin, "handmade", "flush.messages")).isEqualTo("1000");
+    }
+  }
+
+  @Test
+  void thePositionsOfAnEarlierReleaseAreMadeToSync() throws Exception {
+    KafkaSettings settings = settings("upgraded", Map.of("transaction.timeout.ms", MINUTE));
+    new TestWriter(settings).begin().close();
+    try (Admin admin = settings.admin()) {
+      ConfigResource positions = new ConfigResource(ConfigResource.Type.TOPIC, Positions.TOPIC);
+      AlterConfigOp unset =
+          new AlterConfigOp(new ConfigEntry("flush.messages", ""), AlterConfigOp.OpType.DELETE);
+      admin.incrementalAlterConfigs(Map.of(positions, List.of(unset))).all().get();
+      awaitFlushing(admin, Positions.TOPIC, "1000");
+
+      new TestWriter(settings).begin().close();
+      awaitFlushing(admin, Positions.TOPIC, "1");
+    }
+  }
+
+  private static void awaitFlushing(Admin admin, String topic, String messages) throws Exception {
+    long endNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!TopicConfigs.get(admin, topic, "flush.messages").equals(messages)) {
+      assertThat(System.nanoTime() - endNanos).as("the broker hears of it").isNegative();
+      Thread.sleep(10);
     }
   }
 

@@ -1,19 +1,16 @@
 package skytile.publish.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.publish.kafka.KafkaCluster.freshStars;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.cli.CommandRun;
 import skytile.client.Client;
 import skytile.client.Subscription;
-import skytile.client.Upload;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
@@ -82,15 +79,6 @@ class HandOverEndToEndTest {
       mirrored.awaitComplete(1);
       sky.assertSame(sky.read("alerts"), Subscription.range(1, 1));
     }
-  }
-
-  /** Each exposure has a strip of its own, so that no history grows. */
-  private static Upload freshStars(long id, int stars) {
-    String rows =
-        IntStream.range(0, stars)
-            .mapToObj(star -> star * 360.0 / stars + "," + id / 100.0 + ",50,5\n")
-            .collect(joining("", "ra,dec,flux,fluxErr\n", ""));
-    return new Upload(id, 61_000 + id, "r", Upload.CSV, rows.getBytes(UTF_8));
   }
 
   private static int leader(KafkaCluster kafka) throws InterruptedException {

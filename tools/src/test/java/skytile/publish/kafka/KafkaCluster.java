@@ -1,5 +1,7 @@
 package skytile.publish.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Subscription;
@@ -33,6 +36,15 @@ record KafkaCluster(TestCluster cluster, Client client, Map<String, Object> acce
     JsonNode described = new ObjectMapper().readTree(dir.resolve("cluster.json").toFile());
     return new KafkaCluster(
         cluster, cluster.client(), Map.of("bootstrap.servers", described.get("kafka").asText()));
+  }
+
+  /** Each exposure has a strip of its own, so that no history grows. */
+  static Upload freshStars(long id, int stars) {
+    String rows =
+        IntStream.range(0, stars)
+            .mapToObj(star -> star * 360.0 / stars + "," + id / 100.0 + ",50,5\n")
+            .collect(joining("", "ra,dec,flux,fluxErr\n", ""));
+    return new Upload(id, 61_000 + id, "r", Upload.CSV, rows.getBytes(UTF_8));
   }
 
   void save(Upload upload) throws InterruptedException {

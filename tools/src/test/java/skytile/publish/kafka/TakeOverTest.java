@@ -44,7 +44,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
-import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 /** One publisher after another, on a broker whose first topics take no time over an hour off. */
@@ -242,14 +241,15 @@ class TakeOverTest {
   }
 
   @Test
-  @KnownBug("old-cluster-takes-its-topics-back")
   void anAncestorThatStillRunsDoesNotTakeItsTopicBack() throws Exception {
     KafkaSettings ancestor = settings("retaken");
     publishNext(ancestor, InstantSource.system());
-    try (TestWriter _ = new TestWriter(settings("retaken")).begin();
-        TestWriter again = new TestWriter(ancestor)) {
-      assertThatThrownBy(again::begin);
+    try (TestWriter restored = new TestWriter(settings("retaken")).begin();
+        TestWriter again = new TestWriter(ancestor).begin()) {
+      assertThat(again.writer.writes("retaken")).isFalse();
+      restored.publishNext();
     }
+    assertHasTwoExposuresOnce("retaken");
   }
 
   @Test

@@ -28,17 +28,24 @@ final class TestWriter implements SurveyView, AutoCloseable {
   /** How often the lead was confirmed, which comes before each wait for a fence. */
   int confirmations;
 
+  long lastDecided;
+
   private final String topic;
-  private final TopicWriter writer;
+  final TopicWriter writer;
+  private Map<String, String> topicIds = Map.of();
 
   TestWriter(KafkaSettings settings) {
     this(settings, InstantSource.system());
   }
 
   TestWriter(KafkaSettings settings, InstantSource clock) {
+    this(settings, new Rivals(System::nanoTime), clock);
+  }
+
+  TestWriter(KafkaSettings settings, Rivals rivals, InstantSource clock) {
     topic = settings.topics().getFirst().name();
     health = new PublisherHealth(settings.topics(), () -> true, System::nanoTime);
-    writer = new TopicWriter(settings, this, health, clock);
+    writer = new TopicWriter(settings, this, health, rivals, clock);
   }
 
   /** Of a new cluster. */
@@ -71,14 +78,13 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   TestWriter begin(StuckIds stuck) throws Exception {
-    writer.begin(Map.of(), Map.of(), stuck);
+    topicIds = writer.begin(Map.of(), Map.of(), stuck);
     return this;
   }
 
   /** As the next attempt of the same leader. */
   TestWriter beginAfter(TestWriter last) throws Exception {
-    writer.begin(
-        Map.of(topic, last.position().topicId()), last.writer.remembered(), new StuckIds());
+    topicIds = writer.begin(last.topicIds, last.writer.remembered(), new StuckIds());
     return this;
   }
 
@@ -135,7 +141,7 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   @Override
   public long lastDecided() {
-    return 0;
+    return lastDecided;
   }
 
   @Override
