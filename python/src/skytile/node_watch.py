@@ -13,17 +13,32 @@ _QUIET_SECONDS = 0.4
 _GRACE_SECONDS = 0.6
 """The time that it has to answer. Others are asked after half of it."""
 
+_REPEAT_SECONDS = 2
+_OTHERS_ASKED = 2
+
 
 class _Probe:
     def __init__(self, ask: Callable[[], bool]) -> None:
         self.asked = time.monotonic()
         self.answered: float | None = None
         self.says_fit = False
-        threading.Thread(target=self._run, args=(ask,), name="skytile-probe", daemon=True).start()
+        self._ask = ask
+        self._put()
 
-    def _run(self, ask: Callable[[], bool]) -> None:
-        self.says_fit = ask()
-        self.answered = time.monotonic()
+    def repeat_if_due(self) -> None:
+        """The first question may be lost with its connection, or only slow."""
+        if not self.answered and time.monotonic() - self._last_put >= _REPEAT_SECONDS:
+            self._put()
+
+    def _put(self) -> None:
+        self._last_put = time.monotonic()
+        threading.Thread(target=self._run, name="skytile-probe", daemon=True).start()
+
+    def _run(self) -> None:
+        is_fit = self._ask()
+        if not self.answered:
+            self.says_fit = is_fit
+            self.answered = time.monotonic()
 
 
 class NodeWatch:
@@ -84,11 +99,25 @@ class NodeWatch:
         late = _GRACE_SECONDS if own.answered else now - max(quiet_since, own.asked)
         if own.says_fit or late < _GRACE_SECONDS / 2:
             return None
-        fit = [url for url in others if self._probe(url).says_fit]
-        return fit[0] if fit and late >= _GRACE_SECONDS else None
+        fit = self._fit_among(others, own, now)
+        return fit if late >= _GRACE_SECONDS else None
+
+    def _fit_among(self, others: Sequence[str], own: _Probe, now: float) -> str | None:
+        """Asks the first few, and one more for each that has said no or is overdue."""
+        awaited = 0
+        for url in others:
+            probe = self._probe(url)
+            # On a slow link, an answer to an earlier question is no sign of a better node.
+            if probe.says_fit and (own.answered or probe.asked >= own.asked):
+                return url
+            awaited += not probe.answered and now - probe.asked < _GRACE_SECONDS
+            if awaited == _OTHERS_ASKED:
+                break
+        return None
 
     def _probe(self, url: str) -> _Probe:
         last = self._probes.get(url)
         if not last or (last.answered and time.monotonic() - last.answered > _QUIET_SECONDS):
             self._probes[url] = _Probe(lambda: self._is_fit(url))
+        self._probes[url].repeat_if_due()
         return self._probes[url]

@@ -62,8 +62,9 @@ class Nodes:
         self._turn = self._urls.index(refuge) if refuge else self._turn + 1
 
     def _candidates(self) -> list[str]:
+        """Only some of a large cluster, which would be flooded while all its nodes say no."""
         count = len(self._urls)
-        return [self._urls[(self._turn + step) % count] for step in range(min(count, 3))]
+        return [self._urls[(self._turn + step) % count] for step in range(min(count, 9))]
 
     def _is_fit(self, url: str) -> bool:
         """A release without the route answers 404, which shows that it runs."""

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Says which node a client waits for, and when that has died, frozen or lost its cluster. While a
@@ -27,13 +26,23 @@ final class NodeWatch {
   /** The time that it has to answer. Others are asked after half of it. */
   private static final long GRACE_NANOS = Duration.ofMillis(600).toNanos();
 
+  /** A question that has no answer is put again this often. */
+  private static final long REPEAT_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final int OTHERS_ASKED = 2;
+
+  /** Bounds the questions that a large cluster gets while all its nodes say no. */
+  private static final int NODES_IN_VIEW = 9;
 
   private record Answer(boolean isFit, long nanos) {}
 
-  private record Probe(long askedNanos, CompletableFuture<Answer> answer) {
+  private record Probe(long askedNanos, long repeatedNanos, CompletableFuture<Answer> answer) {
     boolean saysFit() {
       return answer.isDone() && answer.resultNow().isFit();
+    }
+
+    boolean isOutdated(long nowNanos) {
+      return answer.isDone() && nowNanos - answer.resultNow().nanos() > QUIET_NANOS;
     }
   }
 
@@ -89,24 +98,46 @@ final class NodeWatch {
     if (own.saysFit() || lateNanos < GRACE_NANOS / 2) {
       return false;
     }
-    List<Integer> fit =
-        IntStream.rangeClosed(1, Math.min(OTHERS_ASKED, nodes.size() - 1))
-            .mapToObj(step -> (turn + step) % nodes.size())
-            .filter(other -> probe(other, nowNanos).saysFit())
-            .toList();
-    refuge = fit.stream().findFirst().filter(_ -> lateNanos >= GRACE_NANOS);
+    refuge = fitOther(own, nowNanos).filter(_ -> lateNanos >= GRACE_NANOS);
     return refuge.isPresent();
+  }
+
+  /** Asks the next few nodes, and one more for each that has said no or is overdue. */
+  private Optional<Integer> fitOther(Probe own, long nowNanos) {
+    int awaited = 0;
+    for (int step = 1;
+        step < Math.min(nodes.size(), NODES_IN_VIEW) && awaited < OTHERS_ASKED;
+        step++) {
+      int other = (turn + step) % nodes.size();
+      Probe probe = probe(other, nowNanos);
+      // On a slow link, an answer to an earlier question is no sign of a better node.
+      if (probe.saysFit()
+          && (own.answer().isDone() || probe.askedNanos() - own.askedNanos() >= 0)) {
+        return Optional.of(other);
+      }
+      if (!probe.answer().isDone() && nowNanos - probe.askedNanos() < GRACE_NANOS) {
+        awaited++;
+      }
+    }
+    return Optional.empty();
   }
 
   private Probe probe(int node, long nowNanos) {
     return probes.compute(
         node,
-        (_, last) ->
-            last == null
-                    || (last.answer().isDone()
-                        && nowNanos - last.answer().resultNow().nanos() > QUIET_NANOS)
-                ? new Probe(nowNanos, ask(nodes.get(node)))
-                : last);
+        (_, last) -> {
+          if (last == null || last.isOutdated(nowNanos)) {
+            return new Probe(nowNanos, nowNanos, ask(nodes.get(node)));
+          }
+          if (last.answer().isDone() || nowNanos - last.repeatedNanos() < REPEAT_NANOS) {
+            return last;
+          }
+          // The first question may be lost with its connection, or only slow.
+          return new Probe(
+              last.askedNanos(),
+              nowNanos,
+              last.answer().applyToEither(ask(nodes.get(node)), answer -> answer));
+        });
   }
 
   /** A release without the route answers 404, which shows that it runs. */

@@ -53,12 +53,36 @@ class NodeWatchTest {
     assertThat(nodes.get(2).queries).singleElement().asString().contains("after=" + FIRST);
   }
 
-  /** Both take as long to say that they are fit. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1500})
+  @ValueSource(booleans = {true, false})
+  void aFitNodeIsFoundBehindOthersThatAreNot(boolean areFrozen) throws Exception {
+    HttpHandler whole = FakeNode.answering(200, Map.of(), container(alert(FIRST), last(7)));
+    cluster(_ -> {}, _ -> {}, _ -> {}, whole, _ -> {});
+    nodes.forEach(node -> node.fitness = areFrozen ? _ -> {} : fitness(503, Duration.ZERO));
+    nodes.get(3).fitness = fitness(200, Duration.ZERO);
+
+    try (AlertStream stream = client.alerts(PATIENT)) {
+      assertThat(stream.nextAlerts()).hasSize(1);
+      assertThat(stream.failures()).isOne();
+    }
+  }
+
+  @Test
+  void aNodeIsAskedAgainThoughAQuestionToItWasLost() throws Exception {
+    cluster(_ -> {}, FakeNode.answering(200, Map.of(), container(alert(FIRST), last(7))));
+    nodes.get(1).fitness = _ -> nodes.get(1).fitness = fitness(200, Duration.ZERO);
+
+    try (AlertStream stream = client.alerts(PATIENT)) {
+      assertThat(stream.nextAlerts()).hasSize(1);
+    }
+  }
+
+  /** All take as long to say that they are fit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1500, 2500})
   void aQuietNodeKeepsItsSubscriberHoweverSlowTheLink(int millis) throws Exception {
     HttpHandler whole = FakeNode.answering(200, Map.of(), container(alert(FIRST), last(7)));
-    cluster(after(Duration.ofSeconds(4), whole), whole);
+    cluster(after(Duration.ofSeconds(4), whole), whole, whole, whole, whole);
     nodes.forEach(node -> node.fitness = fitness(200, Duration.ofMillis(millis)));
 
     try (AlertStream stream = client.alerts(PATIENT)) {
