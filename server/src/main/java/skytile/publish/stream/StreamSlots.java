@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.filter.Filter;
 import skytile.limit.FairShare;
@@ -75,26 +76,29 @@ final class StreamSlots {
     return queued;
   }
 
-  /** Evicts held-up streams that have queued this much together, or else all that have any. */
+  /**
+   * Evicts stalled streams that have queued this much together, or else all that have any. Slow
+   * readers follow them only if they hold most of what is queued, and so are the cause themselves.
+   */
   void evictStalled(long bytes) {
-    List<Claim<Slot>> stalled;
+    List<Claim<Slot>> heldUp = new ArrayList<>();
+    long queued = 0;
     synchronized (this) {
-      stalled =
-          open.stream()
-              .filter(Slot::isHeldUp)
-              .map(
-                  slot ->
-                      new Claim<>(
-                          slot,
-                          slot.origin(),
-                          Holder.State.STALLED,
-                          slot.waitedNanos(),
-                          slot.queuedBytes.get()))
-              .toList();
+      for (Slot slot : open) {
+        Claim<Slot> claim = Claim.of(slot, slot, slot.queuedBytes.get());
+        queued += claim.amount();
+        if (slot.isHeldUp()) {
+          heldUp.add(claim);
+        }
+      }
     }
-    long all = stalled.stream().mapToLong(Claim::amount).sum();
+    Predicate<Claim<Slot>> isReading = claim -> claim.state() != Holder.State.STALLED;
+    if (heldUp.stream().filter(isReading).mapToLong(Claim::amount).sum() <= queued / 2) {
+      heldUp.removeIf(isReading);
+    }
+    long all = heldUp.stream().mapToLong(Claim::amount).sum();
     List<Slot> victims =
-        new FairShare(Holder.NODE.origin(), 0, all).victims(stalled, Math.min(all, bytes));
+        new FairShare(Holder.NODE.origin(), 0, all).victims(heldUp, Math.min(all, bytes));
     evictions.increment(victims.size());
     victims.forEach(Slot::evict);
   }

@@ -21,13 +21,20 @@ public final class Caller implements Holder {
   private static final long NOT_WAITING = Long.MIN_VALUE;
   private static final int NETWORK_BYTES = 8;
 
+  /** A reader's pause may be this many times its longest so far. */
+  private static final int PAUSE_MARGIN = 3;
+
+  /** But no longer than this many stalls, which is a minute. */
+  private static final int MOST_STALLS = 20;
+
   private final ChannelHandlerContext context;
   private final Origin origin;
   private final Duration stall;
   private final AtomicLong sentBytes = new AtomicLong();
   private final CompletableFuture<Void> gone = new CompletableFuture<>();
   private volatile long waitingSinceNanos = NOT_WAITING;
-  private volatile long readingUntilNanos = System.nanoTime();
+  private volatile long readNanos = System.nanoTime();
+  private volatile long patienceNanos;
   private volatile boolean hasToken;
 
   /**
@@ -76,7 +83,7 @@ public final class Caller implements Holder {
     if (hasToken) {
       return State.PINNED;
     }
-    boolean isReading = System.nanoTime() - readingUntilNanos < 0;
+    boolean isReading = System.nanoTime() - readNanos < patienceNanos;
     return waitedNanos() >= stall.toNanos() && !isReading ? State.STALLED : State.ACTIVE;
   }
 
@@ -139,9 +146,19 @@ public final class Caller implements Holder {
     waitingSinceNanos = awaited ? System.nanoTime() : NOT_WAITING;
   }
 
-  /** Notes that the client has taken some of the write that the node waits for. */
+  /**
+   * Notes that the client has taken some of the write that the node waits for. A slow reader's
+   * machine says so only when a good part of its buffer is free, so its pauses are learned.
+   */
   void hasRead() {
-    readingUntilNanos = System.nanoTime() + stall.toNanos();
+    long nowNanos = System.nanoTime();
+    long pauseNanos = Math.min(waitedNanos(), nowNanos - readNanos);
+    patienceNanos =
+        Math.clamp(
+            Math.max(patienceNanos, PAUSE_MARGIN * pauseNanos),
+            stall.toNanos(),
+            MOST_STALLS * stall.toNanos());
+    readNanos = nowNanos;
   }
 
   void showedToken() {

@@ -81,6 +81,7 @@ public final class ChunkedBody implements StreamConnection {
           flush("\r\n")
               .addListener(
                   write -> {
+                    caller.hasRead();
                     caller.isAwaited(--unsentChunks > 0);
                     caller.sent(write.isSuccess() ? bytes : 0);
                     sent.complete(write.isSuccess());

@@ -37,6 +37,7 @@ import skytile.cluster.security.Tokens;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 @Timeout(120)
 class HttpLimitsTest {
@@ -167,15 +168,59 @@ class HttpLimitsTest {
         server.streams.take().write(Stream.generate(shared::retainedSlice).limit(256).toList());
     shared.release();
     for (int pause = 0; pause < 2; pause++) {
-      while (caller.state() != Holder.State.STALLED) {
-        Thread.sleep(5);
-      }
-      while (caller.state() == Holder.State.STALLED) {
-        client.in.skipNBytes(64 << 10);
-        Thread.sleep(5);
-      }
+      readUntilActive(client, caller);
       assertThat(sent).isNotDone();
     }
+  }
+
+  /** Its machine acknowledges nothing until a good part of its buffer is free. */
+  @Test
+  void aClientThatHasReadAfterAPauseIsNotStalledInPausesLikeIt() throws Exception {
+    RawClient client = readerOfAnEndlessWrite();
+    Caller caller = server.callers.take();
+    Thread.sleep(SHORT.multipliedBy(4));
+    readUntilActive(client, caller);
+    assertActiveFor(SHORT.multipliedBy(4), caller);
+    while (caller.state() != Holder.State.STALLED) {
+      Thread.sleep(5);
+    }
+  }
+
+  @Test
+  @KnownBug("slow-reader-evicted-in-its-first-pause")
+  void aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo() throws Exception {
+    RawClient client = readerOfAnEndlessWrite();
+    Caller caller = server.callers.take();
+    for (int read = 0; read < 40; read++) {
+      client.in.skipNBytes(100);
+      assertActiveFor(SHORT.dividedBy(2), caller);
+    }
+  }
+
+  private RawClient readerOfAnEndlessWrite() throws Exception {
+    assumeTrue(Epoll.isAvailable(), "only Linux's own sockets say what was acknowledged");
+    server = new ProbeServer(folder, new HttpLimits(12, 4, 2, 1 << 20, LONG, LONG, SHORT));
+    RawClient client = connect();
+    client.head("GET /stream").answer();
+    ByteBuf shared = Unpooled.directBuffer(1 << 20).writerIndex(1 << 20);
+    var _ = server.streams.take().write(Stream.generate(shared::retainedSlice).limit(256).toList());
+    shared.release();
+    return client;
+  }
+
+  private static void readUntilActive(RawClient client, Caller caller) throws Exception {
+    while (caller.state() != Holder.State.STALLED) {
+      Thread.sleep(5);
+    }
+    while (caller.state() == Holder.State.STALLED) {
+      client.in.skipNBytes(64 << 10);
+      Thread.sleep(5);
+    }
+  }
+
+  private static void assertActiveFor(Duration pause, Caller caller) throws InterruptedException {
+    Thread.sleep(pause);
+    assertThat(caller.state()).isEqualTo(Holder.State.ACTIVE);
   }
 
   @Test
