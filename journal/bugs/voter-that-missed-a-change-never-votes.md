@@ -10,6 +10,6 @@ Our first version lent each term once, and the test still hung: `Ballots` asks f
 
 **What lost.** Starting again from an empty log, as a voter does that knows none of the others. It would set aside a sound log whenever an election met a change, and that voter could then not lead if the newcomer died too. Faking a heartbeat to raise the term would make Ratis take the candidate for that term's leader.
 
-**Not covered.** Ratis also refuses all votes while its log does not name the voter itself. That needs a newcomer to be cut off between its catching up and the next entry, and a second voter to die before it is back. Restarting the newcomer with an empty `log` folder, or the dead voter's return, should end it. We have only read this.
+**Not covered.** Ratis also refuses all votes while its log does not name the voter itself. That needs a newcomer to be cut off between its catching up and the next entry, and a second voter to die before it is back. Restarting the newcomer with an empty `log` folder, or the dead voter's return, should end it. We had only read this. It was later shown, and [fixed](newcomer-stays-mute.md).
 
 **Tests.** `VoterChangeTest.aVoterThatMissedAReplacementElectsTheNewcomer` and `LentVoteTest`.

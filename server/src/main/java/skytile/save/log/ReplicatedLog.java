@@ -69,7 +69,10 @@ public interface ReplicatedLog {
   /** On the leader, asks that voter to take over. */
   CompletableFuture<Void> handOver(int node);
 
-  /** On the leader, changes the voters. Completes once the change is committed. */
+  /**
+   * On the leader, changes the voters. Completes once the change is committed. A leader that is not
+   * among them hands over and fails, and the next one is to be asked.
+   */
   CompletableFuture<Void> setVoters(List<Member> voters);
 
   /** On the leader, the ids of the voters that the log counts now. */

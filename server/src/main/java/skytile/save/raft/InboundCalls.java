@@ -186,8 +186,13 @@ final class InboundCalls {
                       || session
                           .lentVote()
                           .lend(candidate, request.getCandidateTerm(), session.term()));
+          if (!lends
+              && !request.getPreVote()
+              && session.lentVote().isLent(request.getCandidateTerm())) {
+            return Futures.unavailable("this voter has voted for another");
+          }
           long startNanos = System.nanoTime();
-          RequestVoteReplyProto reply = ratis().requestVote(lends ? inOwnName(request) : request);
+          RequestVoteReplyProto reply = ratis().requestVote(lends ? inKnownName(request) : request);
           if (reply.getServerReply().getSuccess()) {
             session.timer().stop();
           }
@@ -204,15 +209,20 @@ final class InboundCalls {
 
   /** A lone voter needs no votes to lead, so nothing could keep it from using one it has lent. */
   private boolean isNewcomer(int candidate, LogPosition theirs) {
-    return session.division().getRaftConf().getPeer(Protos.id(candidate)) == null
+    return !session.isAmongNewestVoters(Protos.id(candidate))
         && session.last().isBelow(theirs)
         && !session.isLoneVoter();
   }
 
   /** See {@link LentVote}. */
-  private RequestVoteRequestProto inOwnName(RequestVoteRequestProto request) {
+  private RequestVoteRequestProto inKnownName(RequestVoteRequestProto request) {
+    RaftPeerId self = session.division().getId();
+    RaftPeerId known =
+        session.isAmongNewestVoters(self)
+            ? self
+            : session.division().getRaftConf().getCurrentPeers().iterator().next().getId();
     var asked = request.toBuilder();
-    asked.getServerRequestBuilder().setRequestorId(session.division().getId().toByteString());
+    asked.getServerRequestBuilder().setRequestorId(known.toByteString());
     return asked.build();
   }
 

@@ -133,6 +133,9 @@ final class Leadership {
   }
 
   private CompletableFuture<Void> change(List<Voter> voters) {
+    if (voters.stream().noneMatch(it -> Protos.id(it.id()).equals(division.getId()))) {
+      return leaveChangeToOneOf(voters);
+    }
     var request =
         new SetConfigurationRequest(
             client,
@@ -142,6 +145,20 @@ final class Leadership {
             voters.stream().map(Protos::peer).toList());
     return submit(() -> division.getRaftServer().setConfigurationAsync(request))
         .thenAccept(_ -> {});
+  }
+
+  /**
+   * A leader never removes itself. It would have the longest log and could not stand with it, so
+   * after one more fault it would refuse the others a vote that they need.
+   */
+  private CompletableFuture<Void> leaveChangeToOneOf(List<Voter> staying) {
+    return session.quorum().replicators().stream()
+        .filter(it -> session.isAmongNewestVoters(it.getFollowerId()) && answers(it))
+        .filter(it -> staying.stream().anyMatch(v -> Protos.id(v.id()).equals(it.getFollowerId())))
+        .max(comparingLong(it -> it.getFollower().getMatchIndex()))
+        .map(successor -> handOver(successor.getFollowerId()))
+        .orElseGet(() -> Futures.unavailable("no voter that stays can take over"))
+        .thenCompose(_ -> Futures.unavailable("this node leaves, so the next leader does that"));
   }
 
   /**

@@ -3,8 +3,8 @@ package skytile.save.raft;
 /**
  * Keeps a vote that is lent to a newcomer from being cast twice. Ratis refuses a candidate that its
  * own log does not name, though Raft needs that vote from a voter that missed a change. So Ratis is
- * asked in this voter's own name, and can then no longer tell the newcomer from itself or from a
- * second one. Any thread may use it.
+ * asked in a name that it knows, this voter's own if it can be, and can then no longer tell the
+ * newcomer from that voter or from a second newcomer. Any thread may use it.
  */
 final class LentVote {
   private long stoodTerm;
@@ -18,6 +18,10 @@ final class LentVote {
       borrower = newcomer;
     }
     return term == lentTerm && newcomer == borrower;
+  }
+
+  synchronized boolean isLent(long term) {
+    return term == lentTerm;
   }
 
   /** Whether this voter may ask for votes in this term, in which case its own is spent. */

@@ -92,6 +92,26 @@ final class Quorum {
     return isMajority(Stream.concat(followers(agrees), Stream.of(division.getId())).toList());
   }
 
+  /** The last index that a majority of the newest voters has synced. */
+  long heldByNewestVoters() {
+    long[] held =
+        division.getRaftConf().getCurrentPeers().stream()
+            .mapToLong(voter -> heldBy(voter.getId()))
+            .sorted()
+            .toArray();
+    return held[(held.length - 1) / 2];
+  }
+
+  private long heldBy(RaftPeerId voter) {
+    return voter.equals(division.getId())
+        ? session.log().getFlushIndex()
+        : replicators.stream()
+            .filter(it -> it.getFollowerId().equals(voter))
+            .mapToLong(it -> it.getFollower().getMatchIndex())
+            .max()
+            .orElse(-1);
+  }
+
   /** Whether the followers that agree could elect a leader without this one. */
   boolean othersAreMajority(Predicate<Replicator> agrees) {
     return isMajority(followers(agrees).toList());

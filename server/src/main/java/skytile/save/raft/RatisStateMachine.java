@@ -113,11 +113,18 @@ final class RatisStateMachine extends BaseStateMachine {
     if (leader.equals(self.getPeerId()) && session.isBelowCommitBound()) {
       session.end("this voter may not lead until it has caught up");
       try {
+        RatisInternals.stopEviction(session.log());
         session.log().close();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  /** Ratis calls this before it closes the log, also when it closes itself. */
+  @Override
+  public void close() {
+    RatisInternals.stopEviction(session.log());
   }
 
   @Override

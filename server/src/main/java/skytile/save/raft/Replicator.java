@@ -133,16 +133,27 @@ final class Replicator extends LogAppenderBase {
         follower.updateLastRpcResponseTime(); // or Ratis resigns after one election's timeout
       }
       sendHeartbeat();
-      while (System.nanoTime() - resumeNanos >= 0
-          && open == null
-          && (probing || nextIndex < getRaftLog().getNextIndex())) {
-        sendEntries();
+      long end = sendableEnd();
+      while (System.nanoTime() - resumeNanos >= 0 && open == null && (probing || nextIndex < end)) {
+        sendEntries(end);
       }
     } catch (RuntimeException e) { // Ratis would restart this as a follower that does not count
       LOG.debug("a step towards node {} met a change of state", node, e);
       heartbeatNanos = System.nanoTime();
       pause();
     }
+  }
+
+  /**
+   * The index past what the follower may be sent. One that is leaving cannot stand, and with the
+   * longest log it would refuse the others a vote that they need. So whoever is not among the
+   * newest voters gets only what a majority of them holds.
+   */
+  private long sendableEnd() {
+    long end = getRaftLog().getNextIndex();
+    return session.isAmongNewestVoters(follower.getId())
+        ? end
+        : Math.min(end, session.quorum().heldByNewestVoters() + 1);
   }
 
   private void sendHeartbeat() {
@@ -173,7 +184,7 @@ final class Replicator extends LogAppenderBase {
     }
   }
 
-  private void sendEntries() {
+  private void sendEntries(long end) {
     long first = nextIndex;
     Optional<LogPosition> previous = session.positionAt(first - 1);
     if (previous.isEmpty()) {
@@ -181,7 +192,7 @@ final class Replicator extends LogAppenderBase {
       nextIndex = session.base().index() + 1;
       return;
     }
-    List<LogEntryProto> entries = probing ? List.of() : readFrom(first);
+    List<LogEntryProto> entries = probing ? List.of() : readFrom(first, end);
     long last = first - 1 + entries.size();
     var reply =
         call(
@@ -202,14 +213,13 @@ final class Replicator extends LogAppenderBase {
     track(reply);
   }
 
-  private List<LogEntryProto> readFrom(long first) {
+  private List<LogEntryProto> readFrom(long first, long end) {
     List<LogEntryProto> entries = new ArrayList<>();
-    long end = getRaftLog().getNextIndex();
     for (long index = first, bytes = 0; index < end; index++) {
       try {
         LogEntryProto entry = getRaftLog().get(index);
         bytes += entry.getSerializedSize();
-        if (bytes > MAX_CALL_BYTES && !entries.isEmpty()) {
+        if ((bytes > MAX_CALL_BYTES && !entries.isEmpty()) || isWithheld(entry)) {
           break;
         }
         entries.add(entry);
@@ -219,6 +229,17 @@ final class Replicator extends LogAppenderBase {
       }
     }
     return entries;
+  }
+
+  /**
+   * Ratis logs a change before it takes on the voters, so {@link #sendableEnd} may not know yet.
+   */
+  private boolean isWithheld(LogEntryProto entry) {
+    return entry.hasConfigurationEntry()
+        && entry.getIndex() >= getServer().getRaftConf().getLogEntryIndex()
+        && entry.getConfigurationEntry().getPeersList().stream()
+            .noneMatch(voter -> voter.getId().equals(follower.getId().toByteString()))
+        && entry.getIndex() > session.quorum().heldByNewestVoters();
   }
 
   private void matched(long index) {

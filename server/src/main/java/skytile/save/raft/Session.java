@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -51,6 +52,7 @@ final class Session {
   private final Leadership leadership;
   private final Quorum quorum;
   private final InboundCalls inbound;
+  private final Eligibility eligibility;
   private final Object voteLock = new Object();
   private @Nullable RaftStorageMetadata syncedVote;
   private int unwrittenTermChecks;
@@ -81,6 +83,7 @@ final class Session {
     this.leadership = new Leadership(this);
     this.quorum = new Quorum(this, machine);
     this.inbound = new InboundCalls(this);
+    this.eligibility = new Eligibility(this);
   }
 
   /** Ratis takes some failed reads for absent files, so what it loaded is checked. */
@@ -89,6 +92,8 @@ final class Session {
       server.start();
       if (last().isBelow(logEnd) || term() < entry.term() || voters().isEmpty()) {
         end("Raft read less than the log's folder holds");
+      } else {
+        eligibility.start();
       }
     } catch (IOException | RuntimeException e) {
       end("the log cannot be opened: " + e);
@@ -139,9 +144,11 @@ final class Session {
    * Not so with the long timeouts, which Ratis cannot take back while it runs.
    */
   void standIfDue() {
+    eligibility.tick();
     if ((patient || division.getRaftConf().getCurrentPeers().size() <= 3)
         && timer.tick()
-        && division.getInfo().isFollower()) {
+        && division.getInfo().isFollower()
+        && eligibility.mayStand()) {
       rpc.stand();
     }
   }
@@ -283,6 +290,12 @@ final class Session {
 
   boolean isLoneVoter() {
     return voters().size() == 1;
+  }
+
+  /** During a change, one that is leaving is not. */
+  boolean isAmongNewestVoters(RaftPeerId node) {
+    return division.getRaftConf().getCurrentPeers().stream()
+        .anyMatch(voter -> voter.getId().equals(node));
   }
 
   private List<Voter> voters() {

@@ -171,7 +171,7 @@ class RatisLogTest {
 
       for (int[] ids : new int[][] {{1, 2, 3}, {0, 1, 2}}) {
         int removed = 6 - IntStream.of(ids).sum();
-        voters.leader().log().setVoters(Voters.members(ids)).join();
+        voters.changeTo(ids);
         voters.assertNothingLost(ids);
         voters.await(
             "node " + removed + " to drop its log",

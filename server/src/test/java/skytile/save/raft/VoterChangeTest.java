@@ -8,15 +8,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.save.raft.Voters.Call;
 import skytile.save.raft.Voters.Node;
 import skytile.save.rejoin.Voter;
@@ -110,6 +114,155 @@ class VoterChangeTest {
     }
   }
 
+  /** The leader dies, and the other three are a majority of the four only with the newcomer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewcomerThatMissedItsPromotionVotes(boolean restarts) {
+    try (Voters voters = new Voters(root, 3)) {
+      addUnawares(voters, 3);
+      voters.stop(voters.leader().id());
+      if (restarts) {
+        voters.stop(3);
+        voters.start(3);
+      }
+      voters.lose(_ -> false);
+
+      voters.assertNothingLost(voters.others(-1));
+    }
+  }
+
+  @Test
+  void aNewcomerThatMissedItsPromotionElectsALaterNewcomer() {
+    try (Voters voters = new Voters(root, 3)) {
+      addUnawares(voters, 3);
+      voters.start(4);
+      voters.changeTo(0, 1, 2, 3, 4);
+      voters.assertNothingLost(0, 1, 2, 4);
+      int leader = voters.leader().id();
+      voters.stop(leader, (leader + 1) % 3);
+      voters.lose(call -> call.kind().equals("Vote") && call.from() != 4);
+
+      voters.assertNothingLost(voters.others(-1));
+    }
+  }
+
+  @Test
+  void aNewcomerThatRestartsWithinItsChangeStands() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.start(3);
+      int leader = haltWithinChange(voters, 0, 1, 2, 3);
+      voters.stop(leader, 3);
+      voters.lose(call -> call.kind().equals("Vote") && call.from() != 3);
+      voters.start(3);
+
+      voters.assertNothingLost(voters.others(-1));
+    }
+  }
+
+  /** The two that stay are no majority of the old four. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterThatIsLeavingVotesUntilTheChangeIsOver(boolean restarts) {
+    try (Voters voters = new Voters(root, 4)) {
+      voters.assertNothingLost(0, 1, 2, 3);
+      int leaver = voters.others(voters.leader().id())[0];
+      int leader = haltWithinChange(voters, voters.others(leaver));
+      voters.lose(call -> call.kind().equals("Vote") || call.from() == leader);
+      voters.stop(leader);
+      if (restarts) {
+        voters.stop(leaver);
+        voters.start(leaver);
+      }
+      voters.assertNoLeader();
+      voters.lose(_ -> false);
+
+      voters.assertNothingLost(voters.others(leaver));
+    }
+  }
+
+  /** It could not stand with that log, and would refuse the others its vote. */
+  @Test
+  void aVoterThatIsLeavingNeverHasTheLongestLog() {
+    try (Voters voters = new Voters(root, 4)) {
+      voters.assertNothingLost(0, 1, 2, 3);
+      Node leader = voters.leader();
+      int leaver = voters.others(leader.id())[0];
+      voters.lose(call -> call.to() != leaver && beginsAChange(call));
+      var _ = leader.log().setVoters(Voters.members(voters.others(leaver)));
+      voters.await("the change to begin", () -> isChanging(leader));
+      Voters.rest(Duration.ofMillis(500));
+      voters.stop(leader.id());
+      voters.lose(_ -> false);
+
+      voters.assertNothingLost(voters.others(leaver));
+    }
+  }
+
+  @Test
+  void aLeaderThatIsLeavingNeverHasTheLongestLog() {
+    try (Voters voters = new Voters(root, 4)) {
+      voters.assertNothingLost(0, 1, 2, 3);
+      int leaver = voters.leader().id();
+      voters.stop(haltWithinChange(voters, voters.others(leaver)));
+      if (voters.node(leaver) == null) {
+        voters.stop(voters.others(leaver)[0]);
+        voters.start(leaver);
+      }
+      voters.lose(_ -> false);
+
+      voters.assertNothingLost(voters.others(leaver));
+    }
+  }
+
+  /** No majority holds anything without it, and the first entries do not name it. */
+  @Test
+  void aVoterThatTheMajorityNeedsIsSentWhatCameBeforeItJoined() {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.start(1);
+      change(voters, 0, 1);
+      voters.stop(1);
+      voters.wipe(1);
+      voters.start(1);
+
+      voters.assertNothingLost(0, 1);
+    }
+  }
+
+  /** Makes the newcomer the fourth voter, and cuts it off just before it would hear of that. */
+  private static void addUnawares(Voters voters, int newcomer) {
+    voters.assertNothingLost(0, 1, 2);
+    voters.start(newcomer);
+    voters.lose(
+        call ->
+            call.to() == newcomer
+                && (beginsAChange(call)
+                    || Optional.ofNullable(voters.node(call.from()))
+                        .filter(from -> from.log().voters().contains(newcomer))
+                        .isPresent()));
+    voters.changeTo(0, 1, 2, newcomer);
+    voters.assertNothingLost(0, 1, 2);
+  }
+
+  /** Leaves the entry that ends the change with its leader alone, and says which node that is. */
+  private static int haltWithinChange(Voters voters, int... ids) {
+    voters.lose(
+        call ->
+            carries(
+                call, conf -> conf.getOldPeersCount() == 0 && conf.getPeersCount() == ids.length));
+    voters.await(
+        "the followers to be within the change",
+        () -> {
+          Node leader = voters.leader();
+          var _ = leader.log().setVoters(Voters.members(ids));
+          return leader.log().voters().size() == ids.length
+              && !isChanging(leader)
+              && Arrays.stream(ids)
+                  .allMatch(id -> id == leader.id() || isChanging(voters.node(id)));
+        });
+    return voters.leader().id();
+  }
+
   private static void change(Voters voters, int... ids) {
     voters.changeTo(ids);
     voters.assertNothingLost(ids);
@@ -119,15 +272,23 @@ class VoterChangeTest {
   }
 
   private static boolean beginsAChange(Call call) {
-    return Protos.parse(
-            AppendEntriesRequestProto.parser(), call.as(RaftCalls.Entries.class).request())
-        .getEntriesList()
-        .stream()
-        .anyMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0);
+    return carries(call, conf -> conf.getOldPeersCount() > 0);
+  }
+
+  private static boolean carries(Call call, Predicate<RaftConfigurationProto> voters) {
+    return call.kind().equals("Entries")
+        && Protos.parse(
+                AppendEntriesRequestProto.parser(), call.as(RaftCalls.Entries.class).request())
+            .getEntriesList()
+            .stream()
+            .anyMatch(entry -> voters.test(entry.getConfigurationEntry()));
   }
 
   private static boolean isChanging(Node node) {
-    return !session(node).division().getRaftConf().getPreviousPeers().isEmpty();
+    return node.log()
+        .session()
+        .filter(it -> !it.division().getRaftConf().getPreviousPeers().isEmpty())
+        .isPresent();
   }
 
   private static Session session(Node node) {
