@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import skytile.table.Table.Column;
 
@@ -114,8 +115,7 @@ final class CsvComments {
         || (enoughNames > 1 && !stem.find())) {
       return false;
     }
-    judgedChars += comment.length();
-    boolean contradicts = !isPastLimit() && judgeBare(comment, isBelowARow);
+    boolean contradicts = mayJudge(comment) && judgeBare(comment, isBelowARow);
     if (!contradicts && isBelowARow && remarks.size() < MAX_REMEMBERED) {
       remarks.add(comment);
     }
@@ -128,6 +128,24 @@ final class CsvComments {
       repeat = other.width() == header.width() && agrees(other) ? comment : repeat;
     }
     return comment.equals(repeat);
+  }
+
+  /** Whether a comment has the header's names, in any form. */
+  boolean listsNames(String comment) {
+    if (knownKeys.isEmpty() || !knownKeys.stream().allMatch(ColumnNames.key(comment)::contains)) {
+      return false;
+    }
+    List<String> words =
+        Stream.of(StringUtils.split(comment, " \t,;|:#()[]" + WordedHeader.QUOTES))
+            .map(ColumnNames::key)
+            .toList();
+    return (words.containsAll(knownKeys) && !words.contains("and")) || repeatsHeader(comment);
+  }
+
+  /** Counts a comment towards the limit. */
+  boolean mayJudge(String comment) {
+    judgedChars += comment.length();
+    return !isPastLimit();
   }
 
   /** If so, comments are no longer judged, and the table must be refused. */

@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -29,7 +30,9 @@ record CsvHeader(CsvShape shape, long line, List<Column> columns) {
 
   static CsvHeader find(MemorySegment bytes, Predicate<Column> isKnown) {
     MemorySegment start = bytes.asSlice(0, Math.min(bytes.byteSize(), MAX_OFFSET_BYTES));
-    return new CsvHeaderSearch(start, isKnown).find().withRule(start);
+    CsvHeader names = new CsvHeaderSearch(start, isKnown).find();
+    CsvHeader ruled = names.withRule(start);
+    return ruled.hasUnitLine() ? ruled : ruled.withUnitLine(start);
   }
 
   char separator() {
@@ -58,9 +61,37 @@ record CsvHeader(CsvShape shape, long line, List<Column> columns) {
     if (rule < 0 || (rule == 1 && separator() == ' ') || isRow(units)) {
       return this;
     }
+    return withUnits(below.get(rule).getStartingLineNumber(), units);
+  }
+
+  /** Takes in the next line, be it a comment, if it has a unit or none for each column. */
+  private CsvHeader withUnitLine(MemorySegment start) {
+    Optional<CsvRecord> next;
+    try {
+      next =
+          dialect(separator()).ofCsvRecord(new SegmentStream(start)).stream()
+              .filter(record -> record.getStartingLineNumber() > line)
+              .findFirst();
+    } catch (CsvParseException reportedWithTheRows) {
+      return this;
+    }
+    return next.flatMap(
+            record ->
+                (record.isComment()
+                        ? UnitLine.inComment(shape, record.getField(0))
+                        : UnitLine.inCells(shape, separator(), record.getFields()))
+                    .map(units -> withUnits(record.getStartingLineNumber(), units)))
+        .orElse(this);
+  }
+
+  boolean hasUnitLine() {
+    return !columns.equals(shape.columns());
+  }
+
+  private CsvHeader withUnits(long lastLine, List<String> units) {
     return new CsvHeader(
         shape,
-        below.get(rule).getStartingLineNumber(),
+        lastLine,
         IntStream.range(0, columns.size())
             .mapToObj(
                 at -> columns.get(at).with(Aspect.UNIT, at < units.size() ? units.get(at) : null))

@@ -21,9 +21,6 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   static final String ZERO_BYTE =
       "it holds a zero byte, so the file is damaged, is not text, or is UTF-16 without its mark";
 
-  private static final String OTHER_HEADER =
-      "it names the columns in another way than the header; send the tables apart, or remove it";
-
   /** A value that runs over several lines. */
   private record LongValue(int column, String text) {}
 
@@ -44,20 +41,25 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private final List<LongValue> longValues = new ArrayList<>();
   private final CsvComments comments;
   private final Totals totals;
+  private final LaterHeaders laterHeaders;
+  private final WordedLine worded;
+  private final RowNames rowNames;
   private boolean isBelowARow;
-
-  /** Of a comment that would give any row below it another meaning; or 0. */
-  private long otherHeaderLine;
+  private boolean hasGap;
+  private long firstRowLine;
 
   /** Why rows may be missing or misread, which no skipping of bad rows can mend. */
   private @Nullable String damage;
 
   private long damagedLine;
 
-  CsvRows(CsvHeader header, BitSet jsonColumns, long linesToSkip, Row row) {
+  CsvRows(CsvHeader header, HeaderUnits units, BitSet jsonColumns, long linesToSkip, Row row) {
     this.jsonColumns = jsonColumns;
     shape = header.shape();
     comments = new CsvComments(shape);
+    laterHeaders = new LaterHeaders(shape, comments, units);
+    worded = new WordedLine(units.columns());
+    rowNames = new RowNames(shape, linesToSkip > 0);
     totals = new Totals(shape, row);
     separator = header.separator();
     width = header.columns().size();
@@ -83,13 +85,16 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     fields = 0;
     lastFilledField = 0;
     commentProblem = null;
+    hasGap = false;
     longValues.clear();
+    worded.clear();
     this.line = line;
   }
 
   @Override
   protected void addField(char[] chars, int offset, int length, boolean quoted) {
     if (length == 0 && separator == ' ' && !quoted) {
+      hasGap = true;
       return;
     }
     int column = fields++;
@@ -102,12 +107,16 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     if (hasControls) {
       String text = new String(chars, offset, length);
       noteZeros(text);
-      if (column < width && (text.contains("\n") || text.contains("\r"))) {
+      if (text.contains("\n") || text.contains("\r")) {
         longValues.add(new LongValue(column, text));
       }
     }
+    worded.add(chars, offset, length);
     if (skipping) {
       return;
+    }
+    if (column == 0 && isFilled && !rowNames.hasSeenEnough()) {
+      rowNames.seeFirstCell(new String(chars, offset, length), quoted);
     }
     totals.see(column, chars, offset, length);
     int slot = row.slotOf(column);
@@ -137,18 +146,23 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   protected void setComment(char[] chars, int offset, int length) {
     String text = new String(chars, offset, length);
     noteZeros(text);
-    // No row may vanish because it starts with a #.
+    if (skipping) {
+      laterHeaders.seeAboveHeader(line, text);
+    }
     if (skipping || length == 0) {
       return;
     }
     if (text.stripLeading().startsWith("%ECSV")) {
       damage("another ECSV table begins here; send the tables apart");
-    } else if (otherHeaderLine == 0 && comments.contradicts(text, isBelowARow)) {
-      otherHeaderLine = line;
     }
+    boolean isUnits = laterHeaders.see(line, text, isBelowARow);
+    // No row may vanish because it starts with a #.
     if (error.reset(text).lookingAt()) {
       commentProblem = "its first value is a spreadsheet's error; correct it, or remove the row";
-    } else if (row.takesAnyText(0) && mayBeARow("#" + text) && !comments.repeatsHeader(text)) {
+    } else if (!isUnits
+        && row.takesAnyText(0)
+        && mayBeARow("#" + text)
+        && !comments.repeatsHeader(text)) {
       // Such as one with the name #1.
       commentProblem = "it may be a comment or a row; remove it, or quote its first value";
     }
@@ -171,16 +185,30 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   /** Says that a row has come, or that another piece of the file follows. */
   void noteMoreRows() {
-    if (otherHeaderLine > 0 && damage == null) {
-      damage = OTHER_HEADER;
-      damagedLine = otherHeaderLine;
+    LaterHeaders.Problem problem = laterHeaders.beforeARow();
+    if (problem != null) {
+      damage(problem.line(), problem.text());
+    }
+  }
+
+  /** Says that the rows that could show it have been seen. */
+  void noteRowNames() {
+    if (rowNames.arePresent()) {
+      damage(
+          firstRowLine,
+          "the rows have one value more than the header has names; %s, and otherwise end the header as the rows end"
+              .formatted(RowNames.REMEDY));
     }
   }
 
   private void damage(String what) {
+    damage(line, what);
+  }
+
+  private void damage(long atLine, String what) {
     if (damage == null) {
       damage = what;
-      damagedLine = line;
+      damagedLine = atLine;
     }
   }
 
@@ -191,8 +219,10 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   }
 
   private void noteStrayQuotes() {
+    // As a bad row it could be skipped, and with it any number of lines.
+    boolean isMisshapen = !skipping && (lastFilledField > width || !shape.isUsualCount(fields));
     for (LongValue value : longValues) {
-      if (shape.holdsRows(value.text, value.column, fields != width)) {
+      if (isMisshapen || shape.holdsRows(value.text, value.column, fields != width)) {
         damage(
             "a value in quotes runs on over what looks like further rows; remove the stray \" mark,"
                 + " or the line breaks in the value");
@@ -215,7 +245,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
       }
     }
     if (hasName && differs) {
-      damage(OTHER_HEADER);
+      damage(LaterHeaders.OTHER_NAMES);
     }
   }
 
@@ -261,15 +291,32 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     if (commentProblem != null) {
       return row.complete(commentProblem);
     }
+    if (skipping && worded.lacksMeasurements()) {
+      laterHeaders.seeAboveHeader(line, worded.cells());
+    }
     if (lastFilledField == 0) {
       return null;
     }
     isBelowARow = true;
-    noteMoreRows();
-    noteOtherHeader();
+    if (!worded.lacksMeasurements() || !laterHeaders.see(line, worded.cells())) {
+      noteMoreRows();
+      noteOtherHeader();
+    }
+    if (!rowNames.hasSeenEnough()) {
+      firstRowLine = firstRowLine == 0 ? line : firstRowLine;
+      rowNames.endRow(fields, lastFilledField, hasGap);
+      if (rowNames.hasSeenEnough()) {
+        noteRowNames();
+      }
+    }
     boolean isTotal = totals.endRow();
     if (fields < width || lastFilledField > width) {
-      return row.complete("the header names " + width + " columns, and this row has " + fields);
+      return row.complete(
+          "the header names "
+              + width
+              + " columns, and this row has "
+              + fields
+              + (fields == width + 1 && rowNames.maySeeOne() ? "; " + RowNames.REMEDY : ""));
     }
     return row.complete(isTotal ? "it holds the totals of the rows above; remove it" : null);
   }

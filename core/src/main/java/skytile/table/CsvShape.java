@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 import skytile.table.Table.Column;
 
 /**
@@ -32,6 +33,9 @@ final class CsvShape {
   private final int[] known;
   private final int[] numeric;
   private final int ra;
+  private final int dec;
+  private final int cellCount;
+  private int @Nullable [] measured;
 
   CsvShape(char separator, List<String> cells, Predicate<Column> isKnown) {
     this.separator = separator;
@@ -41,6 +45,8 @@ final class CsvShape {
     numeric =
         Arrays.stream(known).filter(at -> !Field.BAND.isCalled(columns.get(at).name())).toArray();
     ra = columnOf(Field.RA);
+    dec = columnOf(Field.DEC);
+    cellCount = cells.size();
   }
 
   /** The first that has one of the field's names, or {@link Row#ABSENT}. */
@@ -85,6 +91,37 @@ final class CsvShape {
     return known.length;
   }
 
+  /** The known columns, but for those that have no unit, as a name or a chip has none. */
+  int[] measuredColumns() {
+    if (measured == null) {
+      measured =
+          Arrays.stream(known)
+              .filter(
+                  at ->
+                      Arrays.stream(Field.values())
+                          .noneMatch(it -> !it.hasUnits() && it.isCalled(columns.get(at).name())))
+              .toArray();
+    }
+    return measured;
+  }
+
+  /** The known column of this name, or {@link Row#ABSENT}. */
+  int knownColumn(String name) {
+    return Arrays.stream(known)
+        .filter(at -> columns.get(at).name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElse(Row.ABSENT);
+  }
+
+  boolean endsWithASeparator() {
+    return cellCount > width();
+  }
+
+  /** Whether a row may have so many fields, with the blank ones at its end. */
+  boolean isUsualCount(int fields) {
+    return fields >= width() && fields <= Math.max(cellCount, width() + 1);
+  }
+
   boolean mayBeARow(List<String> cells) {
     return cells.size() >= width() && hasNumbers(cells);
   }
@@ -120,7 +157,8 @@ final class CsvShape {
     }
     String[] lines = value.split("\r\n?|\n", -1);
     for (int at = 1; at < lines.length - 1; at++) {
-      if (mayBeARow(cellsOf(separator, lines[at]))) {
+      List<String> cells = cellsOf(separator, lines[at]);
+      if (cells.size() >= width() && (hasNumbers(cells) || hasPosition(cells))) {
         return true;
       }
     }
@@ -132,7 +170,18 @@ final class CsvShape {
       spliced.add(at < start.size() - 1 ? start.get(at) : "");
     }
     spliced.addAll(end.subList(1, end.size()));
-    return (isWidthInDoubt || start.size() + end.size() > width()) && hasNumbers(spliced);
+    return (isWidthInDoubt || start.size() + end.size() > width())
+        && (hasNumbers(spliced) || hasPosition(spliced));
+  }
+
+  /** Then it is a row, whatever its names and fluxes are. */
+  private boolean hasPosition(List<String> cells) {
+    return IntStream.of(ra, dec)
+        .allMatch(
+            at ->
+                at != Row.ABSENT
+                    && at < cells.size()
+                    && NUMBER.matcher(cells.get(at).strip()).lookingAt());
   }
 
   /** As a printed matrix, list or dict does. Rows that a stray quote took in would not close it. */
@@ -145,7 +194,7 @@ final class CsvShape {
         return false;
       }
     }
-    return depth == 0;
+    return depth == 0 && StringUtils.containsAny(StringUtils.right(value.strip(), 1), ")]}");
   }
 
   boolean isKnown(Column column) {

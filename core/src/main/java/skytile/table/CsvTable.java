@@ -21,9 +21,14 @@ final class CsvTable implements Table {
   private final MemorySegment bytes;
   private final CsvHeader header;
   private final BitSet jsonColumns = new BitSet();
+  private final Mapping mapping;
+
+  /** With what Astropy's header says of them. */
+  private List<Column> described;
 
   private CsvTable(MemorySegment bytes, Mapping mapping) {
     this.bytes = bytes;
+    this.mapping = mapping;
     // Zeros that hide the header would otherwise be reported as a missing column.
     String start = FileFormat.startAsText(bytes, CsvHeader.MAX_OFFSET_BYTES);
     int zero = start.indexOf(0);
@@ -32,6 +37,7 @@ final class CsvTable implements Table {
           "line " + start.substring(0, zero + 1).lines().count() + ": " + CsvRows.ZERO_BYTE);
     }
     header = CsvHeader.find(bytes, name -> Binding.knownNames(List.of(name), mapping) > 0);
+    described = header.columns();
     // They would hide the name of a column that may be left out, such as the chip's.
     BadInput.require(
         columns().stream().noneMatch(column -> column.title().contains("\u001b[")),
@@ -63,8 +69,8 @@ final class CsvTable implements Table {
           astropy.lists(column),
           "the ECSV header does not describe the column " + Row.quote(column.title()));
     }
-    return new Assembled(
-        astropy.describe(table.columns()), Metadata.of(astropy.parameters()), table.pieces());
+    table.described = astropy.describe(table.columns());
+    return new Assembled(table.described, Metadata.of(astropy.parameters()), table.pieces());
   }
 
   @Override
@@ -74,7 +80,8 @@ final class CsvTable implements Table {
 
   @Override
   public List<Piece> pieces() {
-    List<MemorySegment> cuts = cutAtLineFeeds();
+    // A cut could part a repeated header from its units.
+    List<MemorySegment> cuts = header.hasUnitLine() ? List.of(bytes) : cutAtLineFeeds();
     // A line feed inside quotes ends no row, and only reading from the start can tell.
     if (cuts.size() > 1 && cuts.stream().skip(1).anyMatch(CsvTable::needsContext)) {
       cuts = List.of(bytes);
@@ -137,7 +144,13 @@ final class CsvTable implements Table {
   }
 
   private void scan(MemorySegment piece, long linesToSkip, Row row, Consumer<Row> visitor) {
-    CsvRows rows = new CsvRows(header, jsonColumns, linesToSkip, row);
+    CsvRows rows =
+        new CsvRows(
+            header,
+            new HeaderUnits(header.shape(), described, mapping, row),
+            jsonColumns,
+            linesToSkip,
+            row);
     LongSupplier linesAbove = () -> linesBefore(piece.address() - bytes.address());
     try {
       for (Row read :
@@ -147,6 +160,7 @@ final class CsvTable implements Table {
         rows.requireWhole(linesAbove);
         visitor.accept(read);
       }
+      rows.noteRowNames();
       if (piece.address() + piece.byteSize() < bytes.address() + bytes.byteSize()) {
         rows.noteMoreRows();
       }

@@ -111,6 +111,13 @@ public enum Field {
     };
   }
 
+  boolean hasUnits() {
+    return switch (quantity()) {
+      case RA, DEC, FLUX, FLUX_ERR, MJD, RADIUS -> true;
+      default -> false;
+    };
+  }
+
   /** Whether a table must have this column, having no default. */
   boolean isRequired() {
     return this == RA || this == DEC || this == FLUX || this == FLUX_ERR;

@@ -140,8 +140,9 @@ final class FitsFile {
       }
     }
     List<Parameter> keywords = new ArrayList<>(Parameter.ofOneHeader(cards.reversed()));
-    // This is the equinox's older name.
-    if (header.getValue("EPOCH") != null) {
+    // This is the equinox's older name. SExtractor writes 0 there, whatever the image's is.
+    if (header.getValue("EPOCH") != null
+        && Conversion.number(header.getStringValue("EPOCH")) != 0) {
       keywords.add(Parameter.of("EQUINOX", header.getStringValue("EPOCH")));
     }
     return keywords;

@@ -1,7 +1,9 @@
 package skytile.table;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -84,6 +86,16 @@ class OrdinaryCellsTest {
   void aNameInParquetMayBeAsLongAsTheLimit() throws IOException {
     byte[] file = Files.readAllBytes(ConversionTest.DECLARED.resolve("long-names.parquet"));
     assertThat(names(file)).containsExactly("a".repeat(65), "b".repeat(1024));
+  }
+
+  @Test
+  void sextractorsEpochOfZeroIsNoEquinox() {
+    String table = FitsText.table("ALPHA_J2000,DELTA_J2000", "", 1, 2);
+    assertThat(names((FitsText.primary("EPOCH   = 0.00000000") + table).getBytes(ISO_8859_1)))
+        .hasSize(1);
+    assertThatThrownBy(
+            () -> names((FitsText.primary("EPOCH   = 1950.0") + table).getBytes(ISO_8859_1)))
+        .hasMessageContaining("equinox");
   }
 
   private static List<String> names(byte[] file) {

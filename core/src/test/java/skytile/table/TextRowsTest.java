@@ -26,6 +26,7 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.exposure.CheckedExposure;
 import skytile.exposure.Exposure;
 import skytile.world.BadInput;
 
@@ -59,6 +60,7 @@ class TextRowsTest {
     final boolean isCommented;
     final List<String> names = new ArrayList<>(List.of("ra", "dec", "flux", "fluxErr", "note"));
     final List<String> lines = new ArrayList<>();
+    List<String> fluxes = List.of("5.5", "NaN", "-3");
     int rows;
 
     Sheet(int seed) {
@@ -85,7 +87,7 @@ class TextRowsTest {
     }
 
     Sheet row(String note) {
-      String flux = oneOf(List.of("5.5", "NaN", "-3"));
+      String flux = oneOf(fluxes);
       Map<String, String> cells =
           Map.of("ra", ++rows + ".0", "dec", "-2.5", "flux", flux, "fluxErr", flux, "note", note);
       lines.add(
@@ -93,6 +95,20 @@ class TextRowsTest {
               .map(name -> cells.getOrDefault(name, "x"))
               .collect(Collectors.joining(separator)));
       return this;
+    }
+
+    /** Puts this into any cell of text in that line, or after its last. */
+    void mark(int line, String text) {
+      List<String> cells = new ArrayList<>(List.of(lines.get(line).split("\\Q" + separator)));
+      cells.add("");
+      cells.set(
+          oneOf(
+              IntStream.range(0, cells.size())
+                  .filter(at -> cells.get(at).matches("[xy]?"))
+                  .boxed()
+                  .toList()),
+          text);
+      lines.set(line, String.join(separator, cells));
     }
 
     Sheet rows(int atLeast) {
@@ -236,6 +252,53 @@ class TextRowsTest {
   }
 
   @Test
+  void aLaterHeaderIsRefusedWhereverItsKnownNamesHaveMoved() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed).header().rows(1);
+      List<String> names = new ArrayList<>(sheet.names);
+      int change = sheet.random.nextInt(4);
+      if (change == 0) {
+        Collections.shuffle(names, sheet.random);
+        Collections.swap(names, sheet.names.indexOf("ra"), names.indexOf("note"));
+        names.set(names.indexOf("note"), sheet.separator.isBlank() ? "0" : "");
+      } else if (change == 1) {
+        Map<String, String> others = Map.of("ra", "l", "dec", "b", "flux", "f", "fluxErr", "e");
+        names.replaceAll(name -> others.getOrDefault(name, name));
+      } else if (change == 2) {
+        names.set(names.indexOf("note"), "flags");
+      } else {
+        Collections.swap(names, names.indexOf("ra"), names.indexOf("dec"));
+      }
+      String form = sheet.oneOf(List.of("# %s %s", "# Column %s: %s", "#  %s. %s  as measured"));
+      if (change == 3) {
+        int first = sheet.random.nextInt(2);
+        IntStream.range(0, names.size())
+            .forEach(at -> sheet.lines.add(form.formatted(at + first, names.get(at))));
+      } else {
+        sheet.lines.add(String.join(sheet.separator, names));
+      }
+      sheet.rows(1).assertRefused("names the columns in another");
+    }
+  }
+
+  @Test
+  void aListOfColumnsThatAgreesAndNumberedRemarksChangeNothing() {
+    String header = "# ra dec flux fluxErr\n";
+    for (String above :
+        List.of(
+            "# 1 ra\n# 2 dec\n# 3 flux\n# 4 fluxErr\n",
+            "# Column 0: ra (deg)\n# Column 1: dec (deg)\n# Column 2: flux\n# Column 3: fluxErr\n",
+            "# 1 flux is from the fit (Jy)\n# 2 dec was refit\n# 3 ra too\n# 4 fluxErr is low\n",
+            "# 1. dec: refit\n# 2. flux: recalibrated\n")) {
+      String file = "# Night 12\n" + above + header + "%s 2 3 4\n";
+      String text = file.formatted(1) + file.formatted(2);
+      Exposure read = Samples.csv(text).whole();
+      assertThat(read.ra()).as(text).containsExactly(1, 2);
+      assertThat(read.flux()).as(text).containsExactly(3, 3);
+    }
+  }
+
+  @Test
   void aRemarkMayExplainEachColumn() {
     for (String remark :
         List.of(
@@ -335,6 +398,34 @@ class TextRowsTest {
     }
     refused("ra,dec,flux,fluxErr,\"note\n1,2,3,4,5\"\n", "further rows");
     refused("ra,dec,flux,fluxErr,a,b\n1,2,3,4,x,\"\n1,2,3,4,\",\n", "further rows");
+  }
+
+  @Test
+  void strayQuotesInAnyTwoCellsSwallowNoRow() {
+    List<String> misread = new ArrayList<>();
+    for (int seed = 0; seed < 4 * SEEDS; seed++) {
+      Sheet sheet = new Sheet(seed);
+      IntStream.range(0, sheet.random.nextInt(3))
+          .forEach(n -> sheet.names.add(List.of("name", "designation").get(n)));
+      Collections.shuffle(sheet.names, sheet.random);
+      sheet.fluxes = List.of("5.5", "NaN", "inf", "None");
+      sheet.header().rows(2);
+      int first = sheet.random.nextInt(1, sheet.rows);
+      sheet.mark(first, sheet.oneOf(List.of("\"", "\"young", "\"(blend", "5\"")));
+      sheet.mark(
+          sheet.random.nextInt(first, sheet.rows) + 1, sheet.oneOf(List.of("\"", "5\"", "a)5\"")));
+      try {
+        CheckedExposure read = Samples.read(UploadFormat.CSV, sheet.bytes());
+        if (read.exposure().size() + read.badRowCount() != sheet.rows) {
+          misread.add(sheet.text());
+        }
+      } catch (BadInput e) {
+        assertThat(e)
+            .as(sheet.text())
+            .hasMessageMatching("(?s).*(further rows|cannot be read|one value more).*");
+      }
+    }
+    assertThat(misread).isEmpty();
   }
 
   @Test

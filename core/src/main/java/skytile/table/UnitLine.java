@@ -1,0 +1,140 @@
+package skytile.table;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
+
+/** Tells a text table's line of units, such as {@code ,deg,deg,uJy,uJy}, from remarks and rows. */
+final class UnitLine {
+  private static final Pattern LABEL = Pattern.compile("(?i)^[# \t]*+units?+ *+[:=] *+");
+  private static final Pattern BRIGHTNESS =
+      Pattern.compile(
+          "(?i)[-+0-9.*^e ]*+(\\p{L}{0,5}(jy|janskys?)|(ab|vega)?"
+              + " ?mag(s|nitudes?)?|adu|dn|counts?|cts?|electrons?|(nano)?magg(y|ies)|n?mgy)(/\\p{L}+)?|ergs?[/"
+              + " ].*");
+  private static final Pattern NUMBER = Pattern.compile("[-+]?+\\.?+[0-9][-+0-9.eE]*+");
+  private static final Set<String> BLANKS = Set.of("", "-", "---", "none", "n/a");
+  private static final int MAX_UNIT_CHARS = 24;
+
+  private UnitLine() {}
+
+  /** The unit of each column, if the comment has a cell for each under some separator. */
+  static Optional<List<String>> inComment(CsvShape header, String comment) {
+    String text = LABEL.matcher(StringUtils.stripStart(comment, "#")).replaceFirst("");
+    for (char separator : CsvHeaderSearch.SEPARATORS) {
+      String[] cells =
+          separator == ' '
+              ? StringUtils.split(text)
+              : StringUtils.splitPreserveAllTokens(text, separator);
+      Optional<List<String>> units = inCells(header, separator, List.of(cells));
+      if (units.isPresent()) {
+        return units;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The same for any line. Only measurements count, since other columns may have any unit. */
+  static Optional<List<String>> inCells(CsvShape header, char separator, List<String> all) {
+    List<String> cells = all.stream().filter(cell -> separator != ' ' || !cell.isEmpty()).toList();
+    if (header.width() < CsvShape.ENOUGH
+        || cells.size() < header.width()
+        || !cells.stream().skip(header.width()).allMatch(String::isBlank)) {
+      return Optional.empty();
+    }
+    List<String> units =
+        cells.stream()
+            .limit(header.width())
+            .map(cell -> LABEL.matcher(cell).replaceFirst(""))
+            .map(UnitLine::bare)
+            .toList();
+    List<String> stated =
+        IntStream.of(header.measuredColumns())
+            .mapToObj(units::get)
+            .filter(it -> !it.isEmpty())
+            .toList();
+    long recognized = stated.stream().filter(UnitLine::isUnit).count();
+    boolean isProse =
+        stated.stream()
+            .anyMatch(it -> isNumber(it) || CsvComments.LITTLE_WORDS.contains(lower(it)));
+    return recognized >= Math.clamp(stated.size(), 1, CsvShape.ENOUGH) && !isProse
+        ? Optional.of(units)
+        : Optional.empty();
+  }
+
+  /** The words that are units, without those of a quantity such as 5 uJy. Others are empty. */
+  static List<String> unitWords(String text) {
+    List<String> units = new ArrayList<>();
+    String before = "";
+    for (String word : words(text)) {
+      units.add(isUnit(word) && (before.equals("1") || !isNumber(before)) ? word : "");
+      before = word;
+    }
+    return units;
+  }
+
+  /**
+   * Whether a line lists units, though it does not show whose they are, as where spaces separate
+   * them and some column has none.
+   */
+  static boolean isLoose(CsvShape header, String text) {
+    Set<String> names =
+        IntStream.of(header.measuredColumns())
+            .mapToObj(at -> lower(header.columns().get(at).name()))
+            .collect(Collectors.toSet());
+    if (Arrays.stream(words(lower(text)))
+        .anyMatch(word -> CsvComments.LITTLE_WORDS.contains(word) || names.contains(word))) {
+      return false;
+    }
+    List<String> units = unitWords(text);
+    return LABEL.matcher(text).lookingAt()
+        || (!units.contains("") && (units.size() > 1 || lower(text).contains("jy")))
+        || units.stream().filter(unit -> lower(unit).startsWith("deg")).count() >= CsvShape.ENOUGH
+        || IntStream.range(1, units.size())
+            .anyMatch(
+                at ->
+                    !units.get(at).isEmpty()
+                        && !units.get(at - 1).isEmpty()
+                        && isAngle(units.get(at)) == isAngle(units.get(at - 1)));
+  }
+
+  static boolean isUnit(String text) {
+    return !text.isEmpty()
+        && text.length() <= MAX_UNIT_CHARS
+        && (isAngle(text) || BRIGHTNESS.matcher(text).matches());
+  }
+
+  static boolean isAngle(String unit) {
+    return Units.scale(Field.RA, unit) != null;
+  }
+
+  /** Without its brackets, and empty if it stands for no unit. */
+  private static String bare(String cell) {
+    String text = cell.strip();
+    boolean isWrapped =
+        text.length() > 1
+            && List.of("[]", "()", "\"\"")
+                .contains("" + text.charAt(0) + text.charAt(text.length() - 1));
+    String unit = isWrapped ? text.substring(1, text.length() - 1).strip() : text;
+    return BLANKS.contains(lower(unit)) || Row.meansNoValue(unit) ? "" : unit;
+  }
+
+  private static String[] words(String text) {
+    return StringUtils.split(text, " \t,;|#[]()\"");
+  }
+
+  private static boolean isNumber(String text) {
+    return NUMBER.matcher(text).matches();
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,217 @@
+package skytile.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skytile.table.Samples.csv;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skytile.world.BadInput;
+
+/** A line of units is used or refused. Bad rows are skipped here, so it may not pass for one. */
+class UnitLinesTest {
+  private static final int SEEDS = 600;
+  private static final List<String> OTHER_UNITS =
+      List.of("pix", "km/s", "K", "mag", "arcsec", "mJy", "1e-17erg/s");
+
+  /** Files in a random layout, whose only row has the flux 3. */
+  private static final class Layout {
+    final Random random;
+    final String separator;
+    final String beforeNames;
+    final String beforeUnits;
+    final List<String> names = new ArrayList<>(List.of("ra", "dec", "flux", "fluxErr", "flags"));
+
+    Layout(int seed) {
+      random = new Random(seed * 7919L);
+      separator = oneOf(List.of(",", ", ", ";", "\t", "|", " ", "  "));
+      beforeNames = oneOf(List.of("", "# "));
+      beforeUnits = oneOf(List.of("", "#", "# ", "# units: "));
+      IntStream.range(0, oneOf(List.of(0, 2, 40))).forEach(n -> names.add("other" + n));
+      Collections.shuffle(names, random);
+    }
+
+    <T> T oneOf(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+
+    boolean isSpaced() {
+      return separator.startsWith(" ");
+    }
+
+    String header() {
+      return beforeNames + line(name -> name);
+    }
+
+    String units(String flux) {
+      return units(flux, oneOf(isSpaced() ? List.of("-", "--") : List.of("", "-", "NA")));
+    }
+
+    String units(String flux, String none) {
+      String form = oneOf(List.of("%s", "[%s]", "(%s)"));
+      Map<String, String> own = Map.of("ra", "deg", "dec", "deg", "flux", flux, "fluxErr", flux);
+      return beforeUnits
+          + line(
+              name ->
+                  own.containsKey(name)
+                      ? form.formatted(own.get(name))
+                      : name.equals("flags") || random.nextBoolean() ? none : oneOf(OTHER_UNITS));
+    }
+
+    String row() {
+      return line(name -> name.startsWith("flux") ? "3" : "1");
+    }
+
+    private String line(UnaryOperator<String> cell) {
+      return names.stream().map(cell).collect(Collectors.joining(separator)) + "\n";
+    }
+  }
+
+  @Test
+  void theLineBelowTheHeaderIsUsed() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Layout file = new Layout(seed);
+      String text = file.header() + file.units("uJy") + file.row();
+      assertThat(csv(text).whole().flux()).as(text).containsExactly(3000);
+      assertThat(csv(text).whole().fluxErr()).as(text).containsExactly(3000);
+      refused(file.header() + file.units("mag") + file.row(), "'mag'");
+    }
+  }
+
+  @Test
+  void aLineThatLeavesColumnsOutIsRefusedIfItWouldMatter() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Layout file = new Layout(seed);
+      if (file.isSpaced()) {
+        refused(file.header() + file.units("uJy", "") + file.row(), "line 2: it gives units");
+      }
+    }
+    refused("id,ra,dec,flux,fluxErr\n# deg deg uJy uJy\n0,1,2,3,4\n", "line 2: it gives units");
+    refused("id ra dec flux fluxErr\n# h deg nJy nJy\n0 1 2 3 4\n", "line 2: it gives units");
+    refused("ra,dec,flux,fluxErr\n# Units: uJy\n1,2,3,4\n", "line 2: it gives units");
+    assertThat(fluxes("id ra dec flux fluxErr w\n# deg deg nJy nJy arcsec\n0 1 2 3 4 5\n"))
+        .containsExactly(3);
+  }
+
+  @Test
+  void aLineElsewhereIsRefusedIfItDiffers() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Layout file = new Layout(seed);
+      refused(file.units("uJy") + file.header() + file.row(), "line 1");
+      refused(file.header() + "# night 2\n" + file.units("uJy") + file.row(), "line 3: it gives");
+      refused(file.header() + file.row() + file.units("uJy") + file.row(), "line 3: it gives");
+    }
+  }
+
+  @Test
+  void joinedFilesMustHaveTheSameUnits() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Layout file = new Layout(seed);
+      String plain = file.header() + file.row();
+      String micro = file.header() + file.units("uJy") + file.row();
+      String nano = file.header() + file.units("nJy") + file.row();
+      assertThat(fluxes(micro + micro)).as(micro).containsExactly(3000, 3000);
+      assertThat(fluxes(nano + plain + nano)).as(nano).containsExactly(3, 3, 3);
+      refused(micro + plain, "line 4");
+      refused(plain + micro, "line 4");
+      refused(micro + nano, "line ");
+    }
+  }
+
+  @Test
+  void aLongJoinedFileIsJudgedAsAShortOneIs() {
+    String micro = "# ra dec flux fluxErr\n# deg deg uJy uJy\n%s 2 3 4\n";
+    String text =
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> micro.formatted(n / 100.0))
+            .collect(Collectors.joining());
+    assertThat(csv(text).whole().flux()).hasSize(20_000).containsOnly(3000);
+    refused(text + "# ra dec flux fluxErr\n1 2 3 4\n", "line 60001");
+  }
+
+  @Test
+  void aTableWithoutUnitsMayNotFollowAnEcsvOrViziersTableWithThem() {
+    String ecsv =
+        """
+        # %ECSV 1.0
+        # ---
+        # datatype:
+        # - {name: ra}
+        # - {name: dec}
+        # - name: flux
+        #   unit: uJy
+        # - {name: fluxErr, unit: uJy}
+        ra dec flux fluxErr
+        1 2 3 4
+        """;
+    assertThat(fluxes(ecsv)).containsExactly(3000);
+    refused(ecsv + "ra dec flux fluxErr\n5 6 7 8\n", "line 11");
+    refused(ecsv + "# RA,DEC,FLUX,FLUXERR\n5 6 7 8\n", "line 11");
+    String vizier = "ra;dec;flux;fluxErr\ndeg;deg;uJy;uJy\n---;---;---;---\n1;2;3;4\n";
+    assertThat(fluxes(vizier + vizier)).containsExactly(3000, 3000);
+    refused(vizier + "ra;dec;flux;fluxErr\n5;6;7;8\n", "line 5");
+  }
+
+  @Test
+  void aRemarkGivesNoUnit() {
+    for (String remark :
+        List.of(
+            "1 flux is from the fit (Jy)",
+            "seeing 1.2 arcsec, depth 5 uJy",
+            "depth 5 uJy 24 mag",
+            "the sky is in uJy",
+            "sky (uJy), seeing (arcsec)",
+            "zero point 3631 Jy",
+            "AB mag",
+            "sky mag arcsec-2",
+            "2 hours, 3 mag",
+            "clouds, wind, rain, hours")) {
+      for (String separator : List.of(" ", ",")) {
+        String text =
+            "# %1$s\nra_dec_flux_fluxErr\n# %1$s\n1_2_3_4\n# %1$s\n5_2_3_4\n"
+                .formatted(remark)
+                .replace("_", separator);
+        assertThat(csv(text).whole().flux()).as(text).containsExactly(3, 3);
+      }
+    }
+  }
+
+  @Test
+  void aWatchlistHeedsTheUnitsOfTheColumnsThatItReads() {
+    assertThat(cones("name,ra,dec,radius\n,h,deg,arcmin\na,1,2,3\n")).containsExactly(15.0, 180.0);
+    assertThat(cones("name,ra,dec\nh,1,1\n")).containsExactly(1.0, 1.0);
+    assertThat(cones("name ra dec flux\n# deg deg uJy\na 1 2 3\n")).containsExactly(1.0, 1.0);
+    assertThatThrownBy(() -> cones("name ra dec radius\n# deg deg arcmin\na 1 2 3\n"))
+        .hasMessageContaining("it gives units");
+  }
+
+  private static List<Double> cones(String text) {
+    List<Double> read = new ArrayList<>();
+    WatchlistReader.read(
+        text.getBytes(UTF_8),
+        OptionalDouble.of(1),
+        true,
+        9,
+        (ra, _, radius, _) -> read.addAll(List.of(ra, radius)));
+    return read;
+  }
+
+  private static float[] fluxes(String text) {
+    return csv(text).exposure().flux();
+  }
+
+  private static void refused(String text, String cause) {
+    assertThatThrownBy(() -> csv(text), "%s", text.substring(0, Math.min(2000, text.length())))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining(cause);
+  }
+}
