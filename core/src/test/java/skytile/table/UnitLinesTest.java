@@ -129,10 +129,10 @@ class UnitLinesTest {
 
   @Test
   void aLongJoinedFileIsJudgedAsAShortOneIs() {
-    String micro = "# ra dec flux fluxErr\n# deg deg uJy uJy\n%s 2 3 4\n";
     String text =
         IntStream.range(0, 20_000)
-            .mapToObj(n -> micro.formatted(n / 100.0))
+            .mapToObj(
+                n -> "# ra dec flux fluxErr\n# deg deg uJy uJy\n%s 2 3 4\n".formatted(n / 100.0))
             .collect(Collectors.joining());
     assertThat(csv(text).whole().flux()).hasSize(20_000).containsOnly(3000);
     refused(text + "# ra dec flux fluxErr\n1 2 3 4\n", "line 60001");

@@ -98,7 +98,7 @@ final class ChipSets {
         step ->
             given
                 .map(chips -> isChipFiles(step.group(), true) || loneFiles.mayBeAPart(step, chips))
-                .orElseGet(() -> loneFiles.isRaft(step.group())),
+                .orElseGet(() -> loneFiles.isRaft(step.group()) || loneFiles.isNumberedPart(step)),
         given,
         Optional.of(client));
   }

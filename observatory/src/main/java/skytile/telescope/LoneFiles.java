@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.archive.ParquetExport;
+import skytile.table.ExposureStamp;
 import skytile.telescope.FileReading.Source;
 import skytile.telescope.Numbering.Step;
 
@@ -29,9 +31,17 @@ final class LoneFiles {
   private static final Pattern PART =
       Pattern.compile("(?i)(.*[^a-z])?(part|half|quad|quadrant)[-_]?[0-9]+");
 
+  /** Such as {@code e7_01}, where the number after the exposure's own counts something else. */
+  private static final Pattern ID_AND_NUMBER =
+      Pattern.compile("(?i)(?:.*[^a-z])?(?:e|exp|exposure|visit)[-_]?([0-9]+)[-_.][0-9]+");
+
+  /** Unlike a date, these name one exposure. */
+  private static final Pattern TIME_OF_DAY = Pattern.compile(".*[0-9]T[0-9]{2}[-:]?[0-9]{2}.*");
+
   private final Staged staged;
   private final Map<Path, Long> exposuresInFolder;
   private final Set<String> namesOfParts = new HashSet<>();
+  private final Set<String> numberings = new HashSet<>();
   private final Map<String, List<BitSet>> chipsByName = new HashMap<>();
   private final Map<String, Boolean> isWholeByName = new HashMap<>();
 
@@ -43,7 +53,13 @@ final class LoneFiles {
     List<Source> sources = staged.sources();
     for (SpooledExposure spooled : staged.groups()) {
       if (spooled.spansFiles) {
-        spooled.tables.forEach(table -> namesOfParts.add(pattern(sources.get(table).file())));
+        List<Path> files =
+            spooled.tables.stream().map(table -> sources.get(table).file()).distinct().toList();
+        files.forEach(file -> namesOfParts.add(pattern(file)));
+        if (files.size() > 1
+            && files.stream().map(FileNames::apartFromChip).distinct().count() == 1) {
+          numberings.add(numbering(files.getFirst()));
+        }
       } else {
         chipsByName
             .computeIfAbsent(pattern(fileOf(spooled)), _ -> new ArrayList<>())
@@ -75,17 +91,45 @@ final class LoneFiles {
     boolean countsParts = PART.matcher(name).matches();
     String folder = FileNames.nameOf(FileNames.folderOf(file));
     boolean statesChips = staged.firstSource(spooled).namesItsChip();
-    if (isRaft(spooled) || (statesChips && !folder.equals(FileNames.withoutChip(folder)))) {
+    if (isRaft(spooled)
+        || isNumberedPart(step)
+        || (statesChips && !folder.equals(FileNames.withoutChip(folder)))) {
       return true;
     } else if (!countsParts && name.matches("(.*[^0-9])?" + idsOf(step))) {
       return false;
     } else if (folder.matches("[^0-9]*" + idsOf(step) + "[^0-9]*")
         && exposuresInFolder.getOrDefault(FileNames.folderOf(file), 0L) == 1) {
-      return statesChips || !given.isEmpty();
+      return statesChips || !given.isEmpty() || FileNames.chip(file).isPresent();
+    } else if (!statesChips) {
+      // All its rows would be on chip 0, which is not what the list leads one to expect.
+      boolean isNumbered =
+          name.matches(".*[-_.][0-9]+")
+              && Counters.in(name).stream().anyMatch(counter -> counter.end() == name.length());
+      return (countsParts || (isNumbered && !FileNames.countsExposures(file)))
+          && FileNames.chip(file).stream().anyMatch(given::get);
     }
-    return statesChips
-        && (countsParts || !endsWithACounter(name, spooled))
+    return (countsParts || !endsWithACounter(name, spooled))
         && (spooled.chips.intersects(given) || namesOfParts.contains(pattern(file)));
+  }
+
+  /** Whether its last number seems to count parts, even if that happens to equal the id. */
+  boolean isNumberedPart(Step step) {
+    Path file = fileOf(step.group());
+    String name = FileNames.bare(file);
+    Path folder = FileNames.folderOf(file);
+    Matcher both = ID_AND_NUMBER.matcher(name);
+    if (step.group().spansFiles || FileNames.chip(file).isEmpty()) {
+      return false;
+    } else if (numberings.contains(numbering(file))) {
+      return true;
+    } else if (both.matches()) {
+      return step.group().stamp.id() == ExposureStamp.NO_ID || both.group(1).matches(idsOf(step));
+    }
+    return name.matches("[0-9]+")
+        && exposuresInFolder.getOrDefault(folder, 0L) == 1
+        && (FileNames.countsExposures(folder)
+            || FileNames.nameOf(folder).matches(idsOf(step))
+            || TIME_OF_DAY.matcher(FileNames.nameOf(folder)).matches());
   }
 
   /** Whether another exposure's only file, with the same name but for numbers, has the camera. */
@@ -123,6 +167,13 @@ final class LoneFiles {
 
   private Path fileOf(SpooledExposure spooled) {
     return staged.firstSource(spooled).file();
+  }
+
+  /** What {@code alpha/1.csv} shares with {@code bravo/2.csv}, or {@code a_1} with {@code b_2}. */
+  private static String numbering(Path file) {
+    return FileNames.folderOf(file).getParent()
+        + "/*/"
+        + FileNames.bare(file).replaceAll("[0-9]+", "0").replaceFirst(".*(?=[-_.]0$)", "*");
   }
 
   private static String pattern(Path file) {

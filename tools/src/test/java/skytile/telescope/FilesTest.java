@@ -363,6 +363,12 @@ class FilesTest {
     "e2_half1.csv, 2 3",
     "e2_half2.csv, 2 3",
     "e2/part-2.csv, 0 1",
+    "e2/2.csv, 2 3",
+    "2/02.csv, 2 3",
+    "e2_02.csv, 2 3",
+    "e2/e2_02.csv, 2 3",
+    "20270105T030000/1.csv, 0 1",
+    "20270105_0007/2.csv, 2 3",
     "north.csv, 0 1"
   })
   void aLoneFileOfSomeChipsIsHeldToTheChips(String name, String chips) throws IOException {
@@ -380,6 +386,11 @@ class FilesTest {
     "2027-01-05T03-02-00.csv, 0 1",
     "e2/cat_2.csv, 0 2",
     "e2/e2.csv, 0 1",
+    "2.csv, 0 1",
+    "night2/2.csv, 0 1",
+    "20270105/7.csv, 0 1",
+    "exp30_007.csv, 0 1",
+    "n2_0002.csv, 0 1",
     "n1_0002.csv, 2"
   })
   void aWholeExposureMayHaveQuietChips(String name, String chips) throws IOException {
@@ -403,6 +414,59 @@ class FilesTest {
         .contains("exposure 2", "chip 2", "--chips any");
     write(dir, other.replaceFirst("e1", "e2"), onChips(2, "2 3"));
     assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "e%2$s/%3$s",
+        "e%2$s_0%3$s",
+        "e%2$s/cat_%3$s",
+        "%2$s_0%3$s",
+        "%s/%3$s",
+        "%s_0%3$s",
+        "%s/part%3$s",
+        "20270105T03000%2$s_0%3$s"
+      })
+  void aLoneNumberedPartIsHeldToTheChipsOfAnExposureThatIsNumberedAlike(String path)
+      throws IOException {
+    for (String lacking : List.of("nothing", "exposureId", "chip")) {
+      for (int lone = 1; lone <= 2; lone++) {
+        Path folder = dir.resolve(lacking + lone).resolve("in");
+        for (int part = 1; part <= 2; part++) {
+          writePart(folder, path.formatted("alpha", 1, part), 1, part, lacking);
+        }
+        writePart(folder, path.formatted("bravo", 2, lone), 2, lone, lacking);
+        assertThat(IngestRun.ingest("--dry-run", folder).refusal()).contains("--chips any");
+        writePart(folder, path.formatted("bravo", 2, 3 - lone), 2, 3 - lone, lacking);
+        assertThat(IngestRun.ingest("--dry-run", folder).results()).hasSize(3);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "e5/1, exposureId",
+    "e5_01, exposureId",
+    "bravo_01, chip",
+    "bravo/part1, chip",
+    "20270105T030000_01, chip"
+  })
+  void aNumberedPartThatComesAloneIsHeldToTheChips(String path, String lacking) throws IOException {
+    writePart(dir, path, 2, 1, lacking);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
+  }
+
+  @Test
+  @KnownBug("first-exposure-lacks-chips-unseen")
+  void aPartThatComesAloneUnderTheNameOfAWholeExposureIsHeldToTheChips() throws IOException {
+    writePart(dir, "bravo/1", 2, 1, "nothing");
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
+  }
+
+  private static void writePart(Path folder, String path, int id, int part, String lacking)
+      throws IOException {
+    write(folder, path + ".csv", onChips(id, part == 1 ? "0 1" : "2 3").replace(lacking, "note"));
   }
 
   @Test

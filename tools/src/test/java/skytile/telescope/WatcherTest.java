@@ -277,7 +277,7 @@ class WatcherTest extends WatchedInbox {
   }
 
   @ParameterizedTest
-  @CsvSource({"e1_half1, 0 1", "e1_north, 0 1", "e1_dia, 0 1", "e1_000, 0"})
+  @CsvSource({"e1_half1, 0 1", "e1_north, 0 1", "e1_dia, 0 1", "e1_000, 0", "e1_01, 0 1"})
   void aLooseFileThatMayBeAPartWaitsForTheOtherChips(String name, String chips) throws Exception {
     rig.chips.set(0, 4);
     rig.restart();
