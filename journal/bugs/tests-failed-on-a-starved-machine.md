@@ -2,7 +2,7 @@
 
 **Open.** **Found by** a full test run that shared 32 cores with other fault tests, at a load average of over 150. Both tests had passed in the run before, at a load of about 100.
 
-- `MirrorFaultsEndToEndTest.noFaultOfAMirrorBreaksAPromise`: a restarted mirror was not ready within the minute. Its log shows why. Each gap was filled only as far as the oldest file that the cluster kept, which took about 10 s, and by then the next files had gone too. It gained about 8 exposures a round while 25 came. That looks like [the far mirror's trouble](far-mirror-falls-behind.md), with a slow processor in place of a long link. Filling a gap through to the newest exposure is the thing to try.
+- `MirrorFaultsEndToEndTest.noFaultOfAMirrorBreaksAPromise`: a restarted mirror was not ready within the minute. Its log shows why. Each gap was filled only as far as the oldest file that the cluster kept, which took about 10 s, and by then the next files had gone too. It gained about 8 exposures a round while 25 came. That is [fixed](slow-mirror-never-serves-again.md).
 - `RejoinEndToEndTest.whatTwoVotersAcknowledgedSurvivesOneDyingAndTheOtherForgetting`: after the dead voter returned, the log had a majority, and no two new exposures were published in 60 s. The nodes' logs were not kept, so we do not know whether it was only slow.
 
 Neither test was changed.

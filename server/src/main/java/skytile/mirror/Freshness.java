@@ -90,8 +90,13 @@ final class Freshness {
     shardsRefusal = why;
   }
 
-  /** Takes the state of the tiles, which are none until the survey is known. */
-  void observe(List<NodeReport.Replica> replicas) {
+  /**
+   * Takes the state of the tiles, which are none until the survey is known. On a slow mirror they
+   * may never all be current at once, so only what they hold counts.
+   *
+   * @param areSound whether all are open, proved and free of known damage
+   */
+  void observe(List<NodeReport.Replica> replicas, boolean areSound) {
     long applied = replicas.stream().mapToLong(NodeReport.Replica::applied).min().orElse(0);
     if ((!replicas.isEmpty() && isReachedBy(applied)) || applied > published) {
       movedNanos = loop.nanoTime();
@@ -99,7 +104,7 @@ final class Freshness {
     published = Math.max(published, applied);
     long current = replicas.stream().filter(NodeReport.Replica::current).count();
     var reached = askedNanosBySaved.floorEntry(applied);
-    if (reached != null && current > 0 && current == replicas.size()) {
+    if (reached != null && !replicas.isEmpty() && areSound) {
       completeNanos = OptionalLong.of(reached.getValue());
     }
     progress =
@@ -115,6 +120,16 @@ final class Freshness {
   /** Whether a quorum has been heard, and knew of nothing past this exposure. */
   boolean isReachedBy(long exposureId) {
     return heard.filter(word -> word.decided().exposureId() <= exposureId).isPresent();
+  }
+
+  /**
+   * The same, or whether the cluster had no more than that a moment ago. A mirror that is slower
+   * than the telescope never gets any nearer.
+   */
+  boolean isNearlyReachedBy(long exposureId) {
+    var reached = askedNanosBySaved.floorEntry(exposureId);
+    return isReachedBy(exposureId)
+        || (heard.isPresent() && reached != null && isRecent(reached.getValue()));
   }
 
   Optional<QuorumContact> wordToPassOn() {

@@ -18,8 +18,8 @@ record GapPages(ShardCopy.Source upstream, MirrorFiles files) implements ShardCo
   }
 
   @Override
-  public CompletableFuture<ShardCopy.Gap> gap(long after, Lineage now) {
-    return files.gap(after, now);
+  public CompletableFuture<ShardCopy.Gap> gap(long after, Lineage now, boolean isAgain) {
+    return files.gap(after, now, isAgain);
   }
 
   @Override

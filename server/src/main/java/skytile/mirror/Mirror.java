@@ -160,7 +160,7 @@ public final class Mirror {
     if (!isChecking
         && register.map().isPresent()
         && register.end().exposureId() >= history.furthest()
-        && (!history.isPartial() || freshness.isReachedBy(register.end().exposureId()))) {
+        && (!history.isPartial() || freshness.isNearlyReachedBy(register.end().exposureId()))) {
       isChecking = true;
       Futures.listen(
           world.loop(), history.fits(register.rows()), this::begin, _ -> isChecking = false);
@@ -186,7 +186,7 @@ public final class Mirror {
               if (batch.isEmpty()) {
                 ledger.lacksFilesAfter(after);
                 // A copy that ended before the last exposure without files would be made again.
-                if (!freshness.isReachedBy(ledger.decided().last())) {
+                if (!freshness.isNearlyReachedBy(ledger.decided().last())) {
                   throw new Unavailable("the register is still being copied");
                 }
               }
@@ -196,7 +196,9 @@ public final class Mirror {
 
   private void observe() {
     freshness.shardsRefused(follower.tiles().diskFailure());
-    ledger.observe(ledger.decided().isKnown() ? follower.tiles().replicas() : List.of());
+    ledger.observe(
+        ledger.decided().isKnown() ? follower.tiles().replicas() : List.of(),
+        follower.tiles().areSound());
   }
 
   /** An upstream that is behind this mirror says nothing of the cluster's present. */

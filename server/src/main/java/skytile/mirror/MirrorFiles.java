@@ -188,8 +188,11 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
    * The first gap past this exposure. An upstream that is itself catching up can give that before
    * it can give the present. Each gap costs pages of every shard, so those with few files between
    * them count as one.
+   *
+   * @param areAllWanted makes all gaps count as one, since they may open faster than they are
+   *     filled
    */
-  CompletableFuture<ShardCopy.Gap> gap(long after, Lineage now) {
+  CompletableFuture<ShardCopy.Gap> gap(long after, Lineage now, boolean areAllWanted) {
     return register
         .rows()
         .read(RowQuery.between(after, now.exposureId(), RegisterStore.PAGE_ROWS))
@@ -197,7 +200,7 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
             exposures -> {
               int gapRows = 1;
               for (int row = 1;
-                  row < exposures.size() && row < gapRows + FILES_BETWEEN_GAPS;
+                  row < exposures.size() && (areAllWanted || row < gapRows + FILES_BETWEEN_GAPS);
                   row++) {
                 gapRows = holds(exposures.get(row)) ? gapRows : row + 1;
               }

@@ -79,8 +79,8 @@ final class MirrorLedger implements LedgerClient {
   }
 
   /** For the control thread. */
-  void observe(List<NodeReport.Replica> replicas) {
-    freshness.observe(replicas);
+  void observe(List<NodeReport.Replica> replicas, boolean areSound) {
+    freshness.observe(replicas, areSound);
     currentShards = (int) replicas.stream().filter(NodeReport.Replica::current).count();
     backlog = register.store().countAfter(freshness.published());
     if (freshness.published() >= register.end().exposureId()) {

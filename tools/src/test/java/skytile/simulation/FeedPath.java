@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import skytile.publish.feed.FeedNews;
 import skytile.publish.feed.FileHead;
@@ -31,6 +32,14 @@ final class FeedPath {
 
   long oneWayNanos = 5 * MILLI;
   boolean isCut;
+
+  /** What each piece of a file takes, and each page of light curves, one page at a time. */
+  long pieceNanos;
+
+  long pageNanos;
+
+  /** The exposures whose files are deleted just before they are asked for. */
+  LongPredicate isGone = _ -> false;
 
   /** The shares of the pieces of files that come seconds late, and that never come. */
   double lateShare;
@@ -84,6 +93,6 @@ final class FeedPath {
   long delayOfPiece(int upstream) {
     return trickling.contains(upstream) || timeline.random.nextDouble() < lateShare
         ? 4 * SECOND
-        : 0;
+        : pieceNanos;
   }
 }

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Recipe;
 import skytile.bench.ForVerifier;
@@ -33,6 +34,7 @@ import skytile.publish.feed.FeedNews;
 import skytile.publish.feed.FileHead;
 import skytile.publish.feed.SliceRange;
 import skytile.save.access.LedgerClient;
+import skytile.save.files.FileSettings;
 import skytile.sky.Pointing;
 import skytile.store.replica.ShardPages;
 import skytile.verify.Verifier;
@@ -274,6 +276,55 @@ class MirrorSimulationTest {
     assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).isTrue();
   }
 
+  /** Files come more slowly than the telescope's, and pages take seconds, as on busy cores. */
+  @ParameterizedTest
+  @CsvSource({"0, 200, 10000", "65536, 500, 10000", "65536, 0, 7"})
+  void aMirrorThatIsSlowerThanTheFeedServesAgain(long slackBytes, long pieceMillis, int goneEvery) {
+    Site site =
+        Site.where(
+            each ->
+                each.machines.size() == 1
+                    && each.first.charter().shards() > 2
+                    && each.maxBacklog > 100
+                    && each.tiles.flushPeriod().toMillis() < 1500);
+    site.files = new FileSettings(0, slackBytes, 200, 1 << 20);
+    site.machines.getFirst().life.kill();
+    site.start(site.machines.getFirst());
+    SimulatedMirror mirror = SimulatedMirror.of(site, 1);
+    Telescope telescope = new Telescope(site, 600);
+    telescope.observeUpTo(600, 400 * Timeline.MILLI);
+    site.timeline.rest(Duration.ofSeconds(10));
+    mirror.kill();
+    site.timeline.rest(PROMISE);
+    mirror.path.isGone = id -> id % goneEvery == 0;
+    mirror.path.pieceNanos = pieceMillis * Timeline.MILLI;
+    mirror.path.pageNanos = 8 * SECOND / site.first.charter().shards();
+    mirror.restart();
+    checkReadiness(site.timeline, telescope, List.of(mirror), new ArrayDeque<>());
+
+    assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).as(mirror::waitingFor).isTrue();
+    long due = telescope.lastAcknowledged();
+    site.timeline.rest(PROMISE);
+    assertThat(mirror.mirror().ledger().lastWatermarks().lastPublished()).isGreaterThan(due);
+  }
+
+  /** A mirror that restarts again and again, or is far away, can have many gaps at once. */
+  @Test
+  void gapsThatHavePiledUpAreFilledTogether() {
+    Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
+    Telescope telescope = new Telescope(site, 40);
+    SimulatedMirror mirror = killedWithoutTheThird(site, telescope, 40);
+    for (int lost = 8; lost < 40; lost += 6) {
+      loseFiles(mirror, telescope.exposures.get(lost));
+    }
+    mirror.path.pageNanos = 10 * SECOND / site.first.charter().shards();
+    int before = mirror.pagesCopied();
+    mirror.restart();
+
+    assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).as(mirror::waitingFor).isTrue();
+    assertThat(mirror.pagesCopied() - before).isEqualTo(2 * site.first.charter().shards());
+  }
+
   /** With 256 shards those requests take seconds, which a chain under stacked faults lacks. */
   @Test
   @KnownBug("far-mirror-falls-behind")
@@ -296,15 +347,18 @@ class MirrorSimulationTest {
     SimulatedDisk earlier = mirror.shardsDisk().copy();
     mirror.shardsDisk().fillUp(0);
     telescope.observeUpTo(exposures, SECOND);
-    site.timeline.rest(Duration.ofSeconds(30));
+    site.timeline.rest(Duration.ofSeconds(Math.max(30, 2L * exposures)));
     mirror.kill();
     mirror.healDisks();
     mirror.shardsDisk().restore(earlier);
-    long lacking = telescope.exposures.get(2).id();
-    mirror.exposuresDisk().list().stream()
-        .filter(name -> name.matches("0*" + lacking + "-.*"))
-        .forEach(mirror.exposuresDisk()::delete);
+    loseFiles(mirror, telescope.exposures.get(2));
     return mirror;
+  }
+
+  private static void loseFiles(SimulatedMirror mirror, Exposure exposure) {
+    mirror.exposuresDisk().list().stream()
+        .filter(name -> name.matches("0*" + exposure.id() + "-.*"))
+        .forEach(mirror.exposuresDisk()::delete);
   }
 
   @Test

@@ -36,6 +36,7 @@ final class SimulatedUpstream implements Upstream {
   private final FeedPath path;
   private final Runnable onPage;
   private Optional<Integer> preferred = Optional.empty();
+  private long pagesEndNanos;
 
   SimulatedUpstream(
       Site site, Life life, List<Supplier<Sender>> senders, FeedPath path, Runnable onPage) {
@@ -88,7 +89,9 @@ final class SimulatedUpstream implements Upstream {
           path.heldPages.get().add(page);
           return new CompletableFuture<>();
         }
-        return ask(sender -> ShardCopy.from(sender.replicas()).curves(page));
+        CompletableFuture<ShardPages.CurvePage> answer =
+            ask(sender -> ShardCopy.from(sender.replicas()).curves(page));
+        return path.pageNanos == 0 ? answer : pageTurn().thenCompose(_ -> answer);
       }
 
       @Override
@@ -96,6 +99,13 @@ final class SimulatedUpstream implements Upstream {
         return ask(sender -> ShardCopy.from(sender.replicas()).visits(page));
       }
     };
+  }
+
+  private CompletableFuture<Void> pageTurn() {
+    pagesEndNanos = Math.max(pagesEndNanos, timeline.now()) + path.pageNanos;
+    CompletableFuture<Void> passed = new CompletableFuture<>();
+    timeline.after(pagesEndNanos - timeline.now(), () -> life.execute(() -> passed.complete(null)));
+    return passed;
   }
 
   private <T> CompletableFuture<T> ask(Function<Sender, CompletableFuture<T>> request) {
@@ -171,6 +181,8 @@ final class SimulatedUpstream implements Upstream {
         }
         case Feed.Answer.Gone(long through) ->
             send(0, () -> answer.complete(new Ending.Gone(through)));
+        case Feed.Answer.Found(var head, var _) when path.isGone.test(head.exposure().id()) ->
+            send(0, () -> answer.complete(new Ending.Gone(head.exposure().id())));
         case Feed.Answer.Found(var head, var file) -> {
           return file.get()
               .thenAccept(

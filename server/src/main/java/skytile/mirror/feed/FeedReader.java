@@ -82,6 +82,10 @@ public final class FeedReader {
   private long waitsThrough;
   private int retries;
   private boolean hasGivenRows;
+
+  /** Whether files were found to be gone, and it has not had all that it heard of since. */
+  private boolean hasLostFiles;
+
   private boolean isHandingOn;
   private boolean isHedging;
   private boolean isClosed;
@@ -218,7 +222,9 @@ public final class FeedReader {
         case Outcome.Whole decision ->
             step(() -> listener.decided(entry, decision.file()), () -> took(entry.id()));
         case Outcome.Gone(long through) -> {
-          goneThrough = Math.max(through, entry.id());
+          // At the oldest files that an upstream keeps, a slow mirror would lose them for ever.
+          goneThrough = Math.max(through, hasLostFiles ? decided.getLast().id() : entry.id());
+          hasLostFiles = true;
           dropPulls(goneThrough);
           handOn();
         }
@@ -252,6 +258,7 @@ public final class FeedReader {
   private void took(long exposureId) {
     retries = 0;
     moveTo(exposureId);
+    hasLostFiles &= !decided.isEmpty();
   }
 
   private void moveTo(long exposureId) {

@@ -143,7 +143,7 @@ final class Repairs {
         ? Optional.empty()
         : Optional.of(
             peers
-                .gap(after, now)
+                .gap(after, now, replica.hasFilledGap)
                 .thenCompose(
                     gap -> {
                       if (gap.isSmall()) {

@@ -68,6 +68,9 @@ final class Replica {
   /** A quorum has said that its shard has moved away. It appends no more, so it comes to rest. */
   boolean isLeaving;
 
+  /** It has been given exposures as pages, and has not been current since. */
+  boolean hasFilledGap;
+
   Replica(int shard, LongSupplier registerSynced) {
     this.registerSynced = registerSynced;
     this.shard = shard;
@@ -90,6 +93,14 @@ final class Replica {
     return is(Condition.DAMAGED) || is(Condition.STRANDED);
   }
 
+  /** Whether it can be read as far as it has come, by all that is known. */
+  boolean isSound() {
+    return !is(Condition.DAMAGED)
+        && provedStore()
+            .filter(store -> !is(Condition.STRANDED) || store.damage().isEmpty())
+            .isPresent();
+  }
+
   void move(Activity next) {
     Invariants.check(activity.moves().contains(next), "a replica's activity makes a listed move");
     activity = next;
@@ -98,6 +109,7 @@ final class Replica {
   void move(Condition next) {
     Invariants.check(condition.moves().contains(next), "a replica's condition makes a listed move");
     condition = next;
+    hasFilledGap &= next != Condition.CURRENT;
   }
 
   /** A store that holds no exposure is part of every history, and needs no proof. */
@@ -115,11 +127,13 @@ final class Replica {
     move(Activity.IDLE);
     move(Condition.CATCHING_UP);
     open = Optional.of(new Open(copy, true));
+    hasFilledGap = true;
   }
 
   /** A patch has done away with the condition in which it was started. */
   void patched(Condition was) {
     if (is(was)) {
+      hasFilledGap |= was == Condition.STRANDED;
       move(Condition.CATCHING_UP);
       noticeDamage();
     }

@@ -30,8 +30,10 @@ public final class ShardCopy {
     /**
      * What a shard that cannot follow from this exposure needs as pages, at most up to now. For the
      * control thread.
+     *
+     * @param isAgain whether the shard has met this gap straight after filling another
      */
-    default CompletableFuture<Gap> gap(long after, Lineage now) {
+    default CompletableFuture<Gap> gap(long after, Lineage now, boolean isAgain) {
       return CompletableFuture.completedFuture(new Gap(now, false));
     }
 

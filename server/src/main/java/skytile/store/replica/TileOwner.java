@@ -84,6 +84,11 @@ public final class TileOwner implements LocalTiles {
     return shards.reports();
   }
 
+  /** Whether all are open, proved and free of known damage. For the control thread. */
+  public boolean areSound() {
+    return shards.all().stream().allMatch(Replica::isSound);
+  }
+
   /** Why the disk keeps a copy or a flush from ending, if it does. For the control thread. */
   public Optional<String> diskFailure() {
     return repairs.diskFailure().or(maintenance::flushFailure);
