@@ -73,7 +73,7 @@ public final class FakeNode implements AutoCloseable {
         .build();
   }
 
-  static GenericRecord progress(long through) {
+  public static GenericRecord progress(long through) {
     return progress(through, "", false);
   }
 

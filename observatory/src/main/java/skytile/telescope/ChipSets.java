@@ -2,7 +2,6 @@ package skytile.telescope;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,10 +13,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import skytile.client.AlertStream;
 import skytile.client.Client;
-import skytile.client.StreamEvent;
-import skytile.client.Subscription;
 import skytile.exposure.Ids;
 import skytile.telescope.FileReading.Source;
 import skytile.telescope.Numbering.Step;
@@ -28,8 +24,6 @@ import skytile.world.Unavailable;
 final class ChipSets {
   /** The usual chips are those with detections in so many of the last published ids. */
   private static final int RECENT_IDS = 2;
-
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final Staged staged;
   private final ChipTables chipTables;
@@ -293,14 +287,12 @@ final class ChipSets {
     if (last == 0) {
       return chips;
     }
-    Subscription light =
-        Subscription.range(Math.max(1, last - RECENT_IDS + 1), last).with("history", false);
-    try (AlertStream stream = client.alerts(light.givingUpAfter(PATIENCE))) {
-      for (Optional<StreamEvent> event = stream.next(); event.isPresent(); event = stream.next()) {
-        if (event.get() instanceof StreamEvent.Alert alert) {
-          chips.set(Ids.chipOf(Ids.keyOf(alert.alertId())));
-        }
-      }
+    try {
+      new PublishedAlerts(client)
+          .read(
+              Math.max(1, last - RECENT_IDS + 1),
+              last,
+              alert -> chips.set(Ids.chipOf(Ids.keyOf(alert.alertId()))));
     } catch (Unavailable e) {
       throw new Unavailable(
           "cannot learn the last exposures' chips, so give --chips: " + e.getMessage());

@@ -1,18 +1,13 @@
 package skytile.telescope;
 
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericRecord;
-import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
-import skytile.client.StreamEvent;
-import skytile.client.Subscription;
 import skytile.exposure.Exposure;
 import skytile.telescope.Numbering.Step;
 import skytile.world.Unavailable;
@@ -23,8 +18,6 @@ import skytile.world.Unavailable;
  */
 record SavedRows(Staged staged, Supplier<Client> client)
     implements BiPredicate<Step, SavedExposure> {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-
   @Override
   public boolean test(Step step, SavedExposure saved) {
     Exposure own = staged.exposure(step.group(), step.id());
@@ -43,15 +36,14 @@ record SavedRows(Staged staged, Supplier<Client> client)
 
   private IntStream published(long id) throws InterruptedException {
     IntStream.Builder rows = IntStream.builder();
-    Subscription light = Subscription.range(id, id).with("history", false);
-    try (AlertStream stream = client.get().alerts(light.givingUpAfter(PATIENCE))) {
-      for (Optional<StreamEvent> event = stream.next(); event.isPresent(); event = stream.next()) {
-        if (event.get() instanceof StreamEvent.Alert alert) {
-          GenericRecord row = (GenericRecord) alert.decode().get("detection");
-          rows.add(Objects.hash(row.get("ra"), row.get("dec"), row.get("flux")));
-        }
-      }
-    }
+    new PublishedAlerts(client.get())
+        .read(
+            id,
+            id,
+            alert -> {
+              GenericRecord row = (GenericRecord) alert.decode().get("detection");
+              rows.add(Objects.hash(row.get("ra"), row.get("dec"), row.get("flux")));
+            });
     return rows.build();
   }
 }
