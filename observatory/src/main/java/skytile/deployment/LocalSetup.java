@@ -92,15 +92,19 @@ public final class LocalSetup {
   /** Changes settings of the stopped cluster in a folder. Giving the same values again is fine. */
   public static void change(Path dir, Map<String, String> settings) throws IOException {
     List<Settings> changed = new ClusterFolder(dir).changed(settings);
-    for (Settings node : changed) {
-      if (new LocalNode(node).process().isPresent()) {
-        throw new BadInput(
-            "node %s runs with other settings. First run: skytile cluster down --dir %s"
-                .formatted(node.nodeId(), dir));
-      }
-    }
+    requireStopped(dir, changed, "with other settings");
     for (Settings node : changed) {
       node.write();
+    }
+  }
+
+  /** Refuses if one of these nodes runs, and says how. */
+  public static void requireStopped(Path dir, List<Settings> nodes, String how) throws IOException {
+    for (Settings node : nodes) {
+      BadInput.require(
+          new LocalNode(node).process().isEmpty(),
+          "node %s runs %s. First run: skytile cluster down --dir %s"
+              .formatted(node.nodeId(), how, dir));
     }
   }
 }

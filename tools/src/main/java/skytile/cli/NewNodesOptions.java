@@ -73,6 +73,9 @@ final class NewNodesOptions {
               + dir.get()
               + " is planned for several machines. Run this on each of them, with --settings and"
               + " its node.properties in place of --dir. For a trial here, name a new folder.");
+      if (Refounding.isNeeded(all)) {
+        LocalSetup.requireStopped(dir.get(), all, "without its log");
+      }
       Preload.announce(all);
     }
   }

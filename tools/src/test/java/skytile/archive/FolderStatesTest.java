@@ -34,6 +34,7 @@ import skytile.deployment.LocalSetup;
 import skytile.deployment.Refounding;
 import skytile.node.DiskFaults;
 import skytile.node.Ports;
+import skytile.node.TestCluster;
 import skytile.node.Wiring;
 import skytile.node.settings.Address;
 import skytile.node.settings.Setting;
@@ -125,6 +126,20 @@ class FolderStatesTest {
     PathUtils.deleteDirectory(dir.resolve("node-0/marks"));
     assertThat(fails("restore", backup, "--settings", dir.resolve("node-0/node.properties")))
         .contains("cluster replan");
+  }
+
+  /** Its lock went with its data folder. The pause keeps it from noticing. */
+  @Test
+  void aWipedNodeThatStillRunsIsNotRestored() throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, 1, SMALL)) {
+      cluster.pause(0);
+      PathUtils.deleteDirectory(cluster.dataDir(0));
+
+      assertThat(fails("restore", backup, "--dir", dir)).contains("node 0 runs", "cluster down");
+      assertThat(cluster.dataDir(0)).doesNotExist();
+      cluster.kill(0);
+      succeeds("restore", backup, "--dir", dir);
+    }
   }
 
   @Test
