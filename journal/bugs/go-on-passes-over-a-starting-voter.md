@@ -8,6 +8,6 @@
 
 **Fix.** The order pings each node as it asks for the reports. If one answers the ping and gives no report, the answer is 503 and nothing is done. The command asks again until `--wait` is over. A ping needs no new message, so it works beside 3.0.0.
 
-**Cost.** A node whose log's disk fails for good must be stopped before `go-on`. The refusal says so.
+**Cost.** A node whose log's disk hangs for good must be stopped before `go-on`. The refusal says so.
 
 **Test.** `GoOnTest.itPassesOverNoVoterThatRuns`.

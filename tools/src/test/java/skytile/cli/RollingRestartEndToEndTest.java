@@ -25,12 +25,12 @@ class RollingRestartEndToEndTest {
   @Test
   void itWaitsForANodeThatIsDownButNotForAdvice() throws Exception {
     String section =
-        Files.readString(Path.of("docs/operators/runbook.md")).split("## Rolling restart")[1];
+        Files.readString(Path.of("docs/operators/runbook.md")).split("## Rolling restart", -1)[1];
     Map<String, String> uneven = Map.of("zones", "a,b,c,c,c", "memory-mib", "1024");
     try (TestCluster cluster = TestCluster.start(dir, 5, uneven)) {
       cluster.kill(2);
       ProcessBuilder shell =
-          new ProcessBuilder("bash", "-c", STAND_INS + section.split("```")[1], "loop");
+          new ProcessBuilder("bash", "-c", STAND_INS + section.split("```", -1)[1], "loop");
       cluster.local().urls().forEach(url -> shell.command().add(url.toString()));
       Process loop = shell.directory(dir.toFile()).redirectErrorStream(true).start();
       try {

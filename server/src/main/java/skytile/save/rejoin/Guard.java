@@ -300,6 +300,15 @@ public final class Guard {
               + names(silent())
               + " did not answer");
     }
+    List<Voter> unread = votersAmong(everyone().toList(), it -> it.unread() && isUnaccounted(it));
+    List<Voter> sound = votersAmong(everyone().toList(), it -> !it.cutShort() && !isBlank(it));
+    if (!unread.isEmpty() && 2 * sound.size() <= voters().size()) {
+      return new Verdict.Wait(
+          ("reads of the log of %s fail, and it may hold more than the others. Its own status names"
+                  + " the file. Mend that disk. If the file is beyond repair, move it away, or put"
+                  + " a copy of what still reads in its place, and run go-on again")
+              .formatted(names(unread)));
+    }
     // This outranks a silent voter's term, unless that has been through a go-on and is a rival.
     long term =
         (ReplicatedLog.goOns(highestTerm()) + 1) * ReplicatedLog.TERMS_A_GO_ON
@@ -344,10 +353,7 @@ public final class Guard {
   /** Why the voters cannot vouch for each other, although all of them answer. */
   private Optional<String> doubt() {
     List<LogStanding> unaccounted =
-        everyone()
-            .filter(it -> best.counts(it.node()))
-            .filter(it -> it.promised().map(best.log()::isBelow).orElse(true))
-            .toList();
+        everyone().filter(it -> best.counts(it.node())).filter(this::isUnaccounted).toList();
     List<Voter> cutShort = votersAmong(unaccounted, LogStanding::cutShort);
     List<Voter> blank = votersAmong(unaccounted, this::isBlank);
     int quorum = voters().size() / 2 + 1;
@@ -364,6 +370,11 @@ public final class Guard {
               .formatted(names(blank), names(votersAmong(unaccounted, _ -> true)), REMEDY));
     }
     return Optional.empty();
+  }
+
+  /** Whether it may have acknowledged more than the best log holds. */
+  private boolean isUnaccounted(LogStanding voter) {
+    return voter.promised().map(best.log()::isBelow).orElse(true);
   }
 
   /** Whether the best log is just founded, and nobody that answers was ever let in. */

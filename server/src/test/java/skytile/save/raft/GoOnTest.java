@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.save.rejoin.Descent;
 
 /** An operator's order that comes at an awkward moment. */
@@ -40,6 +43,36 @@ class GoOnTest {
       assertThatThrownBy(voters.goOn(2)::join).hasMessageContaining("node 0 runs");
 
       voters.lose(_ -> false);
+      voters.awaitGoOn(2);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  /** A link to itself fails each read. Moving it away is the operator's way out. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norOneWhoseReadsFail(boolean isMended) throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(2);
+      voters.save("held by two", 10);
+      voters.stop(0, 1);
+      voters.wipe(1);
+      Path segment = voters.segments(0).getLast();
+      Path hidden = Files.move(segment, root.resolve("hidden"));
+      Files.createSymbolicLink(segment, segment);
+      IntStream.range(0, 3).forEach(voters::reboot);
+      IntStream.range(0, 3).forEach(voters::start);
+      awaitWaiting(voters, 0, 1, 2);
+
+      assertThatThrownBy(voters.goOn(2)::join).hasMessageContaining("node 0 (host) fail");
+
+      if (isMended) {
+        Files.move(hidden, segment, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.delete(segment);
+        voters.forgive();
+      }
       voters.awaitGoOn(2);
       voters.assertNothingLost(0, 1, 2);
     }
