@@ -22,6 +22,7 @@ import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalNode;
 import skytile.node.Ports;
 import skytile.node.SteadyLoad;
+import skytile.world.KnownBug;
 
 /** The operator's commands, on real processes. */
 class OperationsEndToEndTest {
@@ -109,6 +110,18 @@ class OperationsEndToEndTest {
       local().node(2).kill(); // the last that has never moved
       load.checkReplay(Endpoints.ofDirectory(dir));
     }
+  }
+
+  /** Whether it would take go-on first, or add-node alone, neither works. */
+  @Test
+  @KnownBug("two-nodes-cannot-lose-an-address")
+  void aClusterOfTwoReplacesANodeWhoseAddressIsGone() throws Exception {
+    run(up + " --nodes 2").succeeds();
+    local().node(1).kill();
+
+    run("go-on --accept-loss");
+    run("cluster add-node").succeeds();
+    run("cluster remove-node 1").succeeds();
   }
 
   @Test

@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.save.raft.Voters.Call;
 import skytile.save.raft.Voters.Node;
@@ -229,6 +232,53 @@ class VoterChangeTest {
     }
   }
 
+  /** The seed picks each change, how much of it reaches each node, and who restarts. */
+  @ParameterizedTest
+  @MethodSource("skytile.save.raft.RandomFaultsTest#seeds")
+  void aMajorityGoesOnWhereverInAChangeItsLeaderDies(long seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    try (Voters voters = new Voters(root, 4)) {
+      voters.start(4);
+      int[] present = {0, 1, 2, 3};
+      for (int round = 0; round < 4; round++) {
+        voters.assertNothingLost(present);
+        int[] wanted = withOneChange(present, random);
+        int[] reach = random.ints(5, 0, 3).toArray();
+        voters.lose(
+            call ->
+                (reach[call.to()] == 0 && beginsAChange(call))
+                    || (reach[call.to()] == 1 && endsAChange(call, wanted)));
+        for (int tries = 2 + random.nextInt(8); tries > 0; tries--) {
+          var _ = voters.leading().map(leader -> leader.log().setVoters(Voters.members(wanted)));
+          Voters.rest(Duration.ofMillis(100));
+        }
+        int dead = voters.leading().map(Node::id).orElse(present[0]);
+        int[] restarting =
+            Arrays.stream(voters.others(dead)).filter(_ -> random.nextInt(3) == 0).toArray();
+        voters.stop(dead);
+        voters.stop(restarting);
+        voters.lose(_ -> false);
+        Arrays.stream(restarting).forEach(voters::start);
+
+        voters.save("round " + round, 10);
+        voters.start(dead);
+        voters.changeTo(wanted);
+        present = wanted;
+      }
+      voters.assertNothingLost(present);
+    }
+  }
+
+  /** Three to five of the nodes 0 to 4, so that the old and the new can each spare one. */
+  private static int[] withOneChange(int[] present, Random random) {
+    int changed = random.nextInt(5);
+    int[] wanted =
+        IntStream.range(0, 5)
+            .filter(id -> (Arrays.binarySearch(present, id) >= 0) != (id == changed))
+            .toArray();
+    return wanted.length >= 3 ? wanted : withOneChange(present, random);
+  }
+
   /** Makes the newcomer the fourth voter, and cuts it off just before it would hear of that. */
   private static void addUnawares(Voters voters, int newcomer) {
     voters.assertNothingLost(0, 1, 2);
@@ -246,10 +296,7 @@ class VoterChangeTest {
 
   /** Leaves the entry that ends the change with its leader alone, and says which node that is. */
   private static int haltWithinChange(Voters voters, int... ids) {
-    voters.lose(
-        call ->
-            carries(
-                call, conf -> conf.getOldPeersCount() == 0 && conf.getPeersCount() == ids.length));
+    voters.lose(call -> endsAChange(call, ids));
     voters.await(
         "the followers to be within the change",
         () -> {
@@ -273,6 +320,11 @@ class VoterChangeTest {
 
   private static boolean beginsAChange(Call call) {
     return carries(call, conf -> conf.getOldPeersCount() > 0);
+  }
+
+  private static boolean endsAChange(Call call, int[] ids) {
+    return carries(
+        call, conf -> conf.getOldPeersCount() == 0 && conf.getPeersCount() == ids.length);
   }
 
   private static boolean carries(Call call, Predicate<RaftConfigurationProto> voters) {
