@@ -18,3 +18,4 @@ It now borrows a name that the log has, and refuses every other candidate in tha
 **Cost.** A private method of Ratis is called by name. Every test that adds a voter fails if a later release renames it.
 
 **Tests.** In `VoterChangeTest`: `aNewcomerThatMissedItsPromotionVotes`, `aNewcomerThatMissedItsPromotionElectsALaterNewcomer`, `aNewcomerThatRestartsWithinItsChangeStands` and `aVoterThatIsLeavingVotesUntilTheChangeIsOver`. Each had no leader for its whole minute before.
+`aMajorityGoesOnWhereverInAChangeItsLeaderDies` draws the change, what reaches each node, and who restarts. One of eight seeds failed before, and 40 passed after.

@@ -4,4 +4,6 @@
 
 **Tried.** Giving the lost node another address in `nodes` is no cure: uploads were then acknowledged, but not published. An empty node at the old address did work, in a test of replacing a disk.
 
-There is no test yet.
+**Why it stays.** A fix would let `go-on` proceed with half of the voters and drop the others from the log, or let a node change its address in the log and in the map. The first lets both halves go on at once. Neither is small, and we tried neither.
+
+**Test.** `OperationsEndToEndTest.aClusterOfTwoReplacesANodeWhoseAddressIsGone` is expected to fail.
