@@ -16,12 +16,13 @@ import skytile.node.Ports;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
+import skytile.world.FolderDisk;
 
 /**
  * For {@code scripts/check-upgrade}: WORK OLD NEW [--raises-level], where OLD and NEW are two
- * builds' launchers. Each build leads the other, a node is rolled back, and the fault tests'
- * clients are recorded throughout. The log is compacted all the time, so snapshots cross between
- * builds too.
+ * builds' launchers. Each build leads the other, and the fault tests' clients are recorded
+ * throughout. A node is rolled back, which must be refused if NEW has a later format. The log is
+ * compacted all the time, so snapshots cross between builds too.
  */
 public final class RollingUpgrade {
   private static final SimulatedSurvey SURVEY =
@@ -66,19 +67,33 @@ public final class RollingUpgrade {
       int leader = leader();
       restart(leader, buildOf[leader]);
     }
-    restart(1, next);
-    restart(1, old);
+    restart(2, next);
+    if (labels(2) == labels(1)) {
+      restart(2, old);
+    } else {
+      assertRefused(2, old, "Run a later release");
+    }
     restart(2, next);
     assertThat(ledWhileMixed).containsExactlyInAnyOrder(old, next);
     restart(1, next);
     if (raisesLevel) {
-      cluster.node(2).stop();
-      var _ = run(old, "start-node 2");
-      Thread.sleep(BETWEEN_STEPS.multipliedBy(3));
-      assertThat(cluster.node(2).process()).as("the old build, once all had the new").isEmpty();
-      assertThat(cluster.node(2).logFile()).content().contains("Upgrade this node");
+      assertRefused(2, old, "Upgrade this node");
       restart(2, next);
     }
+  }
+
+  /** A data folder has one for each format that it was opened in. */
+  private long labels(int node) {
+    return new FolderDisk(dir.resolve("node-" + node).resolve("data"))
+        .list().stream().filter(name -> name.startsWith("skytile-format-")).count();
+  }
+
+  private void assertRefused(int node, String build, String words) throws Exception {
+    cluster.node(node).stop();
+    var _ = run(build, "start-node " + node);
+    Thread.sleep(BETWEEN_STEPS.multipliedBy(3));
+    assertThat(cluster.node(node).process()).as("the old build, after the new").isEmpty();
+    assertThat(cluster.node(node).logFile()).content().contains(words);
   }
 
   private void restart(int node, String build) throws Exception {
