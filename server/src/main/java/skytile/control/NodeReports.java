@@ -260,6 +260,23 @@ final class NodeReports {
   }
 
   /**
+   * The members that have more of a shard than any of its replicas, if those have reported and none
+   * serves it. A load leaves them, if it had other settings or was an earlier release's.
+   */
+  List<Integer> holdersOutsideTheMap(ClusterMap map, int shard) {
+    List<NodeReport.Replica> own =
+        map.replicas().get(shard).stream().flatMap(node -> replica(node, shard).stream()).toList();
+    if (own.isEmpty() || own.stream().anyMatch(NodeReport.Replica::current)) {
+      return List.of();
+    }
+    long furthest = own.stream().mapToLong(NodeReport.Replica::applied).max().orElseThrow();
+    return map.members().stream()
+        .map(Member::id)
+        .filter(node -> replica(node, shard).filter(it -> it.applied() > furthest).isPresent())
+        .toList();
+  }
+
+  /**
    * The last exposure that every shard has applied on some replica, or the published one if that is
    * later. The search stops at the first shard that has no more than that, and the next search
    * starts there. So most calls read one shard, and all the calls for an exposure read each about

@@ -24,7 +24,8 @@ import skytile.cluster.Timeouts;
 /**
  * Steps the map towards its {@link Placement}. A move adds the new replica in one step, and drops
  * the old one in a later step, once all that stay have synced what was decided when it began. So a
- * shard never has fewer copies than before. One leader uses it for one term.
+ * shard never has fewer copies than before. A shard that was loaded onto other nodes than the map's
+ * gains those as replicas, and so moves from them. One leader uses it for one term.
  */
 final class Rebalancer {
   private record Plan(List<Integer> voters, List<List<Integer>> replicas) {}
@@ -124,14 +125,18 @@ final class Rebalancer {
     List<List<Integer>> replicas = new ArrayList<>();
     MoveRoom room = new MoveRoom(map, reports);
     for (int shard : map.allShards()) {
+      List<Integer> now = map.replicas().get(shard);
+      List<Integer> sources = reports.holdersOutsideTheMap(map, shard);
       replicas.add(
-          step(
-              shard,
-              map.replicas().get(shard),
-              target.replicas().get(shard),
-              lastDecided,
-              MOVES_A_NODE * map.members().size(),
-              room));
+          sources.isEmpty()
+              ? step(
+                  shard,
+                  now,
+                  target.replicas().get(shard),
+                  lastDecided,
+                  MOVES_A_NODE * map.members().size(),
+                  room)
+              : Stream.concat(now.stream(), sources.stream()).toList());
     }
     return replicas.equals(map.replicas())
         ? Optional.empty()

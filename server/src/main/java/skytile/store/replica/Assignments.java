@@ -1,6 +1,7 @@
 package skytile.store.replica;
 
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.save.access.LedgerClient;
 import skytile.store.replica.Replica.Activity;
@@ -18,11 +20,14 @@ import skytile.store.shard.Store;
 import skytile.world.Futures;
 import skytile.world.World;
 
-/** Opens the shards that the map gives this node, and deletes those that it has taken away. */
+/**
+ * Opens the shards that the map gives this node, and deletes any other once the map's replicas have
+ * what it holds. A load may have put a shard's only copies where no map names them.
+ */
 final class Assignments {
   private static final Logger LOG = LoggerFactory.getLogger(Assignments.class);
 
-  private final int self;
+  private final Peers peers;
   private final World world;
   private final LedgerClient ledger;
   private final Store store;
@@ -34,9 +39,9 @@ final class Assignments {
   private boolean sweeping;
 
   Assignments(
-      int self, World world, LedgerClient ledger, Store store, Shards shards, Repairs repairs) {
+      Peers peers, World world, LedgerClient ledger, Store store, Shards shards, Repairs repairs) {
     this.repairs = repairs;
-    this.self = self;
+    this.peers = peers;
     this.world = world;
     this.ledger = ledger;
     this.store = store;
@@ -53,7 +58,7 @@ final class Assignments {
   void follow(ClusterMap map) {
     if (!followed.equals(Optional.of(map))) {
       followed = Optional.of(map);
-      assigned = map.shardsOf(self);
+      assigned = map.shardsOf(peers.self());
       store.expect(assigned);
       openMissing();
       List<Replica> back =
@@ -130,22 +135,53 @@ final class Assignments {
         world.loop(),
         ledger.freshMap(),
         fresh -> {
-          sweeping = false;
-          if (followed.equals(Optional.of(fresh))) {
-            shards.all().stream()
-                .filter(replica -> !assigned.contains(replica.shard))
-                .forEach(this::retire);
-          }
+          List<CompletableFuture<Void>> retiring =
+              shards.all().stream()
+                  .filter(replica -> isCondemned(replica, fresh))
+                  .map(replica -> retire(replica, fresh))
+                  .toList();
+          Futures.listen(
+              world.loop(), Futures.all(retiring), _ -> sweeping = false, _ -> sweeping = false);
         },
         _ -> sweeping = false);
   }
 
-  private void retire(Replica replica) {
+  private boolean isCondemned(Replica replica, ClusterMap fresh) {
+    return followed.equals(Optional.of(fresh)) && !assigned.contains(replica.shard);
+  }
+
+  private CompletableFuture<Void> retire(Replica replica, ClusterMap fresh) {
     replica.isLeaving = true;
     replica.fallBehind();
-    if (replica.isAtRest() && !repairs.isCopying(replica)) {
-      delete(replica);
+    return isHeldByMostReplicas(replica, fresh)
+        .thenAcceptAsync(
+            isHeld -> {
+              if (isHeld
+                  && isCondemned(replica, fresh)
+                  && replica.isAtRest()
+                  && !repairs.isCopying(replica)) {
+                delete(replica);
+              }
+            },
+            world.loop());
+  }
+
+  /** Asks each for an empty page, which only a proved shard that has come as far can give. */
+  private CompletableFuture<Boolean> isHeldByMostReplicas(Replica replica, ClusterMap map) {
+    if (replica.store().isEmpty() && !ledger.decided().isKnown()) {
+      return CompletableFuture.completedFuture(false);
     }
+    long through = replica.store().map(ShardStore::synced).orElseGet(ledger.decided()::last);
+    var page = new ShardPages.CopyVisits(replica.shard, through, through + 1, 1);
+    return Futures.all(
+            map.replicas().get(replica.shard).stream()
+                .map(
+                    node ->
+                        peers
+                            .call(node, page, Timeouts.LOST)
+                            .handle((_, failure) -> failure == null))
+                .toList())
+        .thenApply(answers -> 2 * Collections.frequency(answers, true) > answers.size());
   }
 
   private void delete(Replica replica) {

@@ -41,7 +41,7 @@ public final class TileOwner implements LocalTiles {
     register.onChange(shards::changed);
     shards.onReadError(new ReadErrors(world, shards)::suspect);
     repairs = new Repairs(world, ledger, pages, store, shards);
-    assignments = new Assignments(peers.self(), world, ledger, store, shards, repairs);
+    assignments = new Assignments(peers, world, ledger, store, shards, repairs);
     maintenance =
         new ShardMaintenance(
             world, store, shards, settings, heartbeat::syncThrough, heartbeat::isDiskNeeded);
