@@ -1,8 +1,8 @@
 package skytile.world;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
@@ -25,7 +25,7 @@ public record TrustedCertificates(List<X509Certificate> authorities) {
   public static final String OWN_AUTHORITY = "CN=skytile ";
 
   public static TrustedCertificates read(Path file) throws IOException {
-    try (InputStream pem = Files.newInputStream(file)) {
+    try (InputStream pem = new ByteArrayInputStream(SmallFiles.read(file))) {
       List<X509Certificate> all =
           CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
               .map(X509Certificate.class::cast)

@@ -14,12 +14,15 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.Outcome;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalNode;
+import skytile.node.DiskFaults;
 import skytile.node.Ports;
 import skytile.node.SteadyLoad;
 import skytile.world.KnownBug;
@@ -174,6 +177,22 @@ class OperationsEndToEndTest {
     assertThat(node.getInputStream()).asString(UTF_8).contains("an I/O error", pid.toString());
     assertThat(node.waitFor()).isEqualTo(74);
     Files.delete(pid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ingest.token", "node.key", "node.pem", "ca.pem"})
+  void aFailedReadOfASecretIsADiskErrorThatNamesIt(String name) throws Exception {
+    run("cluster plan 127.0.0.1:" + port + " --set warm-up=false").succeeds();
+    DiskFaults faults = new DiskFaults(dir);
+    faults.fail("node-0/secrets/" + name, DiskFaults.Errno.EIO, 1, DiskFaults.Call.READ);
+    ProcessBuilder command =
+        CommandRun.process("node", "--settings", dir.resolve("node-0/node.properties").toString());
+    command.environment().putAll(faults.environment());
+
+    Process node = command.redirectErrorStream(true).start();
+
+    assertThat(node.getInputStream()).asString(UTF_8).contains("an I/O error", "secrets/" + name);
+    assertThat(node.waitFor()).isEqualTo(74);
   }
 
   @Test

@@ -5,7 +5,10 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -33,7 +36,9 @@ public final class PrivateFiles {
 
   /** Refuses a secret that is missing, or that other users could read or replace. */
   public static void require(Path file) throws IOException {
-    if (!Files.isReadable(file)) {
+    try {
+      file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+    } catch (NoSuchFileException | AccessDeniedException _) {
       throw new BadInput(file + " is missing, or this user may not read it");
     }
     String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));

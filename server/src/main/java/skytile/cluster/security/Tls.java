@@ -9,10 +9,13 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.Mapping;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import skytile.world.BadInput;
+import skytile.world.SmallFiles;
 import skytile.world.TrustedCertificates;
 
 /** TLS from PEM files. Between nodes it is version 1.3, and each side shows a certificate. */
@@ -31,7 +34,7 @@ public final class Tls {
 
   public static SslContext peerClient(NodeIdentity identity) throws IOException {
     return SslContextBuilder.forClient()
-        .keyManager(identity.certificate().toFile(), identity.key().toFile())
+        .keyManager(pem(identity.certificate()), pem(identity.key()))
         .trustManager(TrustedCertificates.read(identity.ca()).trust())
         .endpointIdentificationAlgorithm(
             null) // the cluster's own authority signs nothing but nodes
@@ -54,8 +57,7 @@ public final class Tls {
   private static SslContextBuilder server(Path certificateChain, Path key) throws IOException {
     PrivateFiles.require(key);
     try {
-      SslContextBuilder builder =
-          SslContextBuilder.forServer(certificateChain.toFile(), key.toFile());
+      SslContextBuilder builder = SslContextBuilder.forServer(pem(certificateChain), pem(key));
       if (!shakesHands(builder.build())) {
         throw new BadInput(
             "a TLS handshake fails with the key %s. It must be the key of the first certificate in %s"
@@ -63,8 +65,14 @@ public final class Tls {
       }
       return builder;
     } catch (IllegalArgumentException e) {
-      throw new BadInput(e.getMessage() + ". Certificates are PEM, and keys are PKCS#8 PEM.");
+      throw new BadInput(
+          "%s and %s cannot be used: %s Certificates are PEM, and keys are PKCS#8 PEM."
+              .formatted(certificateChain, key, e.getMessage()));
     }
+  }
+
+  private static InputStream pem(Path file) throws IOException {
+    return new ByteArrayInputStream(SmallFiles.read(file));
   }
 
   /**

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.world.BadInput;
+import skytile.world.SmallFiles;
 import skytile.world.Unavailable;
 
 /**
@@ -109,7 +110,10 @@ public final class Tokens {
 
   /** The tokens of a file in that form. */
   public static List<String> in(Path file) throws IOException {
-    return Files.readString(file)
+    return UTF_8
+        .newDecoder()
+        .decode(ByteBuffer.wrap(SmallFiles.read(file)))
+        .toString()
         .replace("\uFEFF", "")
         .lines()
         .map(String::strip)
