@@ -56,10 +56,11 @@ public final class Membership {
    */
   private void requireEnoughHolders(ClusterMap map, List<Member> members) {
     long holders = members.stream().filter(Member::holdsTiles).count();
-    if (holders < replication.fewestHolders(map.charter()) && holders < map.holders()) {
+    int fewest = replication.fewestHolders(map.charter());
+    if (holders < fewest && holders < map.holders()) {
       throw new BadInput(
-          "%s nodes cannot hold %s replicas of each tile; add a node first"
-              .formatted(holders, map.charter().replicas()));
+          "that would leave %s holding tiles, and this cluster needs at least %s; add a node first"
+              .formatted(holders == 1 ? "1 node" : holders + " nodes", fewest));
     }
   }
 

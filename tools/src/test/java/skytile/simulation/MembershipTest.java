@@ -30,7 +30,7 @@ class MembershipTest {
     assertThat(ask(survey -> survey.dropMember(3)))
         .isInstanceOfSatisfying(
             BadInput.class,
-            refusal -> assertThat(refusal).hasMessageContaining("2 nodes cannot hold 3 replicas"));
+            refusal -> assertThat(refusal).hasMessageContainingAll("leave 2 nodes", "at least 3"));
 
     newcomer.life.pause(false);
     site.timeline.rest(Duration.ofMinutes(1));

@@ -27,7 +27,10 @@ class ResizingTest {
       assertThat(drill.map().replicas()).allMatch(nodes -> nodes.size() == 3);
       assertThat(drill.status().problems()).isEmpty();
       assertThat(drain(drill, 2)).isEqualTo(true);
-      assertThat(drain(drill, 1)).isInstanceOf(BadInput.class);
+      assertThat(drain(drill, 1))
+          .isInstanceOf(BadInput.class)
+          .asString()
+          .contains("leave 1 node holding", "at least 2");
     }
   }
 
