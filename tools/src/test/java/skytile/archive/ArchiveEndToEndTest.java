@@ -29,11 +29,14 @@ import skytile.client.Outcome;
 import skytile.client.Reply;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
+import skytile.cluster.ClusterMap;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalSetup;
 import skytile.exposure.Exposure;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
+import skytile.node.Wiring;
+import skytile.node.settings.Settings;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.survey.SimulatedSurvey;
@@ -292,6 +295,24 @@ class ArchiveEndToEndTest {
       assertThat(stream(client, 8)).isNotEmpty();
       assertThat(new FolderDisk(dir.resolve("node-3/data/shards")).list())
           .anyMatch(name -> name.endsWith(".run"));
+    }
+  }
+
+  @Test
+  void aLoadOutlivesARaiseOfTheReplicasBeforeItsFirstStart() throws Exception {
+    Path dir = folder.resolve("raised");
+    LocalSetup.create(dir, 3, Ports.freeBase(3), settings(1));
+    succeeds("load", "survey", "--exposures", 7, SAME_SURVEY, "--dir", dir);
+    ClusterMap loaded = Wiring.firstMap(Settings.read(settings(dir, 0)));
+    LocalSetup.change(dir, Map.of("replicas", "2"));
+    ClusterMap raised = Wiring.firstMap(Settings.read(settings(dir, 0)));
+    assertThat(loaded.allShards())
+        .anyMatch(shard -> !raised.replicas().get(shard).contains(loaded.firstReplica(shard)));
+
+    try (LocalCluster _ = start(dir);
+        Client client = clientOf(dir)) {
+      play(client, 8, 8);
+      assertThat(stream(client, 8)).isNotEmpty();
     }
   }
 

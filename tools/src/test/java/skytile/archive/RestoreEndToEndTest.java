@@ -27,13 +27,17 @@ import skytile.client.Outcome;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
+import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalSetup;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
+import skytile.node.DataFolder;
 import skytile.node.Ports;
+import skytile.node.Wiring;
+import skytile.node.settings.Settings;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
@@ -130,6 +134,27 @@ class RestoreEndToEndTest {
     LocalSetup.create(
         dir, 1, Ports.freeBase(1), Map.of("warm-up", "false", "shards", "7", "tile-order", "13"));
     succeeds("restore", released, "--dir", dir);
+    try (LocalCluster _ = start(dir);
+        Client client = clientOf(dir)) {
+      assertThat(stream(client, 3)).isEqualTo(SHA_256_OF_ALERTS);
+    }
+  }
+
+  /** A node that release 1 filled has the files of a backup, for the shards that it was given. */
+  @Test
+  void aLoadOfRelease1IsServedThoughTheMapNamesNoNodeThatHasIt() throws Exception {
+    Path dir = folder.resolve("cluster");
+    LocalSetup.create(
+        dir, 3, Ports.freeBase(3), Map.of("warm-up", "false", "shards", "2", "replicas", "2"));
+    Disk from = new FolderDisk(released);
+    for (Settings node : new ClusterFolder(dir).nodes()) {
+      List<Integer> assigned = Wiring.firstMap(node).shardsOf(node.nodeId());
+      Disk to = new FolderDisk(DataFolder.shardsOf(node));
+      from.list().stream()
+          .filter(name -> assigned.stream().noneMatch(it -> name.startsWith("shard-000" + it)))
+          .forEach(name -> to.write(name, from.read(name).orElseThrow()));
+    }
+
     try (LocalCluster _ = start(dir);
         Client client = clientOf(dir)) {
       assertThat(stream(client, 3)).isEqualTo(SHA_256_OF_ALERTS);
