@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.Charter;
+import skytile.cluster.Member;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.PrivateFiles;
 import skytile.cluster.security.Tokens;
@@ -50,11 +51,13 @@ public record ClusterFolder(Path dir) {
           Setting.NODE_ID,
           Setting.NODES,
           Setting.FOUNDERS,
-          Setting.REMOVED_NODES);
+          Setting.REMOVED_NODES,
+          Setting.STREAM_ONLY_FOUNDERS);
 
   /** The settings that name the members, which grow with the cluster. */
   private static final List<Setting<?>> OF_MEMBERS =
-      List.of(Setting.NODES, Setting.ZONES, Setting.STREAM_ONLY_NODES);
+      List.of(
+          Setting.NODES, Setting.ZONES, Setting.STREAM_ONLY_NODES, Setting.STREAM_ONLY_FOUNDERS);
 
   public ClusterFolder {
     dir = dir.toAbsolutePath().normalize();
@@ -68,7 +71,13 @@ public record ClusterFolder(Path dir) {
   public List<Settings> draft(List<Address> nodes, Map<String, String> chosen) {
     refuseMadeHere(chosen);
     Map<String, String> values = new TreeMap<>();
-    if (!nodes.stream().map(Address::host).allMatch(Settings::isLoopback)) {
+    List<Address> onLoopback = nodes.stream().filter(it -> Settings.isLoopback(it.host())).toList();
+    if (onLoopback.size() < nodes.size()) {
+      BadInput.require(
+          onLoopback.isEmpty(),
+          ("a cluster's nodes are all on loopback or none is, since other machines cannot reach %s."
+                  + " Give each node's address as the others will reach it.")
+              .formatted(join(onLoopback)));
       values.put(Setting.LISTEN.key(), "0.0.0.0");
     }
     values.putAll(chosen);
@@ -179,6 +188,12 @@ public record ClusterFolder(Path dir) {
     // A member keeps its role, but an address that has left brings none back.
     boolean holdsTiles = !isStreamOnly && (!ids().contains(id) || node(id).self().holdsTiles());
     if (holdsTiles != usual.self().holdsTiles()) {
+      if (id < usual.get(Setting.FOUNDERS)) {
+        values.put(
+            Setting.STREAM_ONLY_FOUNDERS.key(),
+            join(
+                usual.founders().stream().filter(it -> !it.holdsTiles()).map(Member::id).toList()));
+      }
       Stream<Integer> others = usual.get(Setting.STREAM_ONLY_NODES).stream().filter(it -> it != id);
       values.put(
           Setting.STREAM_ONLY_NODES.key(),

@@ -100,12 +100,17 @@ public final class Refounding {
     if (last.embedsKafka() && last.get(Setting.FOUNDERS) < end) {
       changes.put(Setting.KAFKA_PORT.key(), String.valueOf(last.brokerAddress().port()));
     }
-    return nodes.stream().map(node -> withMeantReplicas(node).with(changes)).toList();
+    return nodes.stream().map(node -> renewed(node, changes)).toList();
   }
 
-  /** With more founders, the low default of an earlier release would pass for a choice. */
-  private static Settings withMeantReplicas(Settings node) {
+  /**
+   * Nodes found in the roles that they have now. With more founders, the low replicas that an
+   * earlier release wrote by default would pass for a choice.
+   */
+  private static Settings renewed(Settings node, Map<String, String> changes) {
     Map<String, String> values = node.values();
+    values.putAll(changes);
+    values.remove(Setting.STREAM_ONLY_FOUNDERS.key());
     if (node.replication().mayBeUnmeant()) {
       values.remove(Setting.REPLICAS.key());
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skytile.cli.CommandRun;
 import skytile.client.Client;
 import skytile.client.Endpoints;
@@ -267,6 +270,37 @@ class FolderStatesTest {
           .isEqualTo(plan.node(1).self());
       plan.remove(plan.node(1));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, ''", "2, ''", "3, ''", "2, 0", "3, 0"})
+  void aFounderThatChangesItsRoleChangesNeitherTheFirstMapNorTheFewestReplicas(
+      int founders, String streamOnly) throws IOException {
+    Object[] hosts = IntStream.range(0, founders).mapToObj(id -> "sky" + id + ".example").toArray();
+    succeeds("cluster", "plan", hosts, "--dir", dir, "--set", "stream-only-nodes=" + streamOnly);
+    ClusterFolder plan = new ClusterFolder(dir);
+    Settings founded = plan.node(0);
+    plan.add(
+        plan.draftNode(Optional.of(Address.parse("new.example:7400")), Optional.empty(), false));
+    plan.remove(founded);
+
+    Address address = founded.get(Setting.NODES).getFirst();
+    plan.add(plan.draftNode(Optional.of(address), Optional.empty(), founded.self().holdsTiles()));
+
+    for (Settings node : plan.nodes()) {
+      assertThat(node.member(0).holdsTiles()).isNotEqualTo(founded.self().holdsTiles());
+      assertThat(node.replication()).isEqualTo(founded.replication());
+      assertThat(Wiring.firstMap(node)).isEqualTo(Wiring.firstMap(founded));
+    }
+    List<Member> members = plan.node(0).members();
+    assertThat(Refounding.replan(plan)).allMatch(node -> node.founders().equals(members));
+  }
+
+  @Test
+  void aPlanThatMixesLoopbackWithOtherAddressesIsRefused() {
+    assertThat(fails("cluster", "plan", "sky0.example.org", "localhost:7410", "--dir", dir))
+        .contains("all on loopback or none", "localhost:7410");
+    assertThat(dir.resolve("node-0")).doesNotExist();
   }
 
   @Test

@@ -40,6 +40,8 @@ public record Setting<T>(
       list("removed-nodes", "", "node ids", Integer::parseInt);
   public static final Setting<List<Integer>> STREAM_ONLY_NODES =
       list("stream-only-nodes", "", "node ids", Integer::parseUnsignedInt);
+  public static final Setting<List<Integer>> STREAM_ONLY_FOUNDERS =
+      list("stream-only-founders", null, "node ids", Integer::parseUnsignedInt);
 
   public static final Setting<Integer> TILE_ORDER =
       whole("tile-order", "10", 0, Charter.MAX_TILE_ORDER);

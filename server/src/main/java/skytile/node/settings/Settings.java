@@ -103,6 +103,10 @@ public final class Settings {
 
   /** Of any id that this file lists, even a removed node's. */
   public Member member(int id) {
+    return member(id, get(Setting.STREAM_ONLY_NODES));
+  }
+
+  private Member member(int id, List<Integer> streamOnly) {
     Address address = get(Setting.NODES).get(id);
     List<String> zones = get(Setting.ZONES);
     String zone = zones.isEmpty() ? NO_ZONE : zones.get(id % zones.size());
@@ -111,7 +115,7 @@ public final class Settings {
         address.host(),
         address.port(),
         zone.equals(NO_ZONE) ? "" : zone,
-        !get(Setting.STREAM_ONLY_NODES).contains(id));
+        !streamOnly.contains(id));
   }
 
   /** The nodes that this file lists. Once a cluster runs, the map in its log overrides them. */
@@ -123,9 +127,15 @@ public final class Settings {
         .toList();
   }
 
+  /** In the roles that they had then, which give the first voters and the fewest replicas. */
   public List<Member> founders() {
     int end = get(Setting.FOUNDERS);
-    return members().stream().filter(member -> member.id() < end).toList();
+    List<Integer> streamOnly =
+        find(Setting.STREAM_ONLY_FOUNDERS).orElseGet(() -> get(Setting.STREAM_ONLY_NODES));
+    return members().stream()
+        .filter(member -> member.id() < end)
+        .map(member -> member(member.id(), streamOnly))
+        .toList();
   }
 
   public Charter charter() {
