@@ -22,6 +22,6 @@ An independent reading of 3.0.0's manual listed 21 places, E1 to E21, where a ca
 | E16 | incomplete answers that look whole | [A CSV cut behind a proxy](bugs/csv-cut-hidden-by-a-proxy.md) was a bug. The outbursts' answer says how many nights it has searched. What pyvo hides is in the answer |
 | E17 | false limits of release 2 stay | It stands: no alert may change |
 | E18 | the upgrade to 3 stops all; an export is decided again | 3.1.0 rolls from 3.0.0, and [a loaded export keeps its limits](bugs/export-reloaded-loses-coverage.md). Going back still needs a backup |
-| E19 | a shard of format 1 is proved by counts | [It is now also compared with its replicas](bugs/format-1-shard-proved-by-counts.md) |
+| E19 | a shard of format 1 is proved by counts | [It is now also compared with its replicas, or with the exposures' hashes](bugs/format-1-shard-proved-by-counts.md) |
 | E20 | a wait may rest on the time of day | It stands. No other clock outlives a restart of all nodes, and the wait is null where it is plainly wrong |
 | E21 | `outburst` misses its goal | It stands, and is no fault of correctness |

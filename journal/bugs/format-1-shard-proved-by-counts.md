@@ -1,6 +1,6 @@
 # format-1-shard-proved-by-counts
 
-**Fixed where any other replica is right; open where none is.** **Found by** an independent reading of the storage manual, which stated the limit.
+**Found by** an independent reading of the storage manual, which stated the limit.
 
 **How it showed.** A node is given the shards of release 1 from another history, without their `lineage` file, and each exposure there has the same id and count as in the log. They were served.
 
@@ -12,10 +12,11 @@ An independent reading found that our first version could wait for ever: the las
 
 **Cost.** Once, and only for shards with neither stamp nor `lineage` file: each replica reads the shard once for every replica, and a majority of them must be there. Nodes of 3.0.0 cannot answer, but they have stamped their shards by then.
 
-**What stays open.** Every replica holds the same wrong shards, as on a single node. Only the register's hashes could tell. We considered these, and built none:
+**Where no replica is proved,** all may hold the same wrong shards, as on a single node. That stayed open at first, for its cost. Now `RegisterAudit` goes on to build each exposure again from all shards, two million detections at a time, and holds it against the register's hash. Exposures with coverage are left out, since format 1 had none. The hash is of the detections, so it does not show which objects they went to; those follow from the exposures.
 
-- Building each exposure again from all shards, and hashing it. Each page of exposures reads the whole light curves of its objects, so it costs as much as a replay of every alert, and nothing is served meanwhile. Every sound cluster in this state would pay that.
+Each page of exposures may read every shard whole, and the shards serve nothing meanwhile. Only a cluster of release 1 that has lost its `lineage` files pays that, and only once. On three nodes that shared four busy cores, 1.1 million detections took under 4 s. Two other ways lost:
+
 - Sorting the survey into exposure order on disk. That is linear, but needs room for a second copy, which the manual does not ask for.
 - Checking only the last exposure. Two histories may differ in one exposure and agree after it.
 
-**Tests.** `ShardHistoryTest.anUnstampedShardOfAnotherHistoryWithTheSameCountsIsFoundToo` failed before. `unstampedReplicasThatDisagreeServeNothingUntilOneIsTakenAway` has no proved replica. `unstampedShardsOfAnotherHistoryOnEveryNodeAreFound` is expected to fail.
+**Tests.** In `ShardHistoryTest`, `anUnstampedShardOfAnotherHistoryWithTheSameCountsIsFoundToo` and `unstampedShardsOfAnotherHistoryOnEveryNodeAreFound` failed before. `unstampedReplicasThatDisagreeServeNothingUntilOneIsTakenAway` has no proved replica.

@@ -24,7 +24,6 @@ import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.wire.Checksum;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 import skytile.world.SimulatedDisk.Call;
 
@@ -150,7 +149,6 @@ class ShardHistoryTest {
   }
 
   @Test
-  @KnownBug("format-1-shard-proved-by-counts")
   void unstampedShardsOfAnotherHistoryOnEveryNodeAreFound() {
     SimulatedDisk other = unstamp(machineOfAnotherHistory(70, 1).disk.copy());
     site.machines.forEach(it -> it.life.kill());

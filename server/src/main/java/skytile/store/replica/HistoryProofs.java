@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Peers;
@@ -20,17 +21,19 @@ import skytile.save.access.HistoryCheck;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
+import skytile.store.replica.RegisterAudit.Depth;
 import skytile.store.replica.Replica.Activity;
 import skytile.store.shard.ShardStore;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
+import skytile.world.World;
 
 /**
  * Proves that each shard which is opened holds the log's history, and stops the node if it holds
  * another. A stamped shard is proved by its digest. An unstamped one is proved by format 1's
  * lineage file or else by a {@link RegisterAudit} and a {@link ReplicaComparison}, and its next
- * flush stamps it.
+ * flush stamps it. Where no replica is proved, the audit goes on to the exposures' hashes.
  *
  * <p>A proof outlasts its epoch. A shard is proved only within what this node knows to be decided,
  * and {@link HistoryCheck} confirms that in each new epoch. The control thread owns this.
@@ -43,6 +46,7 @@ final class HistoryProofs {
 
   private final int self;
   private final ReplicaComparison comparison;
+  private final World world;
   private final Scheduler loop;
   private final LedgerClient ledger;
   private final ReplicaCalls replicas;
@@ -59,14 +63,15 @@ final class HistoryProofs {
    */
   HistoryProofs(
       Peers peers,
-      Scheduler loop,
+      World world,
       LedgerClient ledger,
       ReplicaCalls replicas,
       Shards shards,
       StoredHistory confirmed) {
     this.self = peers.self();
-    this.comparison = new ReplicaComparison(loop, peers);
-    this.loop = loop;
+    this.comparison = new ReplicaComparison(world.loop(), peers);
+    this.world = world;
+    this.loop = world.loop();
     this.ledger = ledger;
     this.replicas = replicas;
     this.shards = shards;
@@ -101,7 +106,11 @@ final class HistoryProofs {
       }
     }
     if (!auditing && !toAudit.isEmpty() && asking.isEmpty() && ledger.map().isPresent()) {
-      audit(new LinkedHashMap<>(toAudit));
+      auditing = true;
+      audit(
+          new LinkedHashMap<>(toAudit),
+          Depth.COUNTS,
+          counted -> compareEach(new ArrayDeque<>(counted.entrySet()), new LinkedHashMap<>()));
     }
   }
 
@@ -126,23 +135,20 @@ final class HistoryProofs {
     answered(replica);
   }
 
-  private void audit(Map<Replica, Claim> claims) {
-    auditing = true;
+  /** Hands on the claims that passed, unless the audit could not be finished. */
+  private void audit(Map<Replica, Claim> claims, Depth depth, Consumer<Map<Replica, Claim>> next) {
     long through =
         claims.values().stream().mapToLong(it -> it.inLog().exposureId()).max().orElseThrow();
     Futures.listen(
         loop,
-        new RegisterAudit(self, loop, ledger, replicas, through).run(),
+        new RegisterAudit(self, world, ledger, replicas, through, depth).run(),
         finding -> {
-          Queue<Map.Entry<Replica, Claim>> counted = new ArrayDeque<>();
-          if (finding.mismatch().isPresent()) {
-            refuse(finding.mismatch().get(), finding.conclusive());
-          } else {
-            claims.entrySet().stream()
-                .filter(it -> finding.ownShards().contains(it.getKey().shard))
-                .forEach(counted::add);
-          }
-          compareEach(counted);
+          finding.mismatch().ifPresent(mismatch -> refuse(mismatch, finding.conclusive()));
+          claims
+              .keySet()
+              .removeIf(
+                  it -> finding.mismatch().isPresent() || !finding.ownShards().contains(it.shard));
+          next.accept(claims);
         },
         failure -> {
           postpone(failure);
@@ -150,10 +156,15 @@ final class HistoryProofs {
         });
   }
 
-  /** One shard at a time, since each is read whole on all of its replicas. */
-  private void compareEach(Queue<Map.Entry<Replica, Claim>> counted) {
+  /**
+   * One shard at a time, since each is read whole on all of its replicas.
+   *
+   * @param unvouched gathers those that no proved replica speaks for, and none against
+   */
+  private void compareEach(
+      Queue<Map.Entry<Replica, Claim>> counted, Map<Replica, Claim> unvouched) {
     if (counted.isEmpty()) {
-      rest();
+      auditContents(unvouched);
       return;
     }
     Replica replica = counted.element().getKey();
@@ -161,26 +172,48 @@ final class HistoryProofs {
     Futures.listen(
         loop,
         comparison.compare(ledger.map().orElseThrow(), replica.shard, claim.inLog().exposureId()),
-        difference -> {
-          if (isOpen(replica, claim.store())) {
-            judge(replica, claim, difference);
+        verdict -> {
+          if (verdict.differing().isEmpty() && !verdict.proved()) {
+            unvouched.put(replica, claim);
+          } else {
+            judge(replica, claim, verdict);
           }
-          compareEach(counted);
+          compareEach(counted, unvouched);
         },
         failure -> {
           postpone(failure);
-          compareEach(counted);
+          compareEach(counted, unvouched);
         });
   }
 
-  private void judge(
-      Replica replica, Claim claim, Optional<ReplicaComparison.Difference> difference) {
-    if (difference.isPresent()) {
+  private void auditContents(Map<Replica, Claim> claims) {
+    if (claims.isEmpty()) {
+      rest();
+      return;
+    }
+    LOG.info("{} unstamped shards are being held against the exposures' hashes", claims.size());
+    audit(
+        claims,
+        Depth.CONTENTS,
+        passed -> {
+          passed.forEach(this::pass);
+          rest();
+        });
+  }
+
+  private void judge(Replica replica, Claim claim, ReplicaComparison.Verdict verdict) {
+    if (verdict.differing().isEmpty()) {
+      pass(replica, claim);
+    } else if (isOpen(replica, claim.store())) {
       refuse(
           "node %s has other detections in shard %s, of the exposures up to %s"
-              .formatted(difference.get().node(), replica.shard, claim.inLog().exposureId()),
-          difference.get().proved());
-    } else {
+              .formatted(verdict.differing().get(), replica.shard, claim.inLog().exposureId()),
+          verdict.proved());
+    }
+  }
+
+  private void pass(Replica replica, Claim claim) {
+    if (isOpen(replica, claim.store())) {
       toAudit.remove(replica);
       accept(replica, claim);
       shards.changed();

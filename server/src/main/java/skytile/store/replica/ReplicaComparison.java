@@ -35,11 +35,12 @@ public final class ReplicaComparison {
   public record Summed(boolean proved, long sum, CurvePosition next, boolean awaitsCopy) {}
 
   /**
-   * Another replica with other content.
+   * How this node's replica stands to the others.
    *
-   * @param proved whether that one is known to be right
+   * @param differing a node whose replica has other content
+   * @param proved whether those that it was held against are known to be right
    */
-  record Difference(int node, boolean proved) {}
+  record Verdict(Optional<Integer> differing, boolean proved) {}
 
   private record Answer(int node, Summed total) {}
 
@@ -85,14 +86,14 @@ public final class ReplicaComparison {
   }
 
   /**
-   * Empty if this node's replica agrees with a proved one, or else with all that answer. Without a
+   * Holds this node's replica against a proved one, or else against all that answer. Without a
    * proved one it fails unless a majority of the replicas answers.
    */
-  CompletableFuture<Optional<Difference>> compare(ClusterMap map, int shard, long asOf) {
+  CompletableFuture<Verdict> compare(ClusterMap map, int shard, long asOf) {
     List<Integer> others =
         map.replicas().get(shard).stream().filter(node -> node != peers.self()).toList();
     if (others.isEmpty()) {
-      return CompletableFuture.completedFuture(Optional.empty());
+      return CompletableFuture.completedFuture(new Verdict(Optional.empty(), false));
     }
     return Futures.all(others.stream().map(node -> ifItAnswers(node, shard, asOf)).toList())
         .thenCompose(
@@ -103,14 +104,18 @@ public final class ReplicaComparison {
                 return Futures.unavailable("too few replicas of shard " + shard + " answer");
               }
               return total(peers.self(), shard, asOf)
-                  .thenApply(own -> difference(own, proved.isEmpty() ? answers : proved));
+                  .thenApply(
+                      own ->
+                          new Verdict(
+                              differing(own, proved.isEmpty() ? answers : proved),
+                              !proved.isEmpty()));
             });
   }
 
-  private static Optional<Difference> difference(Summed own, List<Answer> others) {
+  private static Optional<Integer> differing(Summed own, List<Answer> others) {
     return others.stream()
         .filter(it -> !it.total().awaitsCopy() && it.total().sum() != own.sum())
-        .map(it -> new Difference(it.node(), it.total().proved()))
+        .map(Answer::node)
         .findFirst();
   }
 

@@ -55,8 +55,7 @@ public final class TileOwner implements LocalTiles {
             shards,
             settings.maxUnflushedBytes(),
             heartbeat::isLastReplica);
-    HistoryProofs proofs =
-        new HistoryProofs(peers, world.loop(), ledger, replicas, shards, history);
+    HistoryProofs proofs = new HistoryProofs(peers, world, ledger, replicas, shards, history);
     heartbeat.onAnswer(() -> heartbeat.map().filter(_ -> started).ifPresent(assignments::follow));
     ledger.decided().onAdvance(() -> maintenance.onDecided(ledger.decided().last()));
     ledger.decided().onAdvance(proofs::advance);
