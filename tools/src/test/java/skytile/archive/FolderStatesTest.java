@@ -35,6 +35,7 @@ import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalSetup;
 import skytile.deployment.Refounding;
+import skytile.node.DataFolder;
 import skytile.node.DiskFaults;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
@@ -44,8 +45,10 @@ import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.raft.LogState;
 import skytile.serve.backup.BackupContents;
+import skytile.store.shard.SegmentStore;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
+import skytile.world.KnownBug;
 
 /** Loads and restores that are cut short, run twice, or given a folder in the wrong state. */
 @Timeout(300)
@@ -79,6 +82,21 @@ class FolderStatesTest {
 
     succeeds("load", "files", table(1), "--dir", dir);
     assertThat(loadedThrough(1)).isOne();
+  }
+
+  @Test
+  @KnownBug("loads-with-unlike-replicas-pass-the-check")
+  void nodesThatAreLoadedWithUnlikeReplicasHaveEveryShardBetweenThem() throws IOException {
+    LocalSetup.create(dir, 3, Ports.freeBase(3), Map.of("shards", "12", "replicas", "1"));
+    ClusterFolder plan = new ClusterFolder(dir);
+    plan.node(0).with(Map.of("replicas", "2")).write();
+    Set<Integer> loaded = new TreeSet<>();
+    for (Settings node : plan.nodes()) {
+      succeeds("load", "files", table(1), "--settings", node.file());
+      loaded.addAll(new SegmentStore(new FolderDisk(DataFolder.shardsOf(node))).shards());
+    }
+
+    assertThat(loaded).hasSize(12);
   }
 
   /** Such as squashfs, whose folders refuse a sync. */

@@ -15,6 +15,8 @@ import skytile.save.files.FileSettings;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
+import skytile.world.SimulatedDisk;
 
 /** A cluster that has grown or shrunk is as safe as one that was founded at its size. */
 class ResizingTest {
@@ -86,6 +88,48 @@ class ResizingTest {
       drill.rest(120);
       assertThat(drill.map().shardsOf(dead.member.id())).isEmpty();
     }
+  }
+
+  @Test
+  @KnownBug("slow-move-loses-its-room-to-files")
+  void filesThatHaveTakenTheRoomOfAMoveUnderWayAreDeleted() {
+    try (Drill drill = movingOntoFullDisks()) {
+      drill.rest(300);
+      assertThat(drill.leader.exposures.list()).noneMatch(name -> name.matches("rows-0*2-.*"));
+    }
+  }
+
+  @Test
+  void aMoveThatHasLostItsRoomEndsOnceThereIsSome() {
+    try (Drill drill = movingOntoFullDisks()) {
+      drill.site.machines.forEach(it -> it.eachFolder(SimulatedDisk::heal));
+      drill.rest(120);
+      assertThat(drill.map().shardsOf(drill.followers.getLast().member.id())).isEmpty();
+    }
+  }
+
+  /** One node of four is dead. Its shards' copies have begun, and then uploads fill the disks. */
+  private static Drill movingOntoFullDisks() {
+    Drill drill =
+        new Drill(
+            4, 0, 10, it -> it.deadAfter.toMinutes() < 1 && it.tiles.flushPeriod().toSeconds() < 4);
+    assertThat(drill.ask(node -> node.ledger().save(Drill.allSky(1), 0, false)))
+        .isEqualTo(new Admission.Saved());
+    drill.rest(60);
+    drill.followers.getLast().life.kill();
+    drill.save(2);
+    drill.site.timeline.runUntil(
+        () ->
+            drill.leader.services.ledger().map().orElseThrow().replicas().stream()
+                .anyMatch(nodes -> nodes.size() == 4),
+        Duration.ofMinutes(1));
+    assertThat(drill.leader.services.shards().reports())
+        .allMatch(it -> it.applied() == 0 || it.synced() == 2);
+    for (Machine machine : drill.site.machines) {
+      machine.disk.fillUp(1000);
+      machine.exposures.fillUp(drill.site.files.reserveBytes());
+    }
+    return drill;
   }
 
   @Test
