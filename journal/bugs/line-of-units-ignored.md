@@ -10,7 +10,8 @@ Any other is compared with the units in force by `HeaderUnits`, and refuses the 
 
 **What lost.** Refusing every such line would stop those who had given `--unit` for it. Looking for units in sentences would take `# 1 flux is from the fit (Jy)` for one.
 
-**Wrong guess.** A first version took `1` for "no unit", and so the cone `h,1,1` for a line of units.
+**Wrong guesses.** A first version took `1` for "no unit", and so the cone `h,1,1` for a line of units. The next took ATLAS's header, with its columns `uJy` and `duJy`, for one,
+and refused remarks such as `# H mag` or `# offsets: arcsec arcsec`.
 
 **Cost.** A table with a line of units is read on one thread. A plain line that was skipped as a bad row no longer takes a source number, so such a file gives other rows than it did.
 Old and new readers were compared on about 690 files, most from Astropy, NumPy, pandas, Polars and Arrow. None that had been read without a bad row changed.

@@ -211,6 +211,12 @@ final class CsvShape {
     return isSame(Column.titled(cell.replace("\ufeff", "")), columns.get(column));
   }
 
+  /** The same, whatever units either has. */
+  boolean hasNameOf(int column, String cell) {
+    return ColumnNames.key(Column.titled(cell).name())
+        .equals(ColumnNames.key(columns.get(column).name()));
+  }
+
   /** Whether the other, which is as wide, has each of these known names in the same place. */
   boolean agreesWith(CsvShape other) {
     return Arrays.stream(known).allMatch(at -> isSame(columns.get(at), other.columns.get(at)));

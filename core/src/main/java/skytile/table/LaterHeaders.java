@@ -84,6 +84,8 @@ final class LaterHeaders {
       return true;
     } else if (comments.contradicts(comment, isBelowARow)) {
       note(line, OTHER_NAMES);
+    } else if (isBelowARow && comment.endsWith("Jy") && endsNamesWithOtherUnit(comment)) {
+      note(line, OTHER_UNITS);
     } else if (areUnitsApart && unitless == null && comments.listsNames(comment)) {
       unitless = new Problem(line, NO_UNITS);
     }
@@ -127,6 +129,12 @@ final class LaterHeaders {
       leads.clear();
     }
     return found == null ? unitless : found;
+  }
+
+  /** Such as "ra dec flux fluxErr in uJy", which its little word would make a remark. */
+  private boolean endsNamesWithOtherUnit(String comment) {
+    return comments.listsNames(comment)
+        && units.mayDifferFrom(List.of(UnitLine.unitWords(comment).getLast()));
   }
 
   private boolean differs(int at, List<Column> names) {

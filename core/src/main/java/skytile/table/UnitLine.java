@@ -23,6 +23,9 @@ final class UnitLine {
   private static final Set<String> BLANKS = Set.of("", "-", "---", "none", "n/a");
   private static final int MAX_UNIT_CHARS = 24;
 
+  /** A factor, or a 1 for no unit, is rare among units. A remark has more numbers. */
+  private static final double MAX_PART_OF_NUMBERS = 0.125;
+
   private UnitLine() {}
 
   /** The unit of each column, if the comment has a cell for each under some separator. */
@@ -61,10 +64,12 @@ final class UnitLine {
             .filter(it -> !it.isEmpty())
             .toList();
     long recognized = stated.stream().filter(UnitLine::isUnit).count();
-    boolean isProse =
-        stated.stream()
-            .anyMatch(it -> isNumber(it) || CsvComments.LITTLE_WORDS.contains(lower(it)));
-    return recognized >= Math.clamp(stated.size(), 1, CsvShape.ENOUGH) && !isProse
+    boolean isProse = stated.stream().anyMatch(it -> isNumber(it) || hasLittleWords(it));
+    // A column may be named for its unit, as ATLAS's uJy is.
+    boolean isHeader =
+        IntStream.of(header.measuredColumns())
+            .anyMatch(at -> !isUnit(units.get(at)) && header.hasNameOf(at, units.get(at)));
+    return recognized >= Math.clamp(stated.size(), 1, CsvShape.ENOUGH) && !isProse && !isHeader
         ? Optional.of(units)
         : Optional.empty();
   }
@@ -89,20 +94,23 @@ final class UnitLine {
         IntStream.of(header.measuredColumns())
             .mapToObj(at -> lower(header.columns().get(at).name()))
             .collect(Collectors.toSet());
-    if (Arrays.stream(words(lower(text)))
-        .anyMatch(word -> CsvComments.LITTLE_WORDS.contains(word) || names.contains(word))) {
+    List<String> words = List.of(words(lower(LABEL.matcher(text).replaceFirst(""))));
+    if (hasLittleWords(text)
+        || words.stream().anyMatch(word -> names.contains(word) || word.endsWith(":"))
+        || words.stream().filter(UnitLine::isNumber).count() > MAX_PART_OF_NUMBERS * words.size()) {
       return false;
     }
     List<String> units = unitWords(text);
+    long degrees = units.stream().filter(unit -> lower(unit).startsWith("deg")).count();
     return LABEL.matcher(text).lookingAt()
-        || (!units.contains("") && (units.size() > 1 || lower(text).contains("jy")))
-        || units.stream().filter(unit -> lower(unit).startsWith("deg")).count() >= CsvShape.ENOUGH
+        || degrees >= CsvShape.ENOUGH
+        || (!units.contains("") && (degrees > 0 || lower(text).contains("jy")))
         || IntStream.range(1, units.size())
-            .anyMatch(
-                at ->
-                    !units.get(at).isEmpty()
-                        && !units.get(at - 1).isEmpty()
-                        && isAngle(units.get(at)) == isAngle(units.get(at - 1)));
+            .anyMatch(at -> !units.get(at).isEmpty() && units.get(at).equals(units.get(at - 1)));
+  }
+
+  private static boolean hasLittleWords(String text) {
+    return Arrays.stream(words(lower(text))).anyMatch(CsvComments.LITTLE_WORDS::contains);
   }
 
   static boolean isUnit(String text) {

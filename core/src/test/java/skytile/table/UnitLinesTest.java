@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.table.Samples.csv;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import skytile.world.BadInput;
 
 /** A line of units is used or refused. Bad rows are skipped here, so it may not pass for one. */
@@ -172,6 +176,12 @@ class UnitLinesTest {
             "sky (uJy), seeing (arcsec)",
             "zero point 3631 Jy",
             "AB mag",
+            "H mag",
+            "offsets: arcsec arcsec",
+            "1 deg x 1 deg field, 1 uJy depth",
+            "Units: AB mag, zero point 31.4",
+            "Units: deg, deg, nJy, nJy; times are MJD",
+            "offset (deg) 0.1, tilt (deg) 2, depth (uJy) 5",
             "sky mag arcsec-2",
             "2 hours, 3 mag",
             "clouds, wind, rain, hours")) {
@@ -182,6 +192,31 @@ class UnitLinesTest {
                 .replace("_", separator);
         assertThat(csv(text).whole().flux()).as(text).containsExactly(3, 3);
       }
+    }
+  }
+
+  @Test
+  void namesThatEndWithAnotherUnitAreALaterHeader() {
+    String file = "# ra dec flux fluxErr\n1 2 3 4\n# ra dec flux fluxErr in %s\n5 6 7 8\n";
+    refused(file.formatted("uJy"), "line 3: it gives units");
+    assertThat(fluxes(file.formatted("nJy"))).containsExactly(3, 7);
+  }
+
+  @Test
+  void aHeaderWhoseNamesAreUnitsIsNoLineOfUnits(@TempDir Path dir) throws IOException {
+    Mapping atlas =
+        new Mapping(Map.of(Field.FLUX, "uJy", Field.FLUX_ERR, "duJy"), Map.of(), Map.of());
+    String table = "MJD uJy duJy F RA Dec\n61409.25 3 4 r 1 2\n";
+    for (String text : List.of(table, "###" + table + "###" + table)) {
+      List<Double> fluxes = new ArrayList<>();
+      TableFile.read(
+          Files.writeString(dir.resolve("atlas.txt"), text),
+          atlas,
+          (_, read) -> {
+            Binding binding = Binding.ofFile(read, atlas, Map.of());
+            read.scan(binding.newRow(), row -> fluxes.add(binding.real(row, Field.FLUX)));
+          });
+      assertThat(fluxes).as(text).containsOnly(3000.0);
     }
   }
 
