@@ -36,15 +36,18 @@ def truth():
     return rows.set_index(rows["exposureId"] * 2**28 + rows["chip"] * 2**20 + rows["source"])
 
 
-def test_the_recipes_find_what_the_manual_says(survey, truth, tmp_path):
+@pytest.fixture(scope="module")
+def rows(survey, truth, tmp_path_factory):
+    """For each row of the table, what works out its figures by a pass over the whole survey."""
     client = skytile.Client(survey.urls)
 
     def passed(**selection):
         alerts = client.alerts(from_exposure=1, follow=False, history=False, **selection)
         return [alert["alertId"] for alert in alerts]
 
-    def queued(name, *options):
-        trigger = [sys.executable, ROOT / "python/examples/trigger.py", tmp_path / name]
+    def queued(*options):
+        queue = tmp_path_factory.mktemp("trigger") / "queue.db"
+        trigger = [sys.executable, ROOT / "python/examples/trigger.py", queue]
         bounds = ["--from=1", f"--until={survey.last}"]
         said = subprocess.check_output([*trigger, *survey.urls, *bounds, *options], text=True)
         return [int(line.split()[2]) for line in said.splitlines()[1:]]
@@ -60,13 +63,22 @@ def test_the_recipes_find_what_the_manual_says(survey, truth, tmp_path):
     outbursts = sources[sources["truthKind"] == "outburst"]
     _, slow = conditions("subscribers/recipes.md")
     (limited,) = conditions("reference/coverage.md")
-    measured = [
-        figures(queued("anywhere.db"), later),
-        figures(queued("site.db", "--site", "149.06", "-31.27"), later),
-        figures(passed(where=limited), supernovae),
-        figures(passed(where="isPrimary AND nHistory = 0 AND brighteningMag < 22"), supernovae),
-        figures(passed(where=slow), outbursts),
-        figures(passed(where=slow.replace("0.5", "0.15")), outbursts),
-        figures(passed(watchlist=outbursts[["ra", "dec"]], radius=2), outbursts),
+    first = "isPrimary AND nHistory = 0 AND brighteningMag < 22"
+    return [
+        lambda: figures(queued(), later),
+        lambda: figures(queued("--site", "149.06", "-31.27"), later),
+        lambda: figures(passed(where=limited), supernovae),
+        lambda: figures(passed(where=first), supernovae),
+        lambda: figures(passed(where=slow), outbursts),
+        lambda: figures(passed(where=slow.replace("0.5", "0.15")), outbursts),
+        lambda: figures(passed(watchlist=outbursts[["ra", "dec"]], radius=2), outbursts),
     ]
-    assert measured == TABLE
+
+
+def test_the_manual_has_a_row_for_each_recipe(rows):
+    assert len(TABLE) == len(rows)
+
+
+@pytest.mark.parametrize("row", range(len(TABLE)))
+def test_a_recipe_finds_what_the_manual_says(rows, row):
+    assert rows[row]() == TABLE[row]
