@@ -42,6 +42,28 @@ def test_without_autocommit_only_a_commit_moves_the_position(cluster, client, tm
         client.alerts(autocommit=False)
 
 
+@pytest.mark.parametrize("start", ["from_exposure", "from_mjd"])
+def test_a_new_file_keeps_its_start_though_nothing_is_committed(cluster, client, tmp_path, start):
+    how = {"position_file": tmp_path / "position", "autocommit": False, "follow": False}
+    cluster.save(field(3, 5))
+    cluster.await_published()
+    first = cluster.last
+    at = {"from_exposure": first, "from_mjd": cluster.mjd - 0.0001}[start]
+    assert ids(client.alerts(**how, **{start: at}, where="flux < 0")) == []
+    cluster.save(field(3, 5))
+    cluster.await_published()
+    assert ids(client.alerts(**how)) == ids(cluster.streamed(first))
+
+
+def test_a_stream_that_is_left_at_its_first_alert_gives_it_again(cluster, client, tmp_path):
+    cluster.save(field(3, 5))
+    cluster.await_published()
+    expected, file = ids(cluster.streamed(cluster.last)), tmp_path / "position"
+    with client.alerts(after=expected[1], position_file=file) as stream:
+        next(stream)
+    assert ids(client.alerts(position_file=file, follow=False)) == expected[2:]
+
+
 BATCH_WRITER = """
 import itertools, os, sys, skytile
 folder, position, first, last, lives_for = sys.argv[1:]

@@ -66,7 +66,7 @@ class _Subscription(Iterator[T]):
         self._connect = partial(
             Feed, nodes, files=files, encoding=self._encoding, connections=connections
         )
-        self._open(found, is_live=not found and all(query.get(name) is None for name in STARTS))
+        self._open(found, saves_start=not found)
         self._committed = self._bookmark
 
     def __next__(self) -> T:
@@ -128,9 +128,9 @@ class _Subscription(Iterator[T]):
         """Each item, or None for a mark, with the position just after it."""
         raise NotImplementedError
 
-    def _open(self, start: Bookmark | None, *, is_live: bool) -> None:
+    def _open(self, start: Bookmark | None, *, saves_start: bool) -> None:
         self._pid = os.getpid()
-        self._items = self._read(start, is_live=is_live)
+        self._items = self._read(start, saves_start=saves_start)
         next(self._items)  # connects, so that a mistake shows here and a live start is now
 
     def _reopen(self) -> None:
@@ -138,7 +138,7 @@ class _Subscription(Iterator[T]):
             raise SkytileError("this stream was closed before its end; open another")
         self._let_go()
         goes_back = self._has_failed and not self._autocommit
-        self._open(self._committed if goes_back else self._bookmark, is_live=False)
+        self._open(self._committed if goes_back else self._bookmark, saves_start=False)
         self._has_failed = self._is_closed = False
 
     def _let_go(self) -> None:
@@ -148,7 +148,7 @@ class _Subscription(Iterator[T]):
             _INHERITED.append(self._items)
 
     def _read(
-        self, start: Bookmark | None, *, is_live: bool
+        self, start: Bookmark | None, *, saves_start: bool
     ) -> Generator[tuple[T, Bookmark], None, None]:
         with ExitStack() as held:
             held.callback(setattr, self, "_is_closed", True)
@@ -156,7 +156,7 @@ class _Subscription(Iterator[T]):
                 held.callback(self._file.close)
             steps = held.enter_context(closing(self._walk(start)))
             _, self._bookmark = next(steps)
-            if is_live and self._file:
+            if saves_start and self._file:
                 self.commit()
             yield cast(T, None), self._bookmark
             kept, synced = self._file if self._autocommit else None, None
