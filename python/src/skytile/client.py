@@ -11,7 +11,8 @@ import fastavro
 
 from .connection import Connection, Node
 from .formats import Arrow
-from .nodes import Nodes, target_of
+from .look_ups import Headers, LookUps
+from .nodes import Nodes, Streamed, target_of
 from .records import Alert, SkyObject
 from .selection import AnyPath, Selection, Watchlist, files_of
 from .stream import BatchStream, Stream
@@ -45,7 +46,9 @@ class Client:
         self._ca = None if ca is None else str(ca)
         self._silence = silence
         self._patience = patience
-        self._nodes = Nodes(self._urls, self._ca, silence)
+        self._streamed = Streamed()
+        self._nodes = self._new_nodes()
+        self._look_ups = LookUps(self._nodes, patience)
 
     @classmethod
     def local(cls, folder: AnyPath) -> Self:
@@ -81,7 +84,7 @@ class Client:
                 waits for a survey that is behind its position, as after a restore.
         """
         return Stream(
-            Nodes(self._urls, self._ca, self._silence),
+            self._new_nodes(),
             selection,
             part=part,
             position_file=position_file,
@@ -108,7 +111,7 @@ class Client:
         A batch is of one exposure. It is its last if `complete_through` has reached it.
         """
         return BatchStream(
-            Nodes(self._urls, self._ca, self._silence),
+            self._new_nodes(),
             selection,
             part=part,
             position_file=position_file,
@@ -121,7 +124,7 @@ class Client:
 
     def alert(self, alert_id: int | str) -> Alert:
         """One alert, as the stream gave it."""
-        container = self._get(f"/v1/alerts/{_id(alert_id)}", fastavro.reader, format="avro")
+        container = self._get_any(f"/v1/alerts/{_id(alert_id)}?format=avro", fastavro.reader)
         return cast(Alert, next(container))
 
     def light_curve(self, object_id: int | str, *, limits: bool = False) -> "pandas.DataFrame":
@@ -180,11 +183,12 @@ class Client:
             "/v1/light-curves", {"radius": radius} | {key: "true" for key in query if query[key]}
         )
 
-        def ask(node: Node) -> Any:
+        def ask(node: Node) -> tuple[Any, Headers]:
             with closing(Connection(node, target, Arrow.media_type, files)) as answer:
-                return pyarrow.ipc.open_stream(pyarrow.PythonFile(answer, "r")).read_all()
+                reader = pyarrow.ipc.open_stream(pyarrow.PythonFile(answer, "r"))
+                return reader.read_all(), answer.headers
 
-        table = self._nodes.on_any(ask, self._patience)
+        table = self._look_ups.ask(ask)
         if not unmatched and (count := table["objectId"].null_count):
             _warn_unmatched(table.slice(len(table) - count))
             table = table.slice(0, len(table) - count)
@@ -209,7 +213,7 @@ class Client:
 
     def status(self) -> dict[str, Any]:
         """The cluster's progress and health."""
-        return cast(dict[str, Any], self._get("/v1/status", json.load))
+        return cast(dict[str, Any], self._get_any("/v1/status", json.load))
 
     def __getstate__(self) -> dict[str, Any]:
         return {
@@ -223,7 +227,20 @@ class Client:
         Client.__init__(self, **state)
 
     def _get(self, path: str, read: Callable[[io.BytesIO], T], **query: object) -> T:
-        return self._nodes.get(path, query, lambda body: read(io.BytesIO(body)), self._patience)
+        def ask(node: Node) -> tuple[T, Headers]:
+            answer = self._nodes.get(node, target_of(path, query))
+            return read(io.BytesIO(answer.data)), answer.headers
+
+        return self._look_ups.ask(ask)
+
+    def _get_any(self, target: str, read: Callable[[io.BytesIO], T]) -> T:
+        """For an answer that is whole however far its source has come."""
+        return self._nodes.on_any(
+            lambda node: read(io.BytesIO(self._nodes.get(node, target).data)), self._patience
+        )
+
+    def _new_nodes(self) -> Nodes:
+        return Nodes(self._urls, self._ca, self._silence, self._streamed)
 
     def _pages(self, path: str, items: str, **query: object) -> Iterator[dict[str, Any]]:
         while True:

@@ -10,7 +10,7 @@ from .errors import SkytileError
 from .far_links import BULKY_BYTES, FAR_SECONDS, stripes_for
 from .formats import Block, Encoding
 from .nodes import LOG, Nodes, target_of
-from .position import Position
+from .position import EXPOSURE_SHIFT, Position
 from .slow_stream import SlowStreamDetector
 from .stripes import Stripes
 
@@ -110,6 +110,7 @@ class Feed:
             raise
 
     def _follow(self) -> Iterator[tuple[Any, bool]]:
+        streamed = self._nodes.streamed
         while True:
             if self._stripes_offered and self._is_bulky:
                 self._widen()
@@ -120,6 +121,8 @@ class Feed:
             for record in block.records:
                 if (alert_id := self._encoding.last_alert_id(record)) is not None:
                     self.position = self.position.past_alert(alert_id)
+                    if alert_id >> EXPOSURE_SHIFT > streamed.exposure:
+                        streamed.exposure = alert_id >> EXPOSURE_SHIFT
                     yield record, False
                 elif not self._is_overtaken(record["completeThrough"]):
                     self.position = self.position.past_mark(

@@ -4,7 +4,9 @@ import logging
 import os
 import random
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
 from http import HTTPStatus
 from typing import TypeVar
 from urllib.parse import urlencode
@@ -22,16 +24,29 @@ MAX_PAUSE_SECONDS = 2.0
 
 T = TypeVar("T")
 
+# An answer that is cut inside its headers looks whole, but cannot be parsed.
+_FAILURES = (urllib3.exceptions.HTTPError, EOFError, ValueError, Unavailable)
+
+
+@dataclass
+class Streamed:
+    """The newest exposure of which any of a client's streams has given an alert."""
+
+    exposure: int = 0
+
 
 class Nodes:
     """Keeps to one node, at first a random one, until it fails."""
 
-    def __init__(self, urls: Sequence[str], ca: str | None, silence: float) -> None:
+    def __init__(
+        self, urls: Sequence[str], ca: str | None, silence: float, streamed: Streamed
+    ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"give the nodes' URLs, such as http://127.0.0.1:7400, not {urls}")
         self._urls = [url.rstrip("/") for url in urls]
         self.slowness_allowance = silence if len(urls) > 1 else float("inf")
         self._turn = random.randrange(len(urls))
+        self.streamed = streamed
         self._trust = Trust(ca)
         self._silence = silence
         self._by_process: dict[int, tuple[urllib3.PoolManager, NodeWatch]] = {}
@@ -61,6 +76,9 @@ class Nodes:
         LOG.warning("%s failed, so trying the next node: %s", self.current, why)
         self._turn = self._urls.index(refuge) if refuge else self._turn + 1
 
+    def keep_to(self, url: str) -> None:
+        self._turn = self._urls.index(url)
+
     def _candidates(self) -> list[str]:
         """Only some of a large cluster, which would be flooded while all its nodes say no."""
         count = len(self._urls)
@@ -74,28 +92,32 @@ class Nodes:
             return False
         return status < HTTPStatus.INTERNAL_SERVER_ERROR
 
-    def get(
-        self, path: str, query: Mapping[str, object], read: Callable[[bytes], T], patience: float
-    ) -> T:
-        """Reads the whole body of a 200."""
-
-        def ask(node: Node) -> T:
-            answer = self._get(node.url + target_of(path, query))
-            if answer.status != 200:
-                raise of_answer(answer.status, answer.headers.get("Content-Type"), answer.data)
-            return read(answer.data)
-
-        return self.on_any(ask, patience)
+    def get(self, node: Node, target: str) -> urllib3.BaseHTTPResponse:
+        """A 200, with its whole body."""
+        answer = self._get(node.url + target)
+        if answer.status != 200:
+            raise of_answer(answer.status, answer.headers.get("Content-Type"), answer.data)
+        return answer
 
     @property
     def node(self) -> Node:
-        tls = self._trust.context() if self.current.startswith("https:") else None
-        return Node(self.current, tls, self._silence, self._watch)
+        return self._node_at(self.current, self._watch)
+
+    def _node_at(self, url: str, watch: NodeWatch) -> Node:
+        tls = self._trust.context() if url.startswith("https:") else None
+        return Node(url, tls, self._silence, watch)
 
     def _get(self, url: str) -> urllib3.BaseHTTPResponse:
         tls = {"ssl_context": self._trust.context()} if url.startswith("https:") else None
         pool = self._pool.connection_from_url(url, pool_kwargs=tls)
         return pool.request("GET", urllib3.util.parse_url(url).request_uri)
+
+    def on_others(self, ask: Callable[[Node], T]) -> Iterator[T]:
+        """The answers of those that answer at the first try."""
+        unwatched = NodeWatch(list, self._is_fit)
+        for url in self._candidates()[1:]:
+            with suppress(*_FAILURES):
+                yield ask(self._node_at(url, unwatched))
 
     def on_any(self, ask: Callable[[Node], T], patience: float, outage: float = 0) -> T:
         """Each node is tried once at least, and then until the patience runs out.
@@ -114,8 +136,7 @@ class Nodes:
                         LOG.warning("waiting for the survey to catch up: %s", last)
                     is_behind, patience = True, max(patience, outage)
                     self._turn += 1
-                # An answer that is cut inside its headers looks whole, but cannot be parsed.
-                except (urllib3.exceptions.HTTPError, EOFError, ValueError, Unavailable) as failure:
+                except _FAILURES as failure:
                     last = f"{self.current}: {failure}"
                     self.pass_over(failure)
             if time.monotonic() + pause > start + patience:

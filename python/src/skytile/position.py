@@ -9,7 +9,7 @@ from typing import NamedTuple, Self
 from .errors import SkytileError
 from .selection import AnyPath
 
-_EXPOSURE_SHIFT = 28
+EXPOSURE_SHIFT = 28
 _LINE_BYTES = 512
 _STRETCH = r" late=(from|after):(\d+):([-+.e\d]+)"
 _LINE = re.compile(
@@ -40,7 +40,7 @@ class Position(NamedTuple):
 
     @property
     def complete_through(self) -> int:
-        return (self.value >> _EXPOSURE_SHIFT if self.is_inside_an_exposure else self.value) - 1
+        return (self.value >> EXPOSURE_SHIFT if self.is_inside_an_exposure else self.value) - 1
 
     def is_past(self, mark: int) -> bool:
         """Whether word that this exposure is complete would take the position back."""

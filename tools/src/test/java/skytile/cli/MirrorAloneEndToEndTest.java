@@ -83,7 +83,9 @@ class MirrorAloneEndToEndTest {
       HttpResponse<String> reply = send(HttpRequest.newBuilder(at(target)));
       assertThat(reply.body()).contains(objectId);
       assertThat(reply.headers().firstValue("Skytile-As-Of")).contains("" + HELD);
+      assertThat(reply.headers().firstValue("Skytile-Stale")).contains("true");
     }
+    assertThat(lightCurves(objectId).headers().firstValue("Skytile-Stale")).contains("true");
     assertThat(lightCurves(objectId).body()).contains(alert.get("alertId").asText());
   }
 

@@ -16,6 +16,7 @@ import skytile.world.Unavailable;
 /** What sets a mirror's answers apart from a node's, since a mirror may be behind. */
 public final class MirrorRoutes {
   private static final String AS_OF = "Skytile-As-Of";
+  private static final String STALE = "Skytile-Stale";
   private static final int NOT_FOUND = 404;
   private static final int OTHER_HISTORY = 409;
 
@@ -42,7 +43,7 @@ public final class MirrorRoutes {
       vouchForTime(mirror, call.query(), asOf);
     }
     try {
-      return stamped(route.handler().handle(call), asOf);
+      return stamped(mirror, route.handler().handle(call), asOf);
     } catch (HttpError denial) {
       if ((denial.status() != NOT_FOUND && denial.status() != OTHER_HISTORY)
           || !Call.await(mirror.ledger().catchUpPast(asOf))) {
@@ -52,7 +53,7 @@ public final class MirrorRoutes {
         throw new Unavailable("this mirror was behind; send the request again");
       }
       long later = Call.await(mirror.ledger().freshDecided());
-      return stamped(route.handler().handle(call), later);
+      return stamped(mirror, route.handler().handle(call), later);
     }
   }
 
@@ -77,13 +78,18 @@ public final class MirrorRoutes {
         .ifPresent(_ -> Call.await(mirror.ledger().catchUpPast(asOf)));
   }
 
+  private static Response stamped(Mirror mirror, Response response, long asOf) {
+    Response named = with(response, AS_OF, Long.toString(asOf));
+    return mirror.ledger().isBehind() ? with(named, STALE, "true") : named;
+  }
+
   /** A route that has named its exposure knows better. */
-  private static Response stamped(Response response, long asOf) {
+  private static Response with(Response response, String header, String value) {
     return switch (response) {
-      case Response.Whole whole -> whole.withHeader(AS_OF, Long.toString(asOf));
+      case Response.Whole whole -> whole.withHeader(header, value);
       case Response.Streamed(var type, var headers, var isLive, var length, var source) -> {
         Map<String, String> more = new HashMap<>(headers);
-        more.putIfAbsent(AS_OF, Long.toString(asOf));
+        more.putIfAbsent(header, value);
         yield new Response.Streamed(type, more, isLive, length, source);
       }
       case Response.Pieces pieces -> pieces;
