@@ -47,7 +47,7 @@ class ArrowTable(Protocol):
 Table: TypeAlias = DataFrame | AstropyTable | ArrowTable | Mapping[str, Any] | Cones
 
 _CONE = ("ra", "dec", "radius", "name")
-_RADII = ("radius", "radiusarcsec", "radiusarcmin", "radiusdeg")
+_RADIUS = re.compile(r"radius(deg(rees?)?|arc(min(ute)?|sec(ond)?)s?)?")
 _NAMES = ("name", "targetname", "mainid", "designation")
 _ROW = "skytile_row"
 """A first column, so that no row is blank or begins as a comment does."""
@@ -172,7 +172,8 @@ def _may_be_read(cell: Any, names: Iterable[str]) -> bool:
         return False
     is_real = isinstance(cell, float | numpy.floating)
     may_be_radius = re.match(r"\s*[-+.\d]", str(cell)) is not None
-    return (may_be_radius and keys.isdisjoint(_RADII)) or (not is_real and keys.isdisjoint(_NAMES))
+    has_radius = any(map(_RADIUS.fullmatch, keys))
+    return (may_be_radius and not has_radius) or (not is_real and keys.isdisjoint(_NAMES))
 
 
 def _field_names(records: Any) -> Sequence[str]:

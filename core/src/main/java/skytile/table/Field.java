@@ -20,7 +20,11 @@ public enum Field {
   EXPOSURE_ID(7, "exposureId", "expId visit visitId"),
   MJD(8, "mjd", "midpointMjdTai midPointTai mjdTai mjdMid MJD-AVG"),
   BAND(9, "band", "filter filterName passband"),
-  RADIUS(10, "radius", "radiusArcsec radiusArcmin radiusDeg"),
+  RADIUS(
+      10,
+      "radius",
+      "radiusArcsec radiusArcsecs radiusArcsecond radiusArcseconds radiusArcmin radiusArcmins"
+          + " radiusArcminute radiusArcminutes radiusDeg radiusDegree radiusDegrees"),
   NAME(11, "name", "targetName mainId designation"),
   OBJECT_ID(12, "objectId", ""),
   LIMIT_FLUX(13, "limitFlux", ""),

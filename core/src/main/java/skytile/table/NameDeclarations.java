@@ -22,7 +22,7 @@ final class NameDeclarations {
   private static final Pattern AT_THE_SUN = Pattern.compile("[bh]m?jd.*|bary.*|helio.*");
   private static final Pattern ANGLE =
       Pattern.compile(
-          "(?:ra|dec?|radius)?(deg|degrees?|rad|radians?|h|hrs?|hours?|hourangle|arc(?:min|sec)s?|mas)");
+          "(?:ra|dec?|radius)?(deg|degrees?|rad|radians?|h|hrs?|hours?|hourangle|arc(?:min(?:ute)?|sec(?:ond)?)s?|mas)");
   private static final Pattern OLD_EQUINOX =
       Pattern.compile("(?:.*?(?=[bj]1[89])|ra|dec?|)([bj]?1[89][0-9]{2})");
   private static final Pattern OTHER_FRAME =

@@ -62,6 +62,10 @@ class WatchlistReaderTest {
           """
           ra,dec,radius [arcmin]   | 150,2,1                     | 150 | 2    | 60
           ra [h],dec,radius_deg    | 10,2,0.5                    | 150 | 2    | 1800
+          ra,dec,radius_degrees    | 150,2,0.5                   | 150 | 2    | 1800
+          ra,dec,Radius Arcminutes | 150,2,3                     | 150 | 2    | 180
+          ra,dec,radiusarcmins     | 150,2,3                     | 150 | 2    | 180
+          ra,dec,radiusArcseconds  | 150,2,7                     | 150 | 2    | 7
           RA (J2000),Dec (J2000)   | 10:00:00.0,-00:30:00        | 150 | -0.5 | 2.5
           ra [h:m:s],dec [d:m:s]   | 10 00 00,+02 15 00          | 150 | 2.25 | 2.5
           ra [deg],dec [deg]       | 10h00m00s,−2°15′00″         | 150 | -2.25 | 2.5

@@ -45,7 +45,8 @@ const isDegrees = (field) => /^[d°]/i.test(field.unit);
 function angleOf(fields) {
   const fits = ({ sign, digits, unit, comma }, place) =>
     UNITS_BY_PLACE[place]?.test(unit) &&
-    (place === 0 || (!sign && digits < 60)) &&
+    // In a name such as 0235+16, the four digits are hours and minutes of B1950.
+    (place === 0 ? !/^\d{4}/.test(digits) : !sign && digits < 60) &&
     (place === fields.length - 1 ? unit !== ":" : !digits.includes(".") && !comma);
   if (fields.length === 0 || !fields.every(fits)) {
     return Number.NaN;
