@@ -29,7 +29,14 @@ final class LaterHeaders {
   private static final Pattern LISTED =
       Pattern.compile(
           "(?i)[# \t]*+(?:col(?:umn)?\\.? *+)?\\(?([0-9]{1,3})[:.)]*+\\s++([\\w.-]++)"
-              + "(?: *+[(\\[]([^)\\]]*+)[)\\]] *+|(?: *+[:(\\[]| {2}|\t| - ).*)?");
+              + "(?: *+[(\\[]([^)\\]]*+)[)\\]] *+|(?: *+[:(\\[]| {2}|\t| - )"
+              + "(?:[^\\[]*+\\[([^\\]]*+)\\] *+|.*))?");
+
+  /** A whole clause such as "flux=uJy" or "flux in uJy". */
+  private static final Pattern PAIRED =
+      Pattern.compile(
+          "(?i)(?:^[# \t]*+(?:units?+ *+: *+)?+|[,;] *+)([\\w.-]++)(?: *+[=:]| ++in ) *+(\\p{L}++)"
+              + "\\.?+ *+(?=[,;]|$)");
 
   private static final int MAX_REMEMBERED = 1000;
 
@@ -64,9 +71,12 @@ final class LaterHeaders {
     areUnitsApart = units.areApartFromNames();
   }
 
-  /** A title may say anything, unless it has a unit for each column or lists them all. */
+  /** A title may say anything, unless it is a list of units or states a flux's. */
   void seeAboveHeader(long line, String comment) {
-    if (UnitLine.inComment(header, comment).filter(units::differFrom).isPresent()) {
+    Optional<List<String>> ofEachColumn = UnitLine.inComment(header, comment);
+    boolean isUnits = ofEachColumn.isPresent() || UnitLine.saysThatItListsUnits(comment);
+    if ((isUnits && judge(ofEachColumn, comment) == Says.OTHER_UNITS)
+        || pairsAFluxWithOtherUnit(comment)) {
       note(line, OTHER_UNITS);
     }
     seeListed(line, comment, false);
@@ -84,7 +94,8 @@ final class LaterHeaders {
       return true;
     } else if (comments.contradicts(comment, isBelowARow)) {
       note(line, OTHER_NAMES);
-    } else if (isBelowARow && comment.endsWith("Jy") && endsNamesWithOtherUnit(comment)) {
+    } else if (pairsAFluxWithOtherUnit(comment)
+        || (isBelowARow && comment.endsWith("Jy") && endsNamesWithOtherUnit(comment))) {
       note(line, OTHER_UNITS);
     } else if (areUnitsApart && unitless == null && comments.listsNames(comment)) {
       unitless = new Problem(line, NO_UNITS);
@@ -167,6 +178,18 @@ final class LaterHeaders {
         : Says.NO_UNITS;
   }
 
+  /** An angle that is paired so may be an offset or an error. */
+  private boolean pairsAFluxWithOtherUnit(String text) {
+    return text.contains("Jy")
+        && PAIRED
+            .matcher(text)
+            .results()
+            .anyMatch(
+                pair ->
+                    Units.scale(Field.FLUX, pair.group(2)) != null
+                        && units.differFrom(header.knownColumn(pair.group(1)), pair.group(2)));
+  }
+
   private boolean heed(long line, Says says) {
     if (says == Says.OTHER_UNITS) {
       note(line, OTHER_UNITS);
@@ -180,7 +203,7 @@ final class LaterHeaders {
     int column = listed.reset(comment).matches() ? header.knownColumn(listed.group(2)) : Row.ABSENT;
     if (column != Row.ABSENT) {
       int lead = Integer.parseInt(listed.group(1)) - column;
-      String unit = listed.group(3);
+      String unit = listed.group(listed.group(3) == null ? 4 : 3);
       if (unit != null && UnitLine.isUnit(unit) && units.differFrom(column, unit)) {
         inList = new Problem(line, OTHER_UNITS);
       } else if (isBelowARow && !leads.isEmpty() && !leads.containsValue(lead)) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ final class UnitLine {
               + " ?mag(s|nitudes?)?|adu|dn|counts?|cts?|electrons?|(nano)?magg(y|ies)|n?mgy)(/\\p{L}+)?|ergs?[/"
               + " ].*");
   private static final Pattern NUMBER = Pattern.compile("[-+]?+\\.?+[0-9][-+0-9.eE]*+");
+  private static final Pattern SPACED_CELL = Pattern.compile("\\[[^\\[\\]]*+\\](?!\\S)|\\S++");
   private static final Set<String> BLANKS = Set.of("", "-", "---", "none", "n/a");
   private static final int MAX_UNIT_CHARS = 24;
 
@@ -34,7 +36,7 @@ final class UnitLine {
     for (char separator : CsvHeaderSearch.SEPARATORS) {
       String[] cells =
           separator == ' '
-              ? StringUtils.split(text)
+              ? SPACED_CELL.matcher(text).results().map(MatchResult::group).toArray(String[]::new)
               : StringUtils.splitPreserveAllTokens(text, separator);
       Optional<List<String>> units = inCells(header, separator, List.of(cells));
       if (units.isPresent()) {
@@ -65,9 +67,10 @@ final class UnitLine {
             .toList();
     long recognized = stated.stream().filter(UnitLine::isUnit).count();
     boolean isProse = stated.stream().anyMatch(it -> isNumber(it) || hasLittleWords(it));
-    // A column may be named for its unit, as ATLAS's uJy is.
+    // A column may be named for its unit, as ATLAS's uJy is, and as mjd is.
     boolean isHeader =
         IntStream.of(header.measuredColumns())
+            .filter(at -> !units.get(at).equalsIgnoreCase(Field.MJD.label()))
             .anyMatch(at -> !isUnit(units.get(at)) && header.hasNameOf(at, units.get(at)));
     return recognized >= Math.clamp(stated.size(), 1, CsvShape.ENOUGH) && !isProse && !isHeader
         ? Optional.of(units)
@@ -93,6 +96,7 @@ final class UnitLine {
     Set<String> names =
         IntStream.of(header.measuredColumns())
             .mapToObj(at -> lower(header.columns().get(at).name()))
+            .filter(name -> !name.equals(Field.MJD.label()))
             .collect(Collectors.toSet());
     List<String> words = List.of(words(lower(LABEL.matcher(text).replaceFirst(""))));
     if (hasLittleWords(text)
@@ -107,6 +111,11 @@ final class UnitLine {
         || (!units.contains("") && (degrees > 0 || lower(text).contains("jy")))
         || IntStream.range(1, units.size())
             .anyMatch(at -> !units.get(at).isEmpty() && units.get(at).equals(units.get(at - 1)));
+  }
+
+  /** Astropy's header has "unit:" for one column, and never this. */
+  static boolean saysThatItListsUnits(String text) {
+    return LABEL.matcher(text).lookingAt() && lower(text).contains("units");
   }
 
   private static boolean hasLittleWords(String text) {

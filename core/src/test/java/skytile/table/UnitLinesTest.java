@@ -92,6 +92,45 @@ class UnitLinesTest {
   }
 
   @Test
+  void aTimeInMjdAndAFactorInBracketsAreUnitsToo() {
+    for (String units :
+        List.of(
+            "deg deg uJy uJy MJD",
+            "[deg] [deg] [uJy] [uJy] [MJD]",
+            "deg,deg,uJy,uJy,mjd",
+            "[deg] [deg] [1e-6 Jy] [1e-6 Jy] [d]")) {
+      for (String separator : List.of(" ", ",")) {
+        String text =
+            "# ra_dec_flux_fluxErr_mjd\n# %s\n1_2_3_4_61409.5\n"
+                .formatted(units)
+                .replace("_", separator);
+        assertThat(csv(text + text).whole().flux()).as(text).containsExactly(3000, 3000);
+      }
+    }
+  }
+
+  @Test
+  void aCommentThatStatesAnotherUnitIsRefusedAboveAndBelowTheHeader() {
+    for (String stated :
+        List.of(
+            "Units: deg deg UNIT UNIT",
+            "units: ra=deg, dec=deg, flux=UNIT, fluxErr=UNIT",
+            "positions in deg; flux in UNIT.",
+            "flux: UNIT",
+            "1 ra  Right ascension [deg]\n# 2 dec  Declination [deg]\n# 3 flux  PSF flux [UNIT]\n"
+                + "# 4 fluxErr  Its error [UNIT]")) {
+      for (String file :
+          List.of(
+              "# STATED\nra dec flux fluxErr w\n1 2 3 4 5\n",
+              "ra dec flux fluxErr w\n# STATED\n1 2 3 4 5\n")) {
+        String text = file.replace("STATED", stated);
+        refused(text.replace("UNIT", "uJy"), "it gives units");
+        assertThat(fluxes(text.replace("UNIT", "nJy"))).as(text).containsExactly(3);
+      }
+    }
+  }
+
+  @Test
   void aLineThatLeavesColumnsOutIsRefusedIfItWouldMatter() {
     for (int seed = 0; seed < SEEDS; seed++) {
       Layout file = new Layout(seed);
@@ -176,6 +215,10 @@ class UnitLinesTest {
             "sky (uJy), seeing (arcsec)",
             "zero point 3631 Jy",
             "AB mag",
+            "limit: flux=5uJy",
+            "flux in uJy was converted",
+            "sky flux in uJy",
+            "offsets: ra in arcsec, dec in arcsec",
             "H mag",
             "offsets: arcsec arcsec",
             "1 deg x 1 deg field, 1 uJy depth",
