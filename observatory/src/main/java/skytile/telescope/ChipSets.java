@@ -35,9 +35,17 @@ final class ChipSets {
   private final Set<String> countedNames = new HashSet<>();
 
   ChipSets(Staged staged, List<Path> missingChips) {
+    this(staged, missingChips, false);
+  }
+
+  static ChipSets ofWatchedFile(Staged staged) {
+    return new ChipSets(staged, List.of(), true);
+  }
+
+  private ChipSets(Staged staged, List<Path> missingChips, boolean isWatched) {
     this.staged = staged;
     chipTables = staged.chipTables();
-    loneFiles = new LoneFiles(staged);
+    loneFiles = new LoneFiles(staged, isWatched);
     withoutRows = bySet(Stream.concat(staged.emptyFiles().stream(), missingChips.stream()));
     staged.groups().stream()
         .flatMap(spooled -> spooled.tables.stream())

@@ -126,7 +126,7 @@ final class Deliveries {
               .forEach(file -> FileNames.chip(file).ifPresent(alive::clear));
           new ChipSets(staged, List.of()).checkContent(plan.fresh(), alive);
         } else {
-          new ChipSets(staged, List.of())
+          ChipSets.ofWatchedFile(staged)
               .checkStated(plan.fresh(), settings.chips(), connection.get());
         }
       } catch (BadInput e) {

@@ -35,6 +35,10 @@ final class LoneFiles {
   private static final Pattern ID_AND_NUMBER =
       Pattern.compile("(?i)(?:.*[^a-z])?(?:e|exp|exposure|visit)[-_]?([0-9]+)[-_.][0-9]+");
 
+  /** In that place, a date or an MJD names a night, whose exposures the last number counts. */
+  private static final Pattern NIGHT =
+      Pattern.compile("(?:20[0-9]{2}[01][0-9][0-3][0-9][-_.]|[56][0-9]{4}\\.)[0-9]+");
+
   /** Unlike a date, these name one exposure. */
   private static final Pattern TIME_OF_DAY = Pattern.compile(".*[0-9]T[0-9]{2}[-:]?[0-9]{2}.*");
 
@@ -45,11 +49,14 @@ final class LoneFiles {
   private final Map<String, List<BitSet>> chipsByName = new HashMap<>();
   private final Map<String, Boolean> isWholeByName = new HashMap<>();
 
-  LoneFiles(Staged staged) {
+  /** A watched folder holds many exposures, though they are staged one at a time. */
+  LoneFiles(Staged staged, boolean isInWatchedFolder) {
     this.staged = staged;
     exposuresInFolder =
-        staged.groups().stream()
-            .collect(groupingBy(each -> FileNames.folderOf(fileOf(each)), counting()));
+        isInWatchedFolder
+            ? Map.of()
+            : staged.groups().stream()
+                .collect(groupingBy(each -> FileNames.folderOf(fileOf(each)), counting()));
     List<Source> sources = staged.sources();
     for (SpooledExposure spooled : staged.groups()) {
       if (spooled.spansFiles) {
@@ -123,7 +130,9 @@ final class LoneFiles {
     } else if (numberings.contains(numbering(file))) {
       return true;
     } else if (both.matches()) {
-      return step.group().stamp.id() == ExposureStamp.NO_ID || both.group(1).matches(idsOf(step));
+      return step.group().stamp.id() == ExposureStamp.NO_ID
+          ? !NIGHT.matcher(name.substring(both.start(1))).matches()
+          : both.group(1).matches(idsOf(step));
     }
     return name.matches("[0-9]+")
         && exposuresInFolder.getOrDefault(folder, 0L) == 1

@@ -457,6 +457,13 @@ class FilesTest {
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"exp_20270105_0003", "e20270105-3", "exp_61409.005"})
+  void aNightIsNotTheExposuresOwnNumber(String name) throws IOException {
+    writePart(dir, name, 2, 1, "exposureId");
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+  }
+
   @Test
   @KnownBug("first-exposure-lacks-chips-unseen")
   void aPartThatComesAloneUnderTheNameOfAWholeExposureIsHeldToTheChips() throws IOException {

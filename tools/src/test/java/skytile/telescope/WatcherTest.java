@@ -290,6 +290,18 @@ class WatcherTest extends WatchedInbox {
     assertThat(rig.settle()).containsExactly(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"run_20270105T1800", "20270105_1"})
+  void theWatchedFolderIsNoExposuresOwn(String name) throws Exception {
+    rig.close();
+    inbox = Files.createDirectory(dir.resolve(name));
+    rig = new WatchRig(inbox);
+    rig.chips.set(0, 4);
+    rig.restart();
+    deliver("0001.csv", onChips("0 1"));
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
   @Test
   @KnownBug("chips-any-sends-loose-chips-early")
   void withNoListOfChipsALooseChipWaitsForItsSiblings() throws Exception {
