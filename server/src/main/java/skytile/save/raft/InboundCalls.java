@@ -211,7 +211,7 @@ final class InboundCalls {
   private boolean isNewcomer(int candidate, LogPosition theirs) {
     return !session.isAmongNewestVoters(Protos.id(candidate))
         && session.last().isBelow(theirs)
-        && !session.isLoneVoter();
+        && !(session.isLoneVoter() && session.isAmongNewestVoters(session.division().getId()));
   }
 
   /** See {@link LentVote}. */

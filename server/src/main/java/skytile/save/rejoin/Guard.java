@@ -302,7 +302,11 @@ public final class Guard {
     }
     List<Voter> unread = votersAmong(everyone().toList(), it -> it.unread() && isUnaccounted(it));
     List<Voter> sound = votersAmong(everyone().toList(), it -> !it.cutShort() && !isBlank(it));
-    if (!unread.isEmpty() && 2 * sound.size() <= voters().size()) {
+    // A log that lacks whole files looks sound, but for its commit bound.
+    boolean mayLose =
+        2 * sound.size() <= voters().size()
+            || best.log().isBelow(highest(LogStanding::commitBound));
+    if (!unread.isEmpty() && mayLose) {
       return new Verdict.Wait(
           ("reads of the log of %s fail, and it may hold more than the others. Its own status names"
                   + " the file. Mend that disk. If the file is beyond repair, move it away, or put"

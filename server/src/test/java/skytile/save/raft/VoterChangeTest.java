@@ -232,6 +232,32 @@ class VoterChangeTest {
     }
   }
 
+  /** The log's first entries name only the node that the cluster grew from. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aVoterThatIsRefilledOnlyAsFarAsTheLoneFoundersEntriesVotes(int refilled) {
+    try (Voters voters = new Voters(root, 1)) {
+      for (int entry = 0; entry < 6; entry++) {
+        voters.save("alone " + entry, 400_000);
+      }
+      voters.start(1);
+      voters.start(2);
+      change(voters, 0, 1, 2);
+      voters.stop(refilled);
+      voters.wipe(refilled);
+      voters.save("without it", 10);
+      voters.lose(call -> call.to() == refilled && beginsAChange(call));
+      Node node = voters.start(refilled);
+      voters.await(
+          "the first entries",
+          () -> node.log().session().filter(it -> it.last().index() > 1).isPresent());
+      voters.stop(voters.leader().id());
+      voters.lose(_ -> false);
+
+      voters.assertNothingLost(voters.others(-1));
+    }
+  }
+
   /** The seed picks each change, how much of it reaches each node, and who restarts. */
   @ParameterizedTest
   @MethodSource("skytile.save.raft.RandomFaultsTest#seeds")

@@ -198,6 +198,19 @@ class GuardTest {
   }
 
   @Test
+  void notEvenTheOperatorPassesOverAnUnreadLogThatMayHoldWhatTheOthersLack() {
+    LogStanding unread =
+        new LogStanding(
+            0, 5, OLD, LogPosition.NONE, THREE, 1, true, true, Optional.empty(), List.of());
+    VoterReport shortened = new VoterReport(standing(1, 5, OLD, NEW, THREE), Role.OUTSIDE, 0);
+    assertWaits(
+        guard(unread, HighWaterMark.NONE, List.of(shortened, follower(2, OLD))).overrule(),
+        "reads of the log of node 0");
+    assertThat(guard(unread, HighWaterMark.NONE, List.of(shortened, follower(2, NEW))).overrule())
+        .isInstanceOf(Enter.class);
+  }
+
+  @Test
   void aCommitBoundThatNoLogReachesStopsAllButTheOperator() {
     VoterReport knows = new VoterReport(standing(1, 5, OLD, NEW, THREE), Role.OUTSIDE, 0);
     Guard guard = guard(OWN, HighWaterMark.NONE, List.of(knows, follower(2, OLD)));
