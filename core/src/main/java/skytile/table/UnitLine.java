@@ -22,7 +22,9 @@ final class UnitLine {
               + " ].*");
   private static final Pattern NUMBER = Pattern.compile("[-+]?+\\.?+[0-9][-+0-9.eE]*+");
   private static final Pattern SPACED_CELL = Pattern.compile("\\[[^\\[\\]]*+\\](?!\\S)|\\S++");
-  private static final Set<String> BLANKS = Set.of("", "-", "---", "none", "n/a");
+  private static final Pattern BLANK = Pattern.compile("(?i)[-.]*+|none|n/a");
+  private static final Pattern USUAL_DEGREES =
+      Pattern.compile("(?i)(decimal )?deg(\\.|rees?)?( ?\\((J2000|ICRS)\\))?");
   private static final int MAX_UNIT_CHARS = 24;
 
   /** A factor, or a 1 for no unit, is rare among units. A remark has more numbers. */
@@ -140,7 +142,10 @@ final class UnitLine {
             && List.of("[]", "()", "\"\"")
                 .contains("" + text.charAt(0) + text.charAt(text.length() - 1));
     String unit = isWrapped ? text.substring(1, text.length() - 1).strip() : text;
-    return BLANKS.contains(lower(unit)) || Row.meansNoValue(unit) ? "" : unit;
+    if (USUAL_DEGREES.matcher(unit).matches()) {
+      return "deg";
+    }
+    return BLANK.matcher(unit).matches() || Row.meansNoValue(unit) ? "" : unit;
   }
 
   private static String[] words(String text) {

@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.Strings;
 import org.jspecify.annotations.Nullable;
 
 /** The factors from the units that files declare to degrees, nanojanskys, days and arcsec. */
@@ -31,7 +32,7 @@ final class Units {
   private static final Map<String, Double> NANOJANSKYS =
       spelt(
           Map.of(
-              "nJy nanojansky", 1.0,
+              "nJy njy nanojansky", 1.0,
               "uJy \u00b5Jy \u03bcJy microJy microjansky", 1e3,
               "mJy millijansky", 1e6,
               "Jy jansky", 1e9,
@@ -68,7 +69,8 @@ final class Units {
       case RA -> degrees;
       case DEC -> degrees == null || degrees == HOUR ? null : degrees;
       case RADIUS -> degrees == null || degrees == HOUR ? null : degrees / ARCSEC;
-      case FLUX, FLUX_ERR -> NANOJANSKYS.get(unit);
+      case FLUX, FLUX_ERR ->
+          NANOJANSKYS.get(lower.contains("jansky") ? Strings.CS.removeEnd(lower, "s") : unit);
       case MJD -> DAYS.get(lower);
       default -> null;
     };

@@ -110,6 +110,21 @@ class UnitLinesTest {
   }
 
   @Test
+  void theUsualUnitsAreReadInOtherSpellings() {
+    for (String units :
+        List.of(
+            "(deg.),(deg.),(nJy),(nJy),...",
+            "deg (J2000),deg (ICRS),nanoJansky,nanoJansky,-----",
+            "decimal degrees,Decimal degrees,njy,nanojanskys,d")) {
+      String text = "ra,dec,flux,fluxErr,mjd\n# %s\n1,2,3,4,61409.5\n".formatted(units);
+      assertThat(csv(text).whole().flux()).as(text).containsExactly(3);
+    }
+    assertThat(fluxes("ra,dec,flux,fluxErr\n# deg,deg,microJansky,microJanskys\n1,2,3,4\n"))
+        .containsExactly(3000);
+    refused("ra,dec,flux,fluxErr\n# deg (B1950),deg (B1950),nJy,nJy\n1,2,3,4\n", "B1950");
+  }
+
+  @Test
   void aCommentThatStatesAnotherUnitIsRefusedAboveAndBelowTheHeader() {
     for (String stated :
         List.of(

@@ -33,7 +33,8 @@ final class LoneFiles {
 
   /** Such as {@code e7_01}, where the number after the exposure's own counts something else. */
   private static final Pattern ID_AND_NUMBER =
-      Pattern.compile("(?i)(?:.*[^a-z])?(?:e|exp|exposure|visit)[-_]?([0-9]+)[-_.][0-9]+");
+      Pattern.compile(
+          "(?i)(?:.*[^a-z])?(?:e|exp|exposure|visit)[-_]?([0-9]+)[-_.][0-9]+(?:of[0-9]+)?");
 
   /** In that place, a date or an MJD names a night, whose exposures the last number counts. */
   private static final Pattern NIGHT =
@@ -122,7 +123,7 @@ final class LoneFiles {
   /** Whether its last number seems to count parts, even if that happens to equal the id. */
   boolean isNumberedPart(Step step) {
     Path file = fileOf(step.group());
-    String name = FileNames.bare(file);
+    String name = FileNames.bare(file).replaceFirst("(?i)[-_.]" + bandOf(step) + "(?=[-_.]|$)", "");
     Path folder = FileNames.folderOf(file);
     Matcher both = ID_AND_NUMBER.matcher(name);
     if (step.group().spansFiles || FileNames.chip(file).isEmpty()) {

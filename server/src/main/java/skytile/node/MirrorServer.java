@@ -103,7 +103,7 @@ public final class MirrorServer {
         frontend.routes(
             List.of(MirrorRoutes.refusingUploads()),
             options.kafka().map(KafkaSettings::topics).orElse(List.of(Topic.ALL_ALERTS)),
-            reads -> MirrorRoutes.asOfMirror(mirror, reads));
+            reads -> MirrorRoutes.asOfMirror(mirror.ledger(), reads));
     new HttpServer(
         options.address(),
         options.https().map(only -> _ -> only),

@@ -448,6 +448,10 @@ class FilesTest {
   @CsvSource({
     "e5/1, exposureId",
     "e5_01, exposureId",
+    "e5_01_r, exposureId",
+    "e5_r_01, exposureId",
+    "e5/01_r, exposureId",
+    "e5_1of2, exposureId",
     "bravo_01, chip",
     "bravo/part1, chip",
     "20270105T030000_01, chip"

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import skytile.exposure.Ids;
-import skytile.mirror.Mirror;
+import skytile.save.access.LedgerClient;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Query;
@@ -20,67 +20,74 @@ public final class MirrorRoutes {
   private static final int NOT_FOUND = 404;
   private static final int OTHER_HISTORY = 409;
 
+  /** Taken before an answer is made, since the mirror may catch up meanwhile. */
+  private record Moment(boolean isStale, long asOf) {
+    static Moment of(LedgerClient ledger) {
+      return new Moment(ledger.isBehind(), Call.await(ledger.freshDecided()));
+    }
+
+    Response stamp(Response response) {
+      Response named = with(response, AS_OF, Long.toString(asOf));
+      return isStale ? with(named, STALE, "true") : named;
+    }
+  }
+
   private MirrorRoutes() {}
 
   /** Makes each route name the exposure that it is as of, and deny only what the cluster would. */
-  public static List<Route> asOfMirror(Mirror mirror, List<Route> routes) {
+  public static List<Route> asOfMirror(LedgerClient ledger, List<Route> routes) {
     return routes.stream()
         .map(
             route ->
                 route.path().startsWith("/v1/")
                         && route.access() == Route.Access.PUBLIC
                         && !route.path().equals("/v1/status")
-                    ? route.handledBy(call -> handle(mirror, route, call))
+                    ? route.handledBy(call -> handle(ledger, route, call))
                     : route)
         .toList();
   }
 
-  private static Response handle(Mirror mirror, Route route, Call call) {
-    long asOf = Call.await(mirror.ledger().freshDecided());
+  private static Response handle(LedgerClient ledger, Route route, Call call) {
+    Moment moment = Moment.of(ledger);
+    long asOf = moment.asOf();
     if (route.path().equals("/v1/alerts")) {
-      vouchForEnd(mirror, call.query(), asOf);
+      vouchForEnd(ledger, call.query(), asOf);
     } else if (route.path().equals("/v1/exposures")) {
-      vouchForTime(mirror, call.query(), asOf);
+      vouchForTime(ledger, call.query(), asOf);
     }
     try {
-      return stamped(mirror, route.handler().handle(call), asOf);
+      return moment.stamp(route.handler().handle(call));
     } catch (HttpError denial) {
       if ((denial.status() != NOT_FOUND && denial.status() != OTHER_HISTORY)
-          || !Call.await(mirror.ledger().catchUpPast(asOf))) {
+          || !Call.await(ledger.catchUpPast(asOf))) {
         throw denial;
       }
       if (!route.method().equals("GET")) {
         throw new Unavailable("this mirror was behind; send the request again");
       }
-      long later = Call.await(mirror.ledger().freshDecided());
-      return stamped(mirror, route.handler().handle(call), later);
+      return Moment.of(ledger).stamp(route.handler().handle(call));
     }
   }
 
   /** A range that the survey's present ends would be short unless the mirror has all of that. */
-  private static void vouchForEnd(Mirror mirror, Query query, long asOf) {
+  private static void vouchForEnd(LedgerClient ledger, Query query, long asOf) {
     Optional<Long> until = query.whole("until", 0, Ids.MAX_EXPOSURE);
     if (until.orElse(Long.MAX_VALUE) <= asOf) {
       return;
     }
     if (query.text("untilMjd").isPresent() || !query.flag("follow").orElse(true)) {
-      Call.await(mirror.ledger().catchUpPast(asOf));
-    } else if (until.isPresent() && mirror.ledger().isBehind()) {
+      Call.await(ledger.catchUpPast(asOf));
+    } else if (until.isPresent() && ledger.isBehind()) {
       throw new Unavailable("this mirror is behind, and has the exposures up to " + asOf);
     }
   }
 
   /** A list that a time ends is whole once the mirror has an exposure from after that time. */
-  private static void vouchForTime(Mirror mirror, Query query, long asOf) {
+  private static void vouchForTime(LedgerClient ledger, Query query, long asOf) {
     query
         .decimal("untilMjd", 0, 100_000)
-        .filter(until -> Call.await(mirror.ledger().exposures(0, Math.nextUp(until), 1)).isEmpty())
-        .ifPresent(_ -> Call.await(mirror.ledger().catchUpPast(asOf)));
-  }
-
-  private static Response stamped(Mirror mirror, Response response, long asOf) {
-    Response named = with(response, AS_OF, Long.toString(asOf));
-    return mirror.ledger().isBehind() ? with(named, STALE, "true") : named;
+        .filter(until -> Call.await(ledger.exposures(0, Math.nextUp(until), 1)).isEmpty())
+        .ifPresent(_ -> Call.await(ledger.catchUpPast(asOf)));
   }
 
   /** A route that has named its exposure knows better. */

@@ -1,0 +1,48 @@
+package skytile.serve.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import skytile.save.access.LedgerClient;
+import skytile.serve.http.Response;
+import skytile.serve.http.Route;
+
+class MirrorRoutesTest {
+  private boolean isBehind = true;
+
+  @Test
+  void anAnswerIsStaleThoughTheMirrorCatchesUpWhileItIsMade() {
+    LedgerClient ledger =
+        (LedgerClient)
+            Proxy.newProxyInstance(
+                LedgerClient.class.getClassLoader(),
+                new Class<?>[] {LedgerClient.class},
+                (_, method, _) ->
+                    method.getName().equals("isBehind")
+                        ? isBehind
+                        : CompletableFuture.completedFuture(isBehind ? 1L : 2L));
+    Route catchingUp =
+        Route.get(
+            "/v1/objects",
+            _ -> {
+              isBehind = false;
+              return Response.of("text/plain", new byte[0]);
+            });
+    Route route = MirrorRoutes.asOfMirror(ledger, List.of(catchingUp)).getFirst();
+
+    assertThat(headersOf(route))
+        .containsEntry("Skytile-As-Of", "1")
+        .containsEntry("Skytile-Stale", "true");
+    assertThat(headersOf(route))
+        .containsEntry("Skytile-As-Of", "2")
+        .doesNotContainKey("Skytile-Stale");
+  }
+
+  private static Map<String, String> headersOf(Route route) {
+    return ((Response.Whole) route.handler().handle(null)).headers();
+  }
+}
