@@ -28,6 +28,16 @@ class LentVoteTest {
     assertThat(lent).isGreaterThan(1000);
   }
 
+  /** Raft may refuse the later candidate, and stay in the earlier term. */
+  @Test
+  void aTermStaysLentWhenALaterOneIsLentToo() {
+    LentVote vote = new LentVote();
+    assertThat(vote.lend(3, 6, 5)).isTrue();
+    assertThat(vote.lend(4, 8, 6)).isTrue();
+    assertThat(vote.isLent(6)).isTrue();
+    assertThat(vote.isLent(7)).isFalse();
+  }
+
   @Test
   void aTermThatRaftHasReachedIsNotLent() {
     LentVote vote = new LentVote();
