@@ -198,7 +198,7 @@ public final class Services {
                   files::isSlowAndAsked,
                   follower.streams()::longestLiveWait);
               keeper.start();
-              registerFollower.start(shardsCleared);
+              registerFollower.start(shardsCleared, follower.tiles());
               controller.start();
             });
     stateMachine.start();

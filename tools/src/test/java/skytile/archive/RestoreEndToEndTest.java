@@ -162,6 +162,28 @@ class RestoreEndToEndTest {
   }
 
   @Test
+  void aLoadMovesFromANodeThatHasNoShardAndNoVoteInTheFirstMap() throws Exception {
+    Path dir = folder.resolve("cluster");
+    LocalSetup.create(
+        dir,
+        4,
+        Ports.freeBase(4),
+        Map.of("warm-up", "false", "shards", "2", "stream-only-nodes", "3"));
+    Disk from = new FolderDisk(released);
+    for (Settings node : new ClusterFolder(dir).nodes()) {
+      Disk to = new FolderDisk(DataFolder.shardsOf(node));
+      from.list().stream()
+          .filter(name -> node.nodeId() == 3 || !name.startsWith("shard-0001"))
+          .forEach(name -> to.write(name, from.read(name).orElseThrow()));
+    }
+
+    try (LocalCluster _ = start(dir);
+        Client client = clientOf(dir)) {
+      assertThat(stream(client, 3)).isEqualTo(SHA_256_OF_ALERTS);
+    }
+  }
+
+  @Test
   void anUnstampedBackupOfTwoHistoriesIsRefusedByItsCounts() {
     Disk disk = new FolderDisk(released);
     BackupContents whole = BackupContents.read(disk).orElseThrow();

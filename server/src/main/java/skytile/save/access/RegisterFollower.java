@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
@@ -38,6 +39,7 @@ public final class RegisterFollower {
   private final RegisterStore store;
   private final RegisterSource source;
   private final long startNanos;
+  private BooleanSupplier holdsShards = () -> false;
   private boolean isCleared;
   private boolean isLoaded;
   private boolean isUnreadable;
@@ -58,7 +60,8 @@ public final class RegisterFollower {
   }
 
   /** Until the shards are cleared for use, the register is only read. */
-  public void start(CompletableFuture<Void> shardsCleared) {
+  public void start(CompletableFuture<Void> shardsCleared, LocalTiles tiles) {
+    holdsShards = () -> !tiles.replicas().isEmpty();
     Futures.listen(loop, shardsCleared, _ -> isCleared = true, _ -> {});
     ledger.decided().onAdvance(this::advance);
     loop.every(Timeouts.HEARTBEAT, this::tick);
@@ -110,10 +113,15 @@ public final class RegisterFollower {
     }
   }
 
+  /** A load may have put shards where the map has none, and they move only once they are proved. */
   private boolean isWanted() {
     return ledger
         .map()
-        .filter(map -> map.voters().contains(self) || !map.shardsOf(self).isEmpty())
+        .filter(
+            map ->
+                map.voters().contains(self)
+                    || !map.shardsOf(self).isEmpty()
+                    || holdsShards.getAsBoolean())
         .isPresent();
   }
 
