@@ -98,11 +98,16 @@ public final class LocalSetup {
     }
   }
 
+  /** Whether this node's process runs on this machine, even if its data folder has gone. */
+  public static boolean runs(Settings node) throws IOException {
+    return new LocalNode(node).process().isPresent();
+  }
+
   /** Refuses if one of these nodes runs, and says how. */
   public static void requireStopped(Path dir, List<Settings> nodes, String how) throws IOException {
     for (Settings node : nodes) {
       BadInput.require(
-          new LocalNode(node).process().isEmpty(),
+          !runs(node),
           "node %s runs %s. First run: skytile cluster down --dir %s"
               .formatted(node.nodeId(), how, dir));
     }

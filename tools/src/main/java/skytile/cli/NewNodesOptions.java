@@ -63,6 +63,7 @@ final class NewNodesOptions {
           nodes.isEmpty() && basePort.isEmpty() && chosen.values.isEmpty(),
           "this node is set up already, so leave out --nodes, --base-port and --set");
       Settings node = Settings.read(settings.get());
+      BadInput.require(!LocalSetup.runs(node), "node " + node.nodeId() + " runs. Stop it first.");
       Refounding.requireNewCluster(node);
       Preload.announce(List.of(node));
     } else if (new ClusterFolder(dir.get()).exists()) {

@@ -157,6 +157,9 @@ class FolderStatesTest {
       PathUtils.deleteDirectory(cluster.dataDir(0));
 
       assertThat(fails("restore", backup, "--dir", dir)).contains("node 0 runs", "cluster down");
+      succeeds("cluster", "replan", "--dir", dir);
+      assertThat(fails("restore", backup, "--settings", dir.resolve("node-0/node.properties")))
+          .contains("node 0 runs");
       assertThat(cluster.dataDir(0)).doesNotExist();
       cluster.kill(0);
       succeeds("restore", backup, "--dir", dir);
