@@ -12,9 +12,11 @@ An independent reading found that our first version could wait for ever: the las
 
 **Cost.** Once, and only for shards with neither stamp nor `lineage` file: each replica reads the shard once for every replica, and a majority of them must be there. Nodes of 3.0.0 cannot answer, but they have stamped their shards by then.
 
-**Where no replica is proved,** all may hold the same wrong shards, as on a single node. That stayed open at first, for its cost. Now `RegisterAudit` goes on to build each exposure again from all shards, two million detections at a time, and holds it against the register's hash. Exposures with coverage are left out, since format 1 had none. The hash is of the detections, so it does not show which objects they went to; those follow from the exposures.
+**Where no replica is proved,** all may hold the same wrong shards, as on a single node. That stayed open at first, for its cost. Now `RegisterAudit` goes on to build each exposure again from all shards, two million detections at a time, and holds it against the register's hash. Exposures with coverage are left out, since format 1 had none. The hash is of the detections, so it does not show which objects they went to; those follow from the exposures and the settings.
 
-Each page of exposures may read every shard whole, and the shards serve nothing meanwhile. Only a cluster of release 1 that has lost its `lineage` files pays that, and only once. On three nodes that shared four busy cores, 1.1 million detections took under 4 s. Two other ways lost:
+**Still open** for a long survey's middle, since [only the first and last pages are now taken](upgrade-from-release-1-audits-for-quadratic-time.md), and for [shards of other settings](unstamped-shards-of-another-radius-are-served.md).
+
+Each page of exposures may read every shard whole, and the shards serve nothing meanwhile. A cluster of release 1 without `lineage` files pays that once. On three nodes that shared four busy cores, 1.1 million detections took under 4 s. Two other ways lost:
 
 - Sorting the survey into exposure order on disk. That is linear, but needs room for a second copy, which the manual does not ask for.
 - Checking only the last exposure. Two histories may differ in one exposure and agree after it.

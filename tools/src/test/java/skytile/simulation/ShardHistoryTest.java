@@ -24,11 +24,14 @@ import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.wire.Checksum;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 import skytile.world.SimulatedDisk.Call;
 
 /** What a node does with shards of another history, of no stated history, or that fail to read. */
 class ShardHistoryTest {
+  /** Three pages of the audit. */
+  private static final int LONG_SURVEY = 2010;
 
   private Site site = threeNodes();
   private final Site.Machine node = site.machines.getLast();
@@ -155,6 +158,41 @@ class ShardHistoryTest {
     site.machines.forEach(it -> it.disk.restore(other));
     site.machines.forEach(site::start);
     assertStopsWith("exposure", other);
+  }
+
+  @Test
+  void soAreThoseOfALongSurveyThatDiffersAtItsEnd() {
+    assertALongSurveyIsFoundToDifferAt(LONG_SURVEY);
+  }
+
+  /** Each page that is put together again may read all shards, so this one is not. */
+  @Test
+  @KnownBug("format-1-shard-proved-by-counts")
+  void andThoseOfOneThatDiffersOnlyInItsMiddle() {
+    assertALongSurveyIsFoundToDifferAt(1500);
+  }
+
+  private void assertALongSurveyIsFoundToDifferAt(int differing) {
+    Site own = site;
+    site = threeNodes();
+    saveTwo();
+    saveALongSurvey(differing);
+    SimulatedDisk other = unstamp(site.machines.getLast().disk.copy());
+    site.close();
+    site = own;
+    saveALongSurvey(0);
+    site.machines.forEach(it -> it.life.kill());
+    site.machines.forEach(it -> it.disk.restore(other));
+    site.machines.forEach(site::start);
+    assertStopsWith("exposure " + differing, other);
+  }
+
+  private void saveALongSurvey(int brighter) {
+    for (int id = 3; id <= LONG_SURVEY; id++) {
+      List<Admission> answers = send(id, 1, id == brighter ? 1 : 0);
+      site.timeline.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(20));
+    }
+    rest(60);
   }
 
   /** Each node's own shards suffice, or with more nodes than replicas its peers' must help. */
@@ -308,14 +346,19 @@ class ShardHistoryTest {
   }
 
   private void save(long id, int rows, float flux) {
+    List<Admission> answers = send(id, rows, flux);
+    rest(20);
+    assertThat(answers).containsAnyOf(new Admission.Saved(), new Admission.AlreadySaved());
+  }
+
+  private List<Admission> send(long id, int rows, float flux) {
     Exposure exposure = Exposure.blank(id, 61_000, Band.R, rows);
     Arrays.fill(exposure.flux(), flux);
     Arrays.setAll(exposure.keys(), row -> row);
     Arrays.setAll(exposure.ra(), row -> row * 3.0 % 359.9);
     List<Admission> answers = new ArrayList<>();
     site.insist(services -> services.ledger().save(exposure, id - 1, false), answers::add);
-    rest(20);
-    assertThat(answers).containsAnyOf(new Admission.Saved(), new Admission.AlreadySaved());
+    return answers;
   }
 
   private void rest(int seconds) {

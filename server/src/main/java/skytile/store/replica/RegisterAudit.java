@@ -46,7 +46,7 @@ public final class RegisterAudit {
 
   enum Depth {
     COUNTS(4_000_000),
-    /** It may read every shard whole for each page of exposures. */
+    /** A page of exposures may read every shard whole, so it takes only the first and the last. */
     CONTENTS(MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, 2_000_000));
 
     final int pageDetections;
@@ -155,6 +155,10 @@ public final class RegisterAudit {
 
   private void check(long first, List<ExposureRecord> page) {
     long last = page.isEmpty() ? through : page.getLast().id();
+    if (depth == Depth.CONTENTS && first > 1 && last < through) {
+      checkFrom(last + 1);
+      return;
+    }
     Futures.listen(
         loop,
         depth == Depth.COUNTS ? count(first, last, page) : rebuild(first, last, page),
