@@ -17,4 +17,4 @@ The wait brought a fault of its own. A caller that gave up after 15 s and asked 
 
 **Cost.** Nearly every `go-on` takes 20 s longer. Bytes that a node has already sent still arrive, and a leader behind a slow link resigns up to 10 s later. The digest covers both.
 
-**Test.** `LostHistoryEndToEndTest.afterGoingOnWithALossAnIdThatIsUsedAgainNeverGivesItsOldAlerts` checks the wait.
+**Test.** `LostHistoryEndToEndTest.afterGoingOnWithALossAnIdThatIsUsedAgainNeverGivesItsOldAlerts` checks the wait. `aReaderOfWhatWasGivenUpIsToldSoThoughItSendsNoDigest` is expected to fail.

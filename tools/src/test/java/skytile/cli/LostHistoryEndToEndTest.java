@@ -21,6 +21,7 @@ import skytile.client.Outcome;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
+import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.save.access.LedgerClient;
 import skytile.store.shard.SegmentStore;
@@ -28,6 +29,7 @@ import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
+import skytile.world.KnownBug;
 
 /** Tiles that hold exposures which the log has lost, as real processes. */
 class LostHistoryEndToEndTest {
@@ -97,6 +99,29 @@ class LostHistoryEndToEndTest {
       cluster.restart(0);
       cluster.local().awaitReady(0);
       assertThat(positions(cluster, 0, 2)).containsExactly(30.0);
+    }
+  }
+
+  /** One that has read the new exposure 2 sends the same request, and must be answered. */
+  @Test
+  @KnownBug("lost-exposures-still-streamed")
+  void aReaderOfWhatWasGivenUpIsToldSoThoughItSendsNoDigest() throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, 3, SETTINGS)) {
+      save(cluster, 2, 1, 10);
+      cluster.kill(2);
+      save(cluster, 0, 2, 20);
+      cluster.kill(0);
+      cluster.wipe(1);
+      cluster.reboot(1);
+      cluster.restart(1);
+      cluster.restart(2);
+      CommandRun.of("go-on --accept-loss", dir).succeeds();
+      save(cluster, 2, 2, 30);
+
+      try (Client client = new Client(cluster.endpoints().only(2))) {
+        String resumed = "/v1/alerts?until=2&after=" + Ids.alertId(2, 0);
+        assertThat(client.get(resumed, "application/x-ndjson", PATIENCE).status()).isEqualTo(409);
+      }
     }
   }
 

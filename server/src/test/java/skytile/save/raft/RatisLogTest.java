@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -171,7 +172,15 @@ class RatisLogTest {
 
       for (int[] ids : new int[][] {{1, 2, 3}, {0, 1, 2}}) {
         int removed = 6 - IntStream.of(ids).sum();
-        voters.changeTo(ids);
+        Node asked = voters.leader();
+        if (asked.id() == removed) {
+          assertThatThrownBy(asked.log().setVoters(Voters.members(ids))::join)
+              .as("a leader that is to leave hands over first")
+              .isInstanceOf(CompletionException.class);
+          voters.changeTo(ids);
+        } else {
+          asked.log().setVoters(Voters.members(ids)).join();
+        }
         voters.assertNothingLost(ids);
         voters.await(
             "node " + removed + " to drop its log",
