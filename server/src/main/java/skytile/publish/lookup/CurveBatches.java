@@ -1,15 +1,20 @@
 package skytile.publish.lookup;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
 import skytile.cluster.Peers;
@@ -22,6 +27,7 @@ import skytile.exposure.LightCurves;
 import skytile.publish.lookup.TileLookups.ListObjects;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
+import skytile.world.Futures;
 import skytile.world.SharedPool;
 
 /**
@@ -114,7 +120,7 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
     }
   }
 
-  /** At least the length of each object's light curve, and 0 only if it has none. */
+  /** At least the length of each object's light curve, even where that is empty as yet. */
   public CompletableFuture<int[]> measure(long[] objectIds) {
     return ask(objectIds, parts -> new MeasureCurves(parts, asOf))
         .thenApply(
@@ -128,6 +134,23 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
                 lengths[object] = ofShard[shard][next[shard]++];
               }
               return lengths;
+            });
+  }
+
+  /** Unlike {@link #measure}, this is exact also in a shard that has later exposures. */
+  public CompletableFuture<OptionalLong> firstUnknown(long[] objectIds) {
+    List<CompletableFuture<long[]>> lists = new ArrayList<>();
+    byShard(objectIds)
+        .forEach(
+            (shard, ids) -> {
+              long[] ranges = ids.longStream().flatMap(id -> LongStream.of(id, id + 1)).toArray();
+              lists.add(list(shard, ranges, ids.size()));
+            });
+    return Futures.all(lists)
+        .thenApply(
+            found -> {
+              LongSet known = LongOpenHashSet.toSet(found.stream().flatMapToLong(LongStream::of));
+              return LongStream.of(objectIds).filter(id -> !known.contains(id)).findFirst();
             });
   }
 
@@ -171,12 +194,17 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
         .thenApply(replies -> ByShard.join(replies).getFirst());
   }
 
-  private <T> CompletableFuture<List<T>> ask(
-      long[] objectIds, Function<List<ShardObjects>, Request<ByShard<T>>> request) {
+  private Map<Integer, LongArrayList> byShard(long[] objectIds) {
     Map<Integer, LongArrayList> ofShard = new TreeMap<>();
     for (long id : objectIds) {
       ofShard.computeIfAbsent(charter.shardOf(id), _ -> new LongArrayList()).add(id);
     }
+    return ofShard;
+  }
+
+  private <T> CompletableFuture<List<T>> ask(
+      long[] objectIds, Function<List<ShardObjects>, Request<ByShard<T>>> request) {
+    Map<Integer, LongArrayList> ofShard = byShard(objectIds);
     Function<Integer, ShardObjects> part =
         shard -> new ShardObjects(shard, Objects.requireNonNull(ofShard.get(shard)).toLongArray());
     return replicas

@@ -17,7 +17,6 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
-import org.apache.commons.lang3.ArrayUtils;
 import skytile.arrow.CsvTableWriter;
 import skytile.arrow.ParquetTableWriter;
 import skytile.arrow.TableWriter;
@@ -223,10 +222,9 @@ final class LightCurvesRoute {
       Call.requireWanted();
       long[] some =
           Arrays.copyOfRange(ids, from, Math.min(ids.length, from + CurveSender.MEASURED_OBJECTS));
-      int[] lengths = Call.await(turns.run(1, 0, threads, () -> curves.measure(some)));
-      int unknown = ArrayUtils.indexOf(lengths, 0);
-      if (unknown >= 0) {
-        return OptionalLong.of(some[unknown]);
+      OptionalLong unknown = Call.await(turns.run(1, 0, threads, () -> curves.firstUnknown(some)));
+      if (unknown.isPresent()) {
+        return unknown;
       }
     }
     return OptionalLong.empty();
