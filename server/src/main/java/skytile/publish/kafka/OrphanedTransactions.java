@@ -8,9 +8,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.AbortTransactionOptions;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
-import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionListing;
@@ -40,12 +38,11 @@ final class OrphanedTransactions {
 
   private OrphanedTransactions() {}
 
-  /** Throws {@link BadInput} if there is one that the publisher may not end. */
-  static void abort(Admin admin, TopicPartition partition)
+  /** Those that began before an offset. Throws {@link BadInput} if the publisher may not. */
+  static void abort(Admin admin, TopicPartition partition, long offset)
       throws ExecutionException, InterruptedException {
-    for (ProducerState producer : producers(admin, partition)) {
-      if (producer.currentTransactionStartOffset().isPresent()
-          && isOrphan(admin, partition, producer)) {
+    for (ProducerState producer : OpenTransactions.before(admin, partition, offset)) {
+      if (isOrphan(admin, partition, producer)) {
         abort(admin, partition, producer);
       }
     }
@@ -67,7 +64,7 @@ final class OrphanedTransactions {
               .get();
       boolean isStuck =
           ENDING.contains(told.state())
-              && producers(admin, partition).stream()
+              && OpenTransactions.producers(admin, partition).stream()
                   .filter(producer -> producer.producerId() == told.producerId())
                   .allMatch(producer -> producer.producerEpoch() >= told.producerEpoch());
       return isStuck
@@ -79,24 +76,9 @@ final class OrphanedTransactions {
     }
   }
 
-  private static List<ProducerState> producers(Admin admin, TopicPartition partition)
-      throws ExecutionException, InterruptedException {
-    return admin
-        .describeProducers(
-            List.of(partition), new DescribeProducersOptions().timeoutMs(KafkaSettings.CALL_MILLIS))
-        .partitionResult(partition)
-        .get()
-        .activeProducers();
-  }
-
-  /** It fails unless every broker answers. */
   private static boolean isOrphan(Admin admin, TopicPartition partition, ProducerState producer)
       throws ExecutionException, InterruptedException {
-    ListTransactionsOptions its =
-        new ListTransactionsOptions()
-            .filterProducerIds(List.of(producer.producerId()))
-            .timeoutMs(KafkaSettings.CALL_MILLIS);
-    for (TransactionListing known : admin.listTransactions(its).all().get()) {
+    for (TransactionListing known : OpenTransactions.listed(admin, producer)) {
       if (stuck(admin, partition, known.transactionalId()).isEmpty()) {
         return false;
       }

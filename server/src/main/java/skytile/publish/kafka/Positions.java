@@ -163,7 +163,7 @@ final class Positions implements AutoCloseable {
     try {
       return read(0, end);
     } catch (Stalled stalled) {
-      topics.abortOrphans();
+      topics.endTransactionsBefore(end);
       throw stalled;
     }
   }

@@ -43,8 +43,8 @@ record TakeOver(
    */
   Map<String, TopicPosition> claim(Collection<TopicDescription> described)
       throws ExecutionException, InterruptedException, IOException {
-    // One that died in a transaction would hold up the reading until that expires.
-    topics.fence(rivals.newlySilent());
+    // One that died in a transaction would hold up the reading, and has been waited for already.
+    topics.fenceIfInTheWay(rivals.newlySilent());
     Positions.Reading reading = stored.read(topics);
     Map<String, List<PartitionEnd>> ends = topics.ends(described);
     Map<String, TopicPosition> positions = new HashMap<>();

@@ -285,8 +285,42 @@ final class Topics implements AutoCloseable {
     return OrphanedTransactions.stuck(admin, Positions.PARTITION, transactionalId);
   }
 
-  void abortOrphans() throws ExecutionException, InterruptedException {
-    OrphanedTransactions.abort(admin, Positions.PARTITION);
+  /**
+   * Fences the one of these clusters that has the positions' earliest open transaction. The others
+   * may only seem silent, since no reader gets past that to what they have stored.
+   */
+  void fenceIfInTheWay(Set<UUID> silent) throws ExecutionException, InterruptedException {
+    if (silent.isEmpty()) {
+      return;
+    }
+    List<String> ids;
+    try {
+      ids = OpenTransactions.idsOfEarliest(admin, Positions.PARTITION);
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof UnsupportedVersionException) {
+        fence(silent); // before Kafka 3
+        return;
+      }
+      throw failure;
+    }
+    for (String id : ids) {
+      if (silent.stream().anyMatch(each -> id.startsWith(KafkaSettings.transactionalId(each, 0)))) {
+        var _ = fenceUnlessStuck(id);
+      }
+    }
+  }
+
+  /**
+   * For a reading that has stalled before its mark. A transaction that began before the mark has
+   * been open for the whole stall, and a sound publisher's lasts a few round trips. A fence is safe
+   * even if that one lives: its next writer goes on from what was acknowledged.
+   */
+  void endTransactionsBefore(long mark) throws ExecutionException, InterruptedException {
+    for (String id : OpenTransactions.idsBefore(admin, Positions.PARTITION, mark)) {
+      LOG.warn("{} has left a transaction open in '{}', and is fenced", id, Positions.TOPIC);
+      var _ = fenceUnlessStuck(id);
+    }
+    OrphanedTransactions.abort(admin, Positions.PARTITION, mark);
   }
 
   /** When the publisher's open transaction began, by the brokers' clock. */

@@ -9,11 +9,14 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.AfterAll;
@@ -99,6 +102,59 @@ class StandbyTest {
       }
     }
     assertHasOnce("open", 1);
+  }
+
+  @Test
+  void aThirdThatDiedInATransactionCostsALivePublisherNothing() throws Exception {
+    KafkaSettings old = displaced("hidden");
+    try (TestWriter live = new TestWriter(settings("hidden")).begin();
+        TestWriter standby = writer(old, 2).begin();
+        var _ = openTransaction(settings("hidden-third"))) {
+      live.publishNext();
+      assertThat(isSilentAfterALongWait(standby)).as("as far as it can read").isTrue();
+      try (TestWriter next = beginPastAStall(old, 2)) {
+        assertThat(next.writer.writes("hidden")).isFalse();
+        live.publishNext();
+      }
+    }
+    assertHasOnce("hidden", 3);
+  }
+
+  @Test
+  void aNewWriterEndsTheTransactionOfADeadPublisherThatItNeverMet() throws Exception {
+    KafkaSettings survivor = settings("survivor");
+    try (TestWriter first = new TestWriter(survivor).begin()) {
+      first.publishNext();
+    }
+    try (var dead = openTransaction(settings("unmet"));
+        TestWriter next = beginPastAStall(survivor, 2)) {
+      next.publishNext();
+      assertThatThrownBy(dead::commitTransaction).isInstanceOf(KafkaException.class);
+    }
+    assertHasOnce("survivor", 2);
+  }
+
+  @Test
+  void aTransactionIsLeftAloneIfAnEarlierOneHoldsUpTheReading() throws Exception {
+    KafkaSettings live = settings("spared");
+    try (Topics topics = new Topics(live);
+        Admin admin = live.admin()) {
+      topics.provide();
+      try (var dead = openTransaction(settings("spared"))) {
+        long end =
+            admin
+                .listOffsets(Map.of(Positions.PARTITION, OffsetSpec.latest()))
+                .partitionResult(Positions.PARTITION)
+                .get()
+                .offset();
+        try (var sound = openTransaction(live)) {
+          topics.fenceIfInTheWay(Set.of(live.cluster()));
+          topics.endTransactionsBefore(end);
+          sound.commitTransaction();
+        }
+        assertThatThrownBy(dead::commitTransaction).isInstanceOf(KafkaException.class);
+      }
+    }
   }
 
   @Test
@@ -212,6 +268,22 @@ class StandbyTest {
           .isInstanceOf(Unavailable.class);
       ours.claim(Map.of("unclaimed", writer.writer.position("unclaimed")), basis);
     }
+  }
+
+  private static Producer<byte[], byte[]> openTransaction(KafkaSettings of) throws Exception {
+    var producer = of.positionProducer(KafkaSettings.transactionalId(of.cluster(), 0));
+    producer.initTransactions();
+    producer.beginTransaction();
+    producer.send(new ProducerRecord<>(Positions.TOPIC, new byte[1], new byte[1])).get();
+    return producer;
+  }
+
+  /** The first attempt waits in vain, and the second must not. */
+  private TestWriter beginPastAStall(KafkaSettings settings, long lastDecided) throws Exception {
+    try (TestWriter stalled = writer(settings, lastDecided)) {
+      assertThatThrownBy(stalled::begin).hasMessageContaining("cannot be read to its end");
+    }
+    return writer(settings, lastDecided).begin();
   }
 
   private static byte[] bytes(String text) {
