@@ -243,7 +243,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private CompletableFuture<Guard> askAll(Started running) {
     return leader().isPresent()
         ? CompletableFuture.failedFuture(new HasLeader())
-        : running.lifecycle().standing().thenCompose(inquiry::askAllThatRun);
+        : running
+            .lifecycle()
+            .standing()
+            .thenCompose(
+                own ->
+                    inquiry.askAllThatRun(
+                        own, own.isLoneVoter() ? roster.readableWitnesses() : List.of()));
   }
 
   private Verdict.Enter overrule(Guard guard) {

@@ -71,6 +71,7 @@ public final class Guard {
   private final List<Integer> heard;
   private final LogStanding best;
   private final long starts;
+  private final int witnessCount;
   private final List<Voter> unheardWitnesses;
   private final Optional<Rivalry> rivalry;
   private final RandomGenerator random;
@@ -99,6 +100,7 @@ public final class Guard {
             .filter(it -> !own.isLoneVoter() || !Rivalry.overrules(own, it.standing()))
             .toList();
     this.heard = reports.stream().map(it -> it.standing().node()).toList();
+    this.witnessCount = witnesses.size();
     this.unheardWitnesses = witnesses.stream().filter(it -> !heard.contains(it.id())).toList();
     this.rivalry = Rivalry.among(everyone().toList(), LogStanding::descent);
     this.best = everyone().max(comparing(LogStanding::log)).orElseThrow();
@@ -294,18 +296,20 @@ public final class Guard {
     if (!best.hasLog()) {
       return new Verdict.Wait("no voter that answers has any log");
     }
-    if (2 * silent().size() >= voters().size()) {
+    boolean isShort = best.log().isBelow(highest(LogStanding::commitBound));
+    // What a lone voter's log lacks may be the entry that added the others.
+    boolean mayHaveGrown = isShort && voters().size() == 1;
+    List<Voter> absent = mayHaveGrown ? unheardWitnesses : silent();
+    if (2 * absent.size() >= voters().size() + (mayHaveGrown ? witnessCount : 0)) {
       return new Verdict.Wait(
           "a majority of the voters must be running, if only with empty folders, and "
-              + names(silent())
+              + names(absent)
               + " did not answer");
     }
     List<Voter> unread = votersAmong(everyone().toList(), it -> it.unread() && isUnaccounted(it));
     List<Voter> sound = votersAmong(everyone().toList(), it -> !it.cutShort() && !isBlank(it));
     // A log that lacks whole files looks sound, but for its commit bound.
-    boolean mayLose =
-        2 * sound.size() <= voters().size()
-            || best.log().isBelow(highest(LogStanding::commitBound));
+    boolean mayLose = 2 * sound.size() <= voters().size() || isShort;
     if (!unread.isEmpty() && mayLose) {
       return new Verdict.Wait(
           ("reads of the log of %s fail, and it may hold more than the others. Its own status names"

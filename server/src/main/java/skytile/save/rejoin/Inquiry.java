@@ -105,8 +105,8 @@ public final class Inquiry {
    * The reports that an operator's order may rest on. A node that runs and gives none, say as it
    * reads its folder, is not the silent one whose loss the operator has accepted. So it fails.
    */
-  public CompletableFuture<Guard> askAllThatRun(LogStanding own) {
-    return askAll(own)
+  public CompletableFuture<Guard> askAllThatRun(LogStanding own, List<Voter> witnesses) {
+    return askAll(own, HighWaterMark.NONE, witnesses)
         .thenCombine(
             fromAll(
                 node -> peers.call(node, new Peers.Ping(), Timeouts.SILENT).thenApply(_ -> node)),

@@ -78,6 +78,40 @@ class GoOnTest {
     }
   }
 
+  /** The first entries that it is refilled with name it as the only voter. */
+  @Test
+  void aHalfRefilledFounderDoesNotGoOnAlone() {
+    try (Voters voters = new Voters(root, 1)) {
+      for (int entry = 0; entry < 6; entry++) {
+        voters.save("alone " + entry, 400_000);
+      }
+      voters.list(0, 1, 2);
+      voters.start(1);
+      voters.start(2);
+      voters.changeTo(0, 1, 2);
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(0);
+      voters.wipe(0);
+      voters.save("without it", 10);
+      voters.lose(call -> call.to() == 0 && VoterChangeTest.beginsAChange(call));
+      Voters.Node founder = voters.start(0);
+      voters.await(
+          "the first entries",
+          () -> founder.log().session().filter(it -> it.last().index() > 1).isPresent());
+      voters.stop(0, 1, 2);
+      voters.lose(_ -> false);
+      voters.reboot(0);
+      voters.start(0);
+      awaitWaiting(voters, 0);
+
+      assertThatThrownBy(voters.goOn(0)::join).hasMessageContaining("did not answer");
+
+      voters.start(1);
+      voters.start(2);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("skytile.save.raft.RandomFaultsTest#seeds")
   void itMayBeGivenAgainAndAgain(long seed) {

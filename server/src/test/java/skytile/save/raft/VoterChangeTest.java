@@ -344,7 +344,7 @@ class VoterChangeTest {
         .containsExactly(Arrays.stream(ids).boxed().toArray(Integer[]::new));
   }
 
-  private static boolean beginsAChange(Call call) {
+  static boolean beginsAChange(Call call) {
     return carries(call, conf -> conf.getOldPeersCount() > 0);
   }
 
