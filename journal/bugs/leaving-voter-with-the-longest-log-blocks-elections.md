@@ -13,7 +13,7 @@ from before it joined. It now holds back only the newest such entry.
 
 **What lost.** Letting the leaver vote as if its log ended before the change. The majorities do overlap without it, but that would put a false log into a vote, and the guard's bounds would need a new proof.
 
-**Cost.** A newcomer that is catching up, and a leaver, get each entry a round trip later. Removing the leader takes one hand-over, in place of an election after its exit.
+**Cost.** A newcomer that is catching up, and a leaver, get each entry a round trip later. Removing the leader takes one hand-over, in place of an election after its exit. A hand-over to a voter that has only just been added can time out after 2 s, and is then tried again. We saw that when we tried to make `RatisLogTest.votersComeAndGoAndThoseLeftOutAreIdle` want it to succeed at once. So that test still allows a leaving leader retries, and an independent reader judged it looser there than it was.
 `setVoters` fails on a leader that is to leave, so `RatisLogTest.votersComeAndGoAndThoseLeftOutAreIdle` now asks the next leader, as the product does.
 
 **Tests.** `VoterChangeTest.aVoterThatIsLeavingNeverHasTheLongestLog` and `aLeaderThatIsLeavingNeverHasTheLongestLog` failed before. `aVoterThatTheMajorityNeedsIsSentWhatCameBeforeItJoined` covers the refill.

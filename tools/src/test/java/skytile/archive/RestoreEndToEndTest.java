@@ -44,6 +44,7 @@ import skytile.serve.backup.SurveySnapshot;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
+import skytile.world.KnownBug;
 
 /**
  * Backups and the histories that they hold. The fixture is a backup in format 1, of three exposures
@@ -163,6 +164,26 @@ class RestoreEndToEndTest {
 
   @Test
   void aLoadMovesFromANodeThatHasNoShardAndNoVoteInTheFirstMap() throws Exception {
+    Path dir = loadWithAShardOnlyOnAStreamOnlyNode();
+    try (LocalCluster _ = start(dir);
+        Client client = clientOf(dir)) {
+      assertThat(stream(client, 3)).isEqualTo(SHA_256_OF_ALERTS);
+    }
+  }
+
+  @Test
+  @KnownBug("remove-node-frees-an-unstarted-loaded-node")
+  void suchANodeIsNotRemovedBeforeItHasRun() throws Exception {
+    Path dir = loadWithAShardOnlyOnAStreamOnlyNode();
+    try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
+      for (int node = 0; node < 3; node++) {
+        cluster.startNode(node);
+      }
+      assertThat(fails("cluster", "remove-node", 3, "--dir", dir)).contains("shard");
+    }
+  }
+
+  private Path loadWithAShardOnlyOnAStreamOnlyNode() throws IOException {
     Path dir = folder.resolve("cluster");
     LocalSetup.create(
         dir,
@@ -176,11 +197,7 @@ class RestoreEndToEndTest {
           .filter(name -> node.nodeId() == 3 || !name.startsWith("shard-0001"))
           .forEach(name -> to.write(name, from.read(name).orElseThrow()));
     }
-
-    try (LocalCluster _ = start(dir);
-        Client client = clientOf(dir)) {
-      assertThat(stream(client, 3)).isEqualTo(SHA_256_OF_ALERTS);
-    }
+    return dir;
   }
 
   @Test
