@@ -6,6 +6,8 @@
 
 **Fix.** Both are taken together, before the answer.
 
+**Still open.** After the fix, an independent test on overloaded cores saw it in one of six catch-ups. We do not know why.
+
 **Cost.** An answer for which the mirror caught up is marked though it is whole, and Python asks its other URLs.
 
 **Test.** `MirrorRoutesTest.anAnswerIsStaleThoughTheMirrorCatchesUpWhileItIsMade`.

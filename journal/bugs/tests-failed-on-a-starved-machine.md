@@ -8,3 +8,7 @@
 Neither test was changed.
 
 **On two cores** of the same busy machine, at 0c8b2cd2, the suite took over two and a half hours and seven tests failed: that mirror test, two others of `RejoinEndToEndTest` in the same way, `WarmUpTest`, `CrowdEndToEndTest`, `FaultsEndToEndTest` (a worst wait of 132 s) and `test_purity.py`. Other work may have shared those cores. Only `WarmUpTest` has been looked into: it ran beside the Python tests, which on few cores now go first.
+
+**Again on two cores,** at d508e0c7, we stopped the suite after nearly two hours and 220 of its 259 reports. Only `MirrorFaultsEndToEndTest` had failed by then.
+
+**A recorded fault run** at e33b129e shared its six cores with other tests, at a load average of over 150. Nothing was lost or wrong, but one reader waited 675 s, and after a reboot of all nodes the cluster took over three minutes to heal. With the same seed on eight cores of its own, at cedbaaee, the worst wait was 26 s, or 54 s through faulty mirrors.

@@ -58,6 +58,9 @@ final class LaterHeaders {
   /** For each known column that comments have listed since the last row, its number's lead. */
   private final Map<Integer, Integer> leads = new HashMap<>();
 
+  /** Its header declares each unit, and may mention any other among its metadata. */
+  private boolean isEcsv;
+
   private @Nullable Problem inList;
   private @Nullable Problem found;
 
@@ -73,10 +76,11 @@ final class LaterHeaders {
 
   /** A title may say anything, unless it is a list of units or states a flux's. */
   void seeAboveHeader(long line, String comment) {
-    Optional<List<String>> ofEachColumn = UnitLine.inComment(header, comment);
-    boolean isUnits = ofEachColumn.isPresent() || UnitLine.saysThatItListsUnits(comment);
-    if ((isUnits && judge(ofEachColumn, comment) == Says.OTHER_UNITS)
-        || pairsAFluxWithOtherUnit(comment)) {
+    isEcsv |= comment.stripLeading().startsWith("%ECSV");
+    if (UnitLine.inComment(header, comment)
+        .map(units::differFrom)
+        .orElseGet(
+            () -> !isEcsv && (listsAnotherFluxUnit(comment) || pairsAFluxWithOtherUnit(comment)))) {
       note(line, OTHER_UNITS);
     }
     seeListed(line, comment, false);
@@ -176,6 +180,16 @@ final class LaterHeaders {
     return UnitLine.isLoose(header, text) && units.mayDifferFrom(UnitLine.unitWords(text))
         ? Says.OTHER_UNITS
         : Says.NO_UNITS;
+  }
+
+  /** A title's angles may be those of any column, such as the seeing. */
+  private boolean listsAnotherFluxUnit(String comment) {
+    return UnitLine.saysThatItListsUnits(comment)
+        && UnitLine.isLoose(header, comment)
+        && units.mayDifferFrom(
+            UnitLine.unitWords(comment).stream()
+                .filter(unit -> Units.scale(Field.FLUX, unit) != null)
+                .toList());
   }
 
   /** An angle that is paired so may be an offset or an error. */

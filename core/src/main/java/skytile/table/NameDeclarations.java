@@ -14,6 +14,8 @@ final class NameDeclarations {
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}0-9]+");
   private static final Pattern CAMEL_HUMP = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])");
 
+  private static final Pattern SPLIT_ARC = Pattern.compile("(?i)arc[-_ ]?(min|sec)");
+
   /** Each of these matches a whole word in lower case, which may have run on from the last. */
   private static final Pattern SCALE =
       Pattern.compile(
@@ -46,7 +48,11 @@ final class NameDeclarations {
   static List<Declaration> of(Field field, String columnName) {
     String name = ColumnNames.lastPart(columnName);
     List<Declaration> all = new ArrayList<>();
-    for (String word : words(name)) {
+    for (String word :
+        words(
+            SPLIT_ARC
+                .matcher(shortened(name))
+                .replaceAll(unit -> "_arc" + unit.group(1).toLowerCase(Locale.ROOT)))) {
       switch (field.quantity()) {
         case MJD -> {
           add(all, Aspect.TIME_SCALE, SCALE.matcher(word));

@@ -24,7 +24,7 @@ final class UnitLine {
   private static final Pattern SPACED_CELL = Pattern.compile("\\[[^\\[\\]]*+\\](?!\\S)|\\S++");
   private static final Pattern BLANK = Pattern.compile("(?i)[-.]*+|none|n/a");
   private static final Pattern USUAL_DEGREES =
-      Pattern.compile("(?i)(decimal )?deg(\\.|rees?)?( ?\\((J2000|ICRS)\\))?");
+      Pattern.compile("(?i)(decimal )?deg(\\.|rees?)?( ?\\(?(J2000|ICRS)\\)?)?");
   private static final int MAX_UNIT_CHARS = 24;
 
   /** A factor, or a 1 for no unit, is rare among units. A remark has more numbers. */

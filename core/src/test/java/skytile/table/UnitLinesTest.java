@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 /** A line of units is used or refused. Bad rows are skipped here, so it may not pass for one. */
 class UnitLinesTest {
@@ -107,6 +108,40 @@ class UnitLinesTest {
         assertThat(csv(text + text).whole().flux()).as(text).containsExactly(3000, 3000);
       }
     }
+  }
+
+  @Test
+  void aTitleOrAnEcsvsMetadataMayNameTheUnitsOfOtherThings() {
+    for (String above :
+        List.of(
+            "# Units: deg, nJy, arcsec\n",
+            "# Units: positions deg, fluxes nJy, seeing arcsec\n",
+            """
+            # %ECSV 1.0
+            # ---
+            # datatype:
+            # - {name: ra}
+            # - {name: dec}
+            # - {name: flux, unit: nJy}
+            # - {name: fluxErr, unit: nJy}
+            # - {name: w}
+            # meta:
+            #   aperture:
+            #     units: arcsec
+            #   original:
+            #     flux: mJy
+            """)) {
+      assertThat(fluxes(above + "ra dec flux fluxErr w\n1 2 3 4 5\n")).as(above).containsExactly(3);
+    }
+    assertThat(fluxes("ra dec flux fluxErr\n# [deg J2000] [deg J2000] [nJy] [nJy]\n1 2 3 4\n"))
+        .containsExactly(3);
+    assertThat(cones("# Units: deg, mas, mag\nra,dec,plx,g\n1,2,3,4\n")).containsExactly(1.0, 1.0);
+  }
+
+  @Test
+  @KnownBug("units-in-a-remark-passed-over")
+  void aUnitInAnyOtherWordsIsRefusedToo() {
+    refused("# Flux units: uJy\nra dec flux fluxErr\n1 2 3 4\n", "it gives units");
   }
 
   @Test

@@ -64,6 +64,8 @@ class WatchlistReaderTest {
           ra [h],dec,radius_deg    | 10,2,0.5                    | 150 | 2    | 1800
           ra,dec,radius_degrees    | 150,2,0.5                   | 150 | 2    | 1800
           ra,dec,Radius Arcminutes | 150,2,3                     | 150 | 2    | 180
+          ra,dec,radius_arc_minutes | 150,2,3                    | 150 | 2    | 180
+          ra,dec,radiusArcMin      | 150,2,3                     | 150 | 2    | 180
           ra,dec,radiusarcmins     | 150,2,3                     | 150 | 2    | 180
           ra,dec,radiusArcseconds  | 150,2,7                     | 150 | 2    | 7
           RA (J2000),Dec (J2000)   | 10:00:00.0,-00:30:00        | 150 | -0.5 | 2.5

@@ -469,6 +469,13 @@ class FilesTest {
   }
 
   @Test
+  @KnownBug("band-in-name-holds-whole-exposure")
+  void norIsAShortDate() throws IOException {
+    writePart(dir, "exp_270105_0003_r", 2, 1, "exposureId");
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+  }
+
+  @Test
   @KnownBug("first-exposure-lacks-chips-unseen")
   void aPartThatComesAloneUnderTheNameOfAWholeExposureIsHeldToTheChips() throws IOException {
     writePart(dir, "bravo/1", 2, 1, "nothing");
