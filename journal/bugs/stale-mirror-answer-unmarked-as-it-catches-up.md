@@ -2,12 +2,12 @@
 
 **Found by** an independent test of [the mark on stale answers](python-look-ups-hide-a-stale-mirror.md). In four of eight catch-ups, a light curve that lacked an exposure of 18 s before had no mark, so Python gave no warning.
 
-**Cause.** The mirror noted its exposure before it made the answer, and asked whether it was behind afterwards.
+**Cause.** The mark described the mirror, and not the answer. At first the mirror asked whether it was behind after it had made the answer, by when it had caught up. The first fix asked before. That left one
+catch-up in six on overloaded cores: a mirror may be 14 s behind and ready, then wait 2 s for its tiles, and then take any time over the answer. It is ready before and after, so asking twice would not help either.
+We found this second cause by reading and showed it with a manual clock. We did not repeat the overloaded run.
 
-**Fix.** Both are taken together, before the answer.
+**Fix.** As the answer is sent, the mirror asks about the answer's own exposure: did a quorum read of the last 15 s show that the cluster had no more? It kept those reads already.
 
-**Still open.** After the fix, an independent test on overloaded cores saw it in one of six catch-ups. We do not know why.
+**What lost.** A deadline taken at the start, 15 s after the mirror was last complete, would mark every slow answer of an idle survey.
 
-**Cost.** An answer for which the mirror caught up is marked though it is whole, and Python asks its other URLs.
-
-**Test.** `MirrorRoutesTest.anAnswerIsStaleThoughTheMirrorCatchesUpWhileItIsMade`.
+**Tests.** `FreshnessTest`, and `MirrorRoutesTest.anAnswerIsStaleThoughTheMirrorCatchesUpWhileItIsMade`.

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
@@ -36,8 +36,8 @@ final class Freshness {
   private final Scheduler loop;
   private final DiskWrites writes;
 
-  /** For each last saved exposure that the mirror has yet to reach, when it was last asked for. */
-  private final NavigableMap<Long, Long> askedNanosBySaved = new TreeMap<>();
+  /** For each exposure that was lately the last saved, when that was last asked for. */
+  private final NavigableMap<Long, Long> askedNanosBySaved = new ConcurrentSkipListMap<>();
 
   private volatile Optional<Heard> heard = Optional.empty();
   private volatile OptionalLong answeredNanos = OptionalLong.empty();
@@ -70,8 +70,8 @@ final class Freshness {
   void answered(long saved, long askedNanos) {
     lastSaved = saved;
     answeredNanos = OptionalLong.of(askedNanos);
-    askedNanosBySaved.tailMap(saved).clear();
     askedNanosBySaved.put(saved, askedNanos);
+    askedNanosBySaved.tailMap(saved, false).clear();
     askedNanosBySaved.headMap(saved).values().removeIf(at -> !isRecent(at));
   }
 
@@ -127,9 +127,13 @@ final class Freshness {
    * than the telescope never gets any nearer.
    */
   boolean isNearlyReachedBy(long exposureId) {
+    return isReachedBy(exposureId) || (heard.isPresent() && wasLatelyAll(exposureId));
+  }
+
+  /** Whether the cluster had nothing past this exposure 15 s ago. */
+  boolean wasLatelyAll(long exposureId) {
     var reached = askedNanosBySaved.floorEntry(exposureId);
-    return isReachedBy(exposureId)
-        || (heard.isPresent() && reached != null && isRecent(reached.getValue()));
+    return reached != null && isRecent(reached.getValue());
   }
 
   Optional<QuorumContact> wordToPassOn() {

@@ -242,6 +242,11 @@ final class MirrorLedger implements LedgerClient {
   }
 
   @Override
+  public boolean isStale(long asOf) {
+    return isBehind() || !freshness.wasLatelyAll(asOf);
+  }
+
+  @Override
   public CompletableFuture<Long> freshDecided() {
     return read(_ -> held());
   }

@@ -53,6 +53,11 @@ public interface LedgerClient {
     return false;
   }
 
+  /** The same, for an answer that was begun as of this exposure and is sent only now. */
+  default boolean isStale(long asOf) {
+    return false;
+  }
+
   /** Whether the cluster may have more than a read gives, if only for a moment, as for a mirror. */
   default boolean mayTrail() {
     return false;

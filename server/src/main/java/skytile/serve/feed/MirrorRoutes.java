@@ -20,18 +20,6 @@ public final class MirrorRoutes {
   private static final int NOT_FOUND = 404;
   private static final int OTHER_HISTORY = 409;
 
-  /** Taken before an answer is made, since the mirror may catch up meanwhile. */
-  private record Moment(boolean isStale, long asOf) {
-    static Moment of(LedgerClient ledger) {
-      return new Moment(ledger.isBehind(), Call.await(ledger.freshDecided()));
-    }
-
-    Response stamp(Response response) {
-      Response named = with(response, AS_OF, Long.toString(asOf));
-      return isStale ? with(named, STALE, "true") : named;
-    }
-  }
-
   private MirrorRoutes() {}
 
   /** Makes each route name the exposure that it is as of, and deny only what the cluster would. */
@@ -48,15 +36,14 @@ public final class MirrorRoutes {
   }
 
   private static Response handle(LedgerClient ledger, Route route, Call call) {
-    Moment moment = Moment.of(ledger);
-    long asOf = moment.asOf();
+    long asOf = Call.await(ledger.freshDecided());
     if (route.path().equals("/v1/alerts")) {
       vouchForEnd(ledger, call.query(), asOf);
     } else if (route.path().equals("/v1/exposures")) {
       vouchForTime(ledger, call.query(), asOf);
     }
     try {
-      return moment.stamp(route.handler().handle(call));
+      return answer(ledger, asOf, route, call);
     } catch (HttpError denial) {
       if ((denial.status() != NOT_FOUND && denial.status() != OTHER_HISTORY)
           || !Call.await(ledger.catchUpPast(asOf))) {
@@ -65,8 +52,14 @@ public final class MirrorRoutes {
       if (!route.method().equals("GET")) {
         throw new Unavailable("this mirror was behind; send the request again");
       }
-      return Moment.of(ledger).stamp(route.handler().handle(call));
+      return answer(ledger, Call.await(ledger.freshDecided()), route, call);
     }
+  }
+
+  /** Judges the answer's age last, since it grows while the answer is made. */
+  private static Response answer(LedgerClient ledger, long asOf, Route route, Call call) {
+    Response named = with(route.handler().handle(call), AS_OF, Long.toString(asOf));
+    return ledger.isStale(asOf) ? with(named, STALE, "true") : named;
   }
 
   /** A range that the survey's present ends would be short unless the mirror has all of that. */

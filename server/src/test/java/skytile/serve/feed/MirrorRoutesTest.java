@@ -12,7 +12,7 @@ import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 
 class MirrorRoutesTest {
-  private boolean isBehind = true;
+  private long held = 1;
 
   @Test
   void anAnswerIsStaleThoughTheMirrorCatchesUpWhileItIsMade() {
@@ -21,15 +21,15 @@ class MirrorRoutesTest {
             Proxy.newProxyInstance(
                 LedgerClient.class.getClassLoader(),
                 new Class<?>[] {LedgerClient.class},
-                (_, method, _) ->
-                    method.getName().equals("isBehind")
-                        ? isBehind
-                        : CompletableFuture.completedFuture(isBehind ? 1L : 2L));
+                (_, method, arguments) ->
+                    method.getName().equals("isStale")
+                        ? (long) arguments[0] < held
+                        : CompletableFuture.completedFuture(held));
     Route catchingUp =
         Route.get(
             "/v1/objects",
             _ -> {
-              isBehind = false;
+              held = 2;
               return Response.of("text/plain", new byte[0]);
             });
     Route route = MirrorRoutes.asOfMirror(ledger, List.of(catchingUp)).getFirst();
