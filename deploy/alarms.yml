@@ -12,10 +12,11 @@ groups:
 
       - alert: SkytilePromiseBroken
         # Each minute's rise. A restore lowers the totals, which increase() would count anew from 0.
+        # A failed scrape hides a series from a plain selector, so both sides take its last value.
         expr: >
-          max(sum_over_time(clamp_min(skytile_survey_late_alerts_total
+          max(sum_over_time(clamp_min(last_over_time(skytile_survey_late_alerts_total[1h])
             - last_over_time(skytile_survey_late_alerts_total[1h] offset 1m), 0)[1h:1m]))
-          > 0.01 * max(sum_over_time(clamp_min(skytile_survey_alerts_total
+          > 0.01 * max(sum_over_time(clamp_min(last_over_time(skytile_survey_alerts_total[1h])
             - last_over_time(skytile_survey_alerts_total[1h] offset 1m), 0)[1h:1m]))
         labels: {severity: page}
         annotations:
@@ -114,6 +115,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps restarting."
+
+      - alert: SkytileScrapesFailing
+        # Each failed scrape starts the "for" of the other rules again.
+        expr: changes(up{job=~"skytile|skytile-mirror|skytile-watcher"}[15m]) > 4
+        labels: {severity: ticket}
+        annotations:
+          summary: "Scrapes of {{ $labels.instance }} keep failing, which can hold back its other alarms."
 
       - alert: SkytileDiskFilling
         expr: skytile_disk_free_bytes < 0.15 * skytile_disk_size_bytes

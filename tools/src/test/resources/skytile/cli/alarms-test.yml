@@ -93,3 +93,27 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: Exposure 3456789 founded far more objects than its field's last visits.}
+
+  - name: alerts are late, and the scrape on the next whole minute fails
+    interval: 5s
+    input_series:
+      - {series: skytile_survey_alerts_total, values: 1000x15 2000x7 stale 2000x20}
+      - {series: skytile_survey_late_alerts_total, values: 0x15 1000x7 stale 1000x20}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: SkytilePromiseBroken
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Over 1% of the last hour's alerts took more than 60 s.}
+
+  - name: one node's scrapes fail now and then, and another restarts twice
+    interval: 1m
+    input_series:
+      - {series: 'up{job="skytile", instance="a"}', values: 1 0 1 1 0 1 1 0 1}
+      - {series: 'up{job="skytile", instance="b"}', values: 1 0 1 1 0 1 1 1 1}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: SkytileScrapesFailing
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: skytile, instance: a}
+            exp_annotations: {summary: "Scrapes of a keep failing, which can hold back its other alarms."}
