@@ -13,6 +13,7 @@
   <modules>
     <module>core</module>
     <module>client</module>
+    <module>referee</module>
     <module>server</module>
     <module>observatory</module>
     <module>lab</module>
@@ -106,6 +107,11 @@
   </build>
 
   <profiles>
+    <!-- Leaves every module's tests to the tools. -->
+    <profile>
+      <id>one-queue</id>
+      <properties><skipTests>true</skipTests></properties>
+    </profile>
     <!-- Error Prone on all code, and NullAway on the source. -->
     <profile>
       <id>lint</id>

@@ -5,10 +5,18 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>skytile</groupId><artifactId>skytile</artifactId><version>${revision}</version></parent>
   <artifactId>skytile-lab</artifactId>
-  <description>What no survey runs: the simulated sky, the verifier and the benchmarks</description>
+  <description>What no survey runs: the benchmarks, and among its tests the studies</description>
 
   <dependencies>
     <dependency><groupId>skytile</groupId><artifactId>skytile-observatory</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-referee</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
+    <!-- Tests and studies -->
+    <dependency><groupId>skytile</groupId><artifactId>skytile-core</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-client</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-referee</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-server</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-observatory</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><version>42.7.15</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -7,6 +7,11 @@
   <artifactId>skytile-server</artifactId>
   <description>One node</description>
 
+  <properties>
+    <!-- The simulation runs in the tests' own JVM. -->
+    <test.fork.jit>4</test.fork.jit>
+  </properties>
+
   <dependencies>
     <dependency><groupId>skytile</groupId><artifactId>skytile-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>commons-io</groupId><artifactId>commons-io</artifactId></dependency>
@@ -32,7 +37,9 @@
       <groupId>org.webjars.npm</groupId><artifactId>d3</artifactId><version>7.9.0</version>
       <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
     </dependency>
+    <!-- Tests. The simulation plays the referee's sky, and has it judge every alert. -->
     <dependency><groupId>skytile</groupId><artifactId>skytile-core</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-referee</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 
   <build>

@@ -5,10 +5,10 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>skytile</groupId><artifactId>skytile</artifactId><version>${revision}</version></parent>
   <artifactId>skytile-tools</artifactId>
-  <description>The command line, and the tests that need a whole cluster</description>
+  <description>The command line, and the tests of the whole product</description>
 
   <properties>
-    <!-- The simulation and the verifier run in the tests' own JVM. -->
+    <!-- The verifier runs in the tests' own JVM. -->
     <test.fork.jit>4</test.fork.jit>
   </properties>
 
@@ -22,8 +22,12 @@
     <dependency><groupId>skytile</groupId><artifactId>skytile-core</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-server</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-client</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-referee</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-observatory</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>skytile</groupId><artifactId>skytile-lab</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
     <dependency><groupId>org.commonmark</groupId><artifactId>commonmark-ext-heading-anchor</artifactId><version>0.24.0</version><scope>test</scope></dependency>
+    <!-- The tests of all modules can run on this class path, so it has the lab's driver too. -->
     <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><version>42.7.15</version><scope>test</scope></dependency>
     <dependency><groupId>org.seleniumhq.selenium</groupId><artifactId>selenium-chrome-driver</artifactId><version>4.53.0</version><scope>test</scope></dependency>
     <dependency><groupId>org.seleniumhq.selenium</groupId><artifactId>selenium-support</artifactId><version>4.53.0</version><scope>test</scope></dependency>
@@ -55,4 +59,22 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The tests of all modules in one queue, so that no module waits for another's last test. -->
+    <profile>
+      <id>one-queue</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skipTests>false</skipTests>
+              <dependenciesToScan><dependency>skytile:*:test-jar</dependency></dependenciesToScan>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -9,7 +9,6 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.File;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
@@ -21,9 +20,12 @@ class PackageOrderTest {
           world avro wire sky exposure coverage table arrow association alert filter client limit cluster save.log save.rejoin
           save.raft save.files save.ledger save.register save.access store.shard store.replica decide control publish.stream
           publish.lookup publish.kafka publish.feed follow mirror.feed mirror cluster.security cluster.transport serve.http serve.api
-          serve.backup serve.feed node.settings node broker deployment archive telescope survey verify bench cli\
+          serve.backup serve.feed node.settings node broker deployment archive telescope verify survey bench cli\
           """
               .split("\\s"));
+
+  static final List<String> MODULES =
+      List.of("core", "client", "referee", "server", "observatory", "lab", "tools");
 
   static final JavaClasses SOURCE =
       new ClassFileImporter()
@@ -51,7 +53,7 @@ class PackageOrderTest {
   @Test
   void noTwoTopLevelClassesShareAName() {
     assertThat(
-            Stream.of("core", "client", "server", "observatory", "lab", "tools")
+            MODULES.stream()
                 .map(module -> new File(module, "src"))
                 .flatMap(src -> FileUtils.listFiles(src, new String[] {"java"}, true).stream())
                 .map(File::getName)

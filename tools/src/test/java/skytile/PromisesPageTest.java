@@ -22,7 +22,7 @@ class PromisesPageTest {
             .map(match -> match.group(1) + ".java")
             .toList();
     try (Stream<Path> files =
-        Stream.of("core", "client", "server", "tools").flatMap(PromisesPageTest::testsOf)) {
+        PackageOrderTest.MODULES.stream().flatMap(PromisesPageTest::testsOf)) {
       assertThat(named)
           .isNotEmpty()
           .isSubsetOf(files.map(file -> file.getFileName().toString()).toList());

@@ -11,12 +11,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
-import skytile.bench.ForVerifier;
 import skytile.exposure.Band;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.sky.AwkwardSky;
 import skytile.sky.Position;
+import skytile.survey.ForVerifier;
 
 /**
  * The server's rule and the verifier's were written apart, from one page. They must give the same

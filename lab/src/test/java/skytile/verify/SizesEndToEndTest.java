@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.alert.Recipe;
-import skytile.bench.ForVerifier;
 import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Outcome;
@@ -20,6 +19,7 @@ import skytile.exposure.Exposure;
 import skytile.node.TestCluster;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
+import skytile.survey.ForVerifier;
 import skytile.telescope.Uploads;
 
 /** Whatever is acknowledged can be processed, from no detection to the limits. */

@@ -1,4 +1,4 @@
-package skytile.bench;
+package skytile.survey;
 
 import java.util.stream.Stream;
 import skytile.exposure.Coverage;

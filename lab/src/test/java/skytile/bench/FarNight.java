@@ -1,6 +1,6 @@
 package skytile.bench;
 
-import static skytile.bench.ForVerifier.sent;
+import static skytile.survey.ForVerifier.sent;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;

@@ -15,7 +15,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import skytile.alert.Recipe;
 import skytile.association.KnownObjects;
-import skytile.bench.ForVerifier;
 import skytile.cluster.ClusterMap;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
@@ -26,6 +25,7 @@ import skytile.filter.Where;
 import skytile.save.access.ClusterStatus;
 import skytile.save.ledger.Watermarks;
 import skytile.store.shard.ShardStore;
+import skytile.survey.ForVerifier;
 import skytile.verify.Verifier;
 import skytile.world.Unavailable;
 
