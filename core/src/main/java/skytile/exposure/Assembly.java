@@ -3,6 +3,7 @@ package skytile.exposure;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import skytile.world.BadInput;
@@ -38,6 +39,7 @@ public final class Assembly {
    * same chip and source, the first is kept. A chip that loses a row loses its coverage too.
    *
    * @throws BadInput.TooLarge past the limit on detections or on pile-up
+   * @throws BadInput if a chip that is called missing has a row, good or bad
    */
   public static CheckedExposure of(Heading heading, List<RowBatch> batches, CoverageRows coverage) {
     Assembly assembly = new Assembly(batches);
@@ -45,13 +47,15 @@ public final class Assembly {
     assembly.sortAndDropRepeats();
     Exposure exposure = assembly.gather(heading);
     PileUp.check(exposure);
+    assembly.checkNoRowsOn(Chips.setOf(heading.missingChips()));
+    heading.missingChips().forEach(coverage::skippedDetectionOn);
     for (int at = 0; at < assembly.dropped.size(); at++) {
       long place = assembly.dropped.getLong(at) >> 1;
       coverage.skippedDetectionOn(assembly.batchOf(place).chips[indexOf(place)]);
     }
     batches.forEach(batch -> coverage.doubt(batch.doubtedChips));
     return new CheckedExposure(
-        exposure.with(coverage.coverage()),
+        exposure.with(coverage.coverage()).withMissing(heading.missingChips()),
         Stream.concat(assembly.badRows().stream(), coverage.badRows().stream())
             .limit(CheckedExposure.MAX_LISTED)
             .toList(),
@@ -64,6 +68,21 @@ public final class Assembly {
   public static void checkSize(long rows, int maxRows) {
     if (rows > maxRows) {
       throw new BadInput.TooLarge("an exposure may have at most " + maxRows + " detections");
+    }
+  }
+
+  private void checkNoRowsOn(BitSet missing) {
+    if (missing.isEmpty()) {
+      return;
+    }
+    for (RowBatch batch : batches) {
+      for (int index = 0; index < batch.size; index++) {
+        int chip = batch.chip(index);
+        if (chip != RowBatch.NO_CHIP && missing.get(chip)) {
+          String problem = "chip %s is in missingChips, so it can have no rows".formatted(chip);
+          throw new BadInput(batch.fault(index, "", problem).message());
+        }
+      }
     }
   }
 

@@ -1,6 +1,8 @@
 package skytile.exposure;
 
 import java.util.BitSet;
+import java.util.List;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.world.BadInput;
@@ -12,10 +14,15 @@ public final class Chips {
   private Chips() {}
 
   public static BitSet parse(String text) {
+    return parse("chips", text);
+  }
+
+  /** The name is that of the option or parameter, for the refusal. */
+  public static BitSet parse(String name, String text) {
     BadInput refusal =
         new BadInput(
-            "chips '%s' is not a list of chips from 0 to %s, such as 0-199 or 0-3,7"
-                .formatted(text, Ids.MAX_CHIP));
+            "%s '%s' is not a list of chips from 0 to %s, such as 0-199 or 0-3,7"
+                .formatted(name, text, Ids.MAX_CHIP));
     BitSet chips = new BitSet();
     for (String item : text.split(",", -1)) {
       Matcher range = RANGE.matcher(item);
@@ -30,5 +37,23 @@ public final class Chips {
       chips.set(first, last + 1);
     }
     return chips;
+  }
+
+  /** Writes rising chips as {@link #parse} reads them. */
+  public static String format(List<Integer> chips) {
+    BitSet set = setOf(chips);
+    StringJoiner text = new StringJoiner(",");
+    for (int first = set.nextSetBit(0); first >= 0; ) {
+      int last = set.nextClearBit(first) - 1;
+      text.add(first == last ? Integer.toString(first) : first + "-" + last);
+      first = set.nextSetBit(last + 1);
+    }
+    return text.toString();
+  }
+
+  static BitSet setOf(List<Integer> chips) {
+    BitSet set = new BitSet();
+    chips.forEach(set::set);
+    return set;
   }
 }

@@ -7,23 +7,33 @@ import java.security.NoSuchAlgorithmException;
 
 /**
  * Names an exposure's content, with all NaNs alike: the first 128 bits of the SHA-256 of its time,
- * its band and the SHA-256 of each {@link Stripe} of its rows, and then of its coverage, if it has
- * any. The two levels let all cores hash.
+ * its band and the SHA-256 of each {@link Stripe} of its rows, and then of each further part that
+ * it has: its coverage, and its missing chips. The two levels let all cores hash.
  */
 public record ContentHash(long high, long low) {
   private static final int ROW_BYTES = 32;
   private static final int ROWS_PER_UPDATE = 256;
+  private static final byte COVERAGE = 1;
+  private static final byte MISSING_CHIPS = 2;
 
   public static ContentHash of(Exposure exposure) {
     MessageDigest digest = sha256();
     digest.update(buffer(1).putDouble(exposure.mjd()).putInt(exposure.band().code()).flip());
     Stripe.of(exposure.size()).map(rows -> hash(exposure, rows)).toList().forEach(digest::update);
     if (!exposure.coverage().isEmpty()) {
-      digest.update(sha256().digest(exposure.coverage().bytes()));
-      digest.update((byte) 1); // so that it cannot be taken for one more stripe
+      addPart(digest, COVERAGE, exposure.coverage().bytes());
+    }
+    if (!exposure.missingChips().isEmpty()) {
+      addPart(digest, MISSING_CHIPS, Chips.setOf(exposure.missingChips()).toByteArray());
     }
     ByteBuffer hash = ByteBuffer.wrap(digest.digest());
     return new ContentHash(hash.getLong(), hash.getLong());
+  }
+
+  /** The mark keeps it from being taken for another part, or for one more stripe. */
+  private static void addPart(MessageDigest digest, byte mark, byte[] part) {
+    digest.update(sha256().digest(part));
+    digest.update(mark);
   }
 
   private static byte[] hash(Exposure exposure, Stripe stripe) {

@@ -1,8 +1,12 @@
 package skytile.exposure;
 
+import java.util.List;
+
 /**
  * One exposure's detections, as columns that nobody changes. Rows are valid, have their defaults
  * filled in, and are in rising order of {@link Ids#key key}, and so of id.
+ *
+ * @param missingChips as in {@link Heading}
  */
 public record Exposure(
     long id,
@@ -14,7 +18,8 @@ public record Exposure(
     float[] flux,
     float[] fluxErr,
     int[] flags,
-    Coverage coverage) {
+    Coverage coverage,
+    List<Integer> missingChips) {
   public static final int MAX_DETECTIONS = 2_000_000;
 
   /** One without coverage. */
@@ -28,7 +33,7 @@ public record Exposure(
       float[] flux,
       float[] fluxErr,
       int[] flags) {
-    this(id, mjd, band, keys, ra, dec, flux, fluxErr, flags, Coverage.NONE);
+    this(id, mjd, band, keys, ra, dec, flux, fluxErr, flags, Coverage.NONE, List.of());
   }
 
   /** Rows of zeros, which the caller fills in before it shares them. */
@@ -46,7 +51,11 @@ public record Exposure(
   }
 
   public Exposure with(Coverage other) {
-    return new Exposure(id, mjd, band, keys, ra, dec, flux, fluxErr, flags, other);
+    return new Exposure(id, mjd, band, keys, ra, dec, flux, fluxErr, flags, other, missingChips);
+  }
+
+  public Exposure withMissing(List<Integer> chips) {
+    return new Exposure(id, mjd, band, keys, ra, dec, flux, fluxErr, flags, coverage, chips);
   }
 
   public int size() {

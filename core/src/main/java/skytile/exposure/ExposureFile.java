@@ -5,6 +5,7 @@ import static java.lang.Double.longBitsToDouble;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,12 @@ public final class ExposureFile {
 
   private record ShiftsOnly(int[] shifts) {}
 
+  /**
+   * A bit for each chip. It is listed with the columns, so that a release that does not know it
+   * refuses the file, and a file without it keeps its bytes, and so its name.
+   */
+  private static final String MISSING_CHIPS = "missingChips";
+
   private static final long X_BITS = Healpix.cell(Healpix.MAX_ORDER, 0, -1 >>> 3, 0);
 
   private ExposureFile() {}
@@ -39,14 +46,19 @@ public final class ExposureFile {
   public static byte[] encode(Exposure exposure) {
     int rows = exposure.size();
     List<PackedColumn> columns =
-        List.of(
-            PackedColumn.of("key", rows, row -> exposure.keys()[row] - row), // sources count up
-            PackedColumn.of("ra", rows, row -> doubleToRawLongBits(exposure.ra()[row])),
-            PackedColumn.of("dec", rows, row -> doubleToRawLongBits(exposure.dec()[row])),
-            PackedColumn.of("flux", rows, row -> signLast(exposure.flux()[row])),
-            PackedColumn.of(
-                "fluxErr", rows, row -> Float.floatToRawIntBits(exposure.fluxErr()[row])),
-            PackedColumn.of("flags", rows, row -> exposure.flags()[row]));
+        new ArrayList<>(
+            List.of(
+                PackedColumn.of("key", rows, row -> exposure.keys()[row] - row), // sources count up
+                PackedColumn.of("ra", rows, row -> doubleToRawLongBits(exposure.ra()[row])),
+                PackedColumn.of("dec", rows, row -> doubleToRawLongBits(exposure.dec()[row])),
+                PackedColumn.of("flux", rows, row -> signLast(exposure.flux()[row])),
+                PackedColumn.of(
+                    "fluxErr", rows, row -> Float.floatToRawIntBits(exposure.fluxErr()[row])),
+                PackedColumn.of("flags", rows, row -> exposure.flags()[row])));
+    if (!exposure.missingChips().isEmpty()) {
+      byte[] chips = Chips.setOf(exposure.missingChips()).toByteArray();
+      columns.add(new PackedColumn(MISSING_CHIPS, true, List.of(chips)));
+    }
     return Envelope.encode(
         new PackedRows(
             exposure.id(),
@@ -61,7 +73,9 @@ public final class ExposureFile {
     PackedRows file = open(PackedRows.class, bytes);
     Columns columns =
         Columns.of(
-            file.rows(), file.columns(), Set.of("key", "ra", "dec", "flux", "fluxErr", "flags"));
+            file.rows(),
+            file.columns(),
+            Set.of("key", "ra", "dec", "flux", "fluxErr", "flags", MISSING_CHIPS));
     Exposure out = Exposure.blank(file.id(), file.mjd(), file.band(), file.rows());
     columns.read("key", (row, value) -> out.keys()[row] = (int) value + row);
     columns.read("ra", (row, value) -> out.ra()[row] = longBitsToDouble(value));
@@ -69,7 +83,9 @@ public final class ExposureFile {
     columns.read("flux", (row, value) -> out.flux()[row] = signFirst(value));
     columns.read("fluxErr", (row, value) -> out.fluxErr()[row] = Float.intBitsToFloat((int) value));
     columns.read("flags", (row, value) -> out.flags()[row] = (int) value);
-    return out.with(Coverage.ofBytes(file.coverage()));
+    BitSet missing = BitSet.valueOf(columns.whole(MISSING_CHIPS));
+    return out.with(Coverage.ofBytes(file.coverage()))
+        .withMissing(missing.stream().boxed().toList());
   }
 
   /** An object id is split into its two axes, since neighbours may differ in its highest bits. */
@@ -135,6 +151,12 @@ public final class ExposureFile {
         }
       }
       return new Columns(rows, columns.stream().collect(toMap(PackedColumn::tag, one -> one)));
+    }
+
+    /** The bytes of one that is not by rows, or none if it is absent. */
+    byte[] whole(String tag) {
+      PackedColumn column = byTag.get(tag);
+      return column == null ? new byte[0] : column.stripes().getFirst();
     }
 
     void read(String tag, PackedColumn.Setter setter) {

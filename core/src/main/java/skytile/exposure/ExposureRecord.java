@@ -1,5 +1,6 @@
 package skytile.exposure;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -15,6 +16,7 @@ import java.util.OptionalInt;
  * @param covered holds all of its chips, if it has coverage
  * @param newObjects how many objects its decision founded, if the release that decided it counted
  *     them. No alert or digest depends on it.
+ * @param missingChips as in {@link Heading}
  */
 public record ExposureRecord(
     long id,
@@ -27,7 +29,8 @@ public record ExposureRecord(
     Optional<DecisionHash> decision,
     OptionalDouble waitSeconds,
     Optional<Footprint> covered,
-    OptionalInt newObjects) {
+    OptionalInt newObjects,
+    List<Integer> missingChips) {
   public ExposureRecord(
       long id,
       double mjd,
@@ -47,7 +50,8 @@ public record ExposureRecord(
         Optional.empty(),
         OptionalDouble.empty(),
         Optional.empty(),
-        OptionalInt.empty());
+        OptionalInt.empty(),
+        List.of());
   }
 
   public ExposureRecord decided(int fixedRecipe, DecisionHash decided, OptionalInt founded) {
@@ -62,12 +66,24 @@ public record ExposureRecord(
         Optional.of(decided),
         waitSeconds,
         covered,
-        founded);
+        founded,
+        missingChips);
   }
 
   public ExposureRecord withWait(OptionalDouble seconds) {
     return new ExposureRecord(
-        id, mjd, band, detections, hash, footprint, recipe, decision, seconds, covered, newObjects);
+        id,
+        mjd,
+        band,
+        detections,
+        hash,
+        footprint,
+        recipe,
+        decision,
+        seconds,
+        covered,
+        newObjects,
+        missingChips);
   }
 
   public static ExposureRecord of(Exposure exposure, int recipe) {
@@ -82,6 +98,7 @@ public record ExposureRecord(
         Optional.empty(),
         OptionalDouble.empty(),
         Footprint.of(exposure.coverage()),
-        OptionalInt.empty());
+        OptionalInt.empty(),
+        exposure.missingChips());
   }
 }

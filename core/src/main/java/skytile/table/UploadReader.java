@@ -109,7 +109,7 @@ public final class UploadReader {
     if (!faults.isEmpty()) {
       throw faults.getFirst();
     }
-    checkDistinct(parts);
+    checkDistinct(parts, heading.missingChips());
     return checked;
   }
 
@@ -124,7 +124,7 @@ public final class UploadReader {
     }
   }
 
-  private static void checkDistinct(List<Part> parts) {
+  private static void checkDistinct(List<Part> parts, List<Integer> missingChips) {
     BadInput.require(
         parts.size() == 1 || parts.stream().allMatch(part -> part.chip().isPresent()),
         "the part " + DETECTIONS + " holds all chips, so the body may have no other table of them");
@@ -133,6 +133,9 @@ public final class UploadReader {
       int chip = part.chip().orElse(0);
       if (seen[chip]) {
         throw new BadInput("there are two parts for chip " + chip);
+      }
+      if (part.chip().isPresent() && missingChips.contains(chip)) {
+        throw new BadInput("chip " + chip + " is in missingChips, so it can have no part");
       }
       seen[chip] = true;
     }

@@ -68,7 +68,8 @@ public final class LimitsBenchmark {
               Optional.empty(),
               OptionalDouble.empty(),
               Optional.of(cone),
-              OptionalInt.empty()));
+              OptionalInt.empty(),
+              List.of()));
     }
   }
 

@@ -27,16 +27,16 @@ record Programme(SimulatedSurvey survey, int past) {
     return past > 0 && (id - past) % ROUND == 0
         ? deep(id, seen.mjd())
         : new Exposure(
-            id,
-            seen.mjd(),
-            seen.band(),
-            seen.keys(),
-            seen.ra(),
-            seen.dec(),
-            seen.flux(),
-            seen.fluxErr(),
-            seen.flags(),
-            seen.coverage());
+                id,
+                seen.mjd(),
+                seen.band(),
+                seen.keys(),
+                seen.ra(),
+                seen.dec(),
+                seen.flux(),
+                seen.fluxErr(),
+                seen.flags())
+            .with(seen.coverage());
   }
 
   private static Exposure deep(long id, double mjd) {

@@ -17,6 +17,7 @@ import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Payload;
 import skytile.save.ledger.Watermarks;
+import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 import skytile.world.World;
@@ -47,6 +48,11 @@ public final class ClusterLedger implements LedgerClient {
   /** After a failure, the exposure may or may not be saved. */
   public CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump) {
     long id = exposure.id();
+    if (!exposure.missingChips().isEmpty() && map().map(ClusterMap::featureLevel).orElse(0) < 2) {
+      return Futures.unavailable(
+          "missingChips needs release 4 on every node, and this node does not know yet that all"
+              + " have it. Send the exposure again once the upgrade is finished");
+    }
     return saves
         .save(exposure, previous, jump)
         .thenApply(

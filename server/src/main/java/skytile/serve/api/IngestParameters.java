@@ -1,6 +1,7 @@
 package skytile.serve.api;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import skytile.exposure.Band;
 import skytile.exposure.Chips;
@@ -12,7 +13,7 @@ import skytile.serve.http.Query;
 /**
  * What the path and the query say of an exposure.
  *
- * @param chips the parts that the body must have
+ * @param chips the parts that the body must have, but for those of missing chips
  * @param partialCoverage whether the coverage may miss most of the detections
  */
 record IngestParameters(
@@ -28,11 +29,19 @@ record IngestParameters(
     double mjd = query.decimal("mjd", 15_000, 100_000).orElseThrow(() -> Query.missing("mjd"));
     Band band = Band.parse(query.text("band").orElseThrow(() -> Query.missing("band")));
     return new IngestParameters(
-        new Heading(id, mjd, band),
+        new Heading(id, mjd, band, missingChips(query)),
         query.whole("previous", 0, id - 1).orElse(id - 1),
         query.text("chips").map(Chips::parse),
         query.flag("jump").orElse(false),
         query.oneOf("badRows", "skip", "refuse").equals(Optional.of("skip")),
         query.flag("partialCoverage").orElse(false));
+  }
+
+  private static List<Integer> missingChips(Query query) {
+    return query
+        .text("missingChips")
+        .filter(list -> !list.isEmpty())
+        .map(list -> Chips.parse("missingChips", list).stream().boxed().toList())
+        .orElse(List.of());
   }
 }

@@ -93,7 +93,15 @@ final class IngestRoute {
   Route route() {
     return Route.of("PUT", "/v1/exposures/{exposureId}", this::put)
         .needing(Route.Access.INGEST)
-        .taking("mjd", "band", "previous", "chips", "jump", "badRows", "partialCoverage")
+        .taking(
+            "mjd",
+            "band",
+            "previous",
+            "chips",
+            "missingChips",
+            "jump",
+            "badRows",
+            "partialCoverage")
         .withQueryUnchecked();
   }
 
@@ -109,7 +117,9 @@ final class IngestRoute {
     Optional<BitSet> chips = parameters.flatMap(IngestParameters::chips);
     try (BodyReader.Body body = bodies.open(call, heading.id())) {
       Optional<CheckedExposure> checked =
-          held(mistakes, () -> check(heading, tables(type, body, chips, mistakes), mistakes));
+          held(
+              mistakes,
+              () -> check(heading, tables(type, body, heading, chips, mistakes), mistakes));
       if (!mistakes.isEmpty()) {
         throw mistakes.getFirst();
       }
@@ -130,7 +140,11 @@ final class IngestRoute {
   }
 
   private static Tables tables(
-      String type, BodyReader.Body body, Optional<BitSet> chips, List<BadInput> mistakes) {
+      String type,
+      BodyReader.Body body,
+      Heading heading,
+      Optional<BitSet> chips,
+      List<BadInput> mistakes) {
     if (!type.equals(MULTIPART)) {
       if (chips.isPresent()) {
         mistakes.add(new BadInput("chips names the parts of a multipart body, not of " + type));
@@ -142,6 +156,7 @@ final class IngestRoute {
     List<ByteBuffer> coverage = new ArrayList<>();
     BitSet missing = new BitSet();
     chips.ifPresent(missing::or);
+    heading.missingChips().forEach(missing::clear);
     // Twice what can be right, so that a chip sent twice is named as that.
     for (Part part : body.parts(2 * (Ids.MAX_CHIP + 1))) {
       if (part.name().equals(UploadReader.COVERAGE)) {

@@ -87,6 +87,7 @@ final class StatusRoutes {
       int recipe,
       Footprint footprint,
       boolean hasCoverage,
+      List<Integer> missingChips,
       OptionalDouble waitSeconds) {
     static ExposureView of(ExposureRecord record) {
       return new ExposureView(
@@ -98,6 +99,7 @@ final class StatusRoutes {
           record.recipe(),
           record.footprint(),
           record.covered().isPresent(),
+          record.missingChips(),
           record.waitSeconds());
     }
   }

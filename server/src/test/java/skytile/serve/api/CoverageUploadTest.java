@@ -95,6 +95,33 @@ class CoverageUploadTest {
   }
 
   @Test
+  void missingChipsAreContentAndGiveNoLimits() throws IOException {
+    ContentHash plain = hash(covered("", ROWS, ONE));
+    assertThat(hash(covered("&missingChips=", ROWS, ONE))).isEqualTo(plain);
+    assertThat(chips(covered("&missingChips=255,2", ROWS, ONE + TWO))).containsExactly(1);
+    ContentHash without = ContentHash.of(saved);
+    assertThat(without)
+        .isNotEqualTo(plain)
+        .isEqualTo(ContentHash.of(ExposureFile.decodeRows(ExposureFile.encode(saved))));
+    assertThat(ExposureRecord.of(saved, 2).missingChips()).containsExactly(2, 255);
+    assertThat(hash(covered("&missingChips=2", ROWS, ONE))).isNotIn(plain, without);
+
+    Part[] parts = {part("1", ROWS), part("coverage", HEADER + ONE + TWO)};
+    assertThat(hash(put("&chips=1-2&missingChips=2,255", parts))).isEqualTo(without);
+    assertRefused(put("&chips=1-3&missingChips=2", parts), 400, "no part for chip [3]");
+  }
+
+  @Test
+  void aMissingChipHasNeitherRowsNorAPart() throws IOException {
+    String cause = "chip 1 is in missingChips";
+    assertRefused(covered("&missingChips=1", ROWS, ONE), 400, "row 1 (line 2): " + cause);
+    assertRefused(covered(SKIP + "&missingChips=1", ROWS.replace("0.5", "x"), ONE), 400, cause);
+    assertRefused(put("&missingChips=1", part("1", NO_ROWS)), 400, cause);
+    assertRefused(covered("&missingChips=256", ROWS, ONE), 400, "missingChips '256' is not");
+    assertThat(saved).isNull();
+  }
+
+  @Test
   void coverageAloneIsRefusedUnlessItWasSavedSo() throws IOException {
     Part coverage = part("coverage", HEADER + ONE);
     assertRefused(put("", coverage), 400, "no table of detections");
