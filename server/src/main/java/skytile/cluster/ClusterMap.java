@@ -44,6 +44,11 @@ public record ClusterMap(
     }
   }
 
+  /** Whether every member has reached this {@link FeatureLevel}. */
+  public boolean has(int level) {
+    return featureLevel >= level;
+  }
+
   /** The next map, with these members. */
   public ClusterMap withMembers(List<Member> next) {
     return new ClusterMap(

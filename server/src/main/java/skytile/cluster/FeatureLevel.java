@@ -3,12 +3,16 @@ package skytile.cluster;
 /**
  * What a release understands. Each node reports its level, and the leader raises the map's to the
  * lowest of all members'. A release that adds a request, a command or a component that older nodes
- * must not skip takes the next level, and uses the addition only once the map has that level. So
- * two releases can share a cluster. The map's level never falls.
+ * must not skip takes the next level, and uses the addition only once {@link ClusterMap#has} that
+ * level. So two releases can share a cluster. The map's level never falls. A map from format 1 has
+ * level 0, and releases 2 and 3 have level 1.
  */
 public final class FeatureLevel {
-  /** That of this release. A map from format 1 has level 0. */
-  public static final int OWN = 1;
+  /** Release 4: recipe 3, riders, the check of receipts in the log, and the record of losses. */
+  public static final int EDITIONS = 2;
+
+  /** That of this release. */
+  public static final int OWN = EDITIONS;
 
   private FeatureLevel() {}
 }

@@ -52,20 +52,20 @@ class DataFolderTest {
     Settings node = clusterSharingOneFolder().get(0);
     Files.createFile(
         Files.createDirectories(node.path(Setting.DATA_DIR))
-            .resolve("skytile-format-5-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
+            .resolve("skytile-format-6-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
     assertThatThrownBy(() -> DataFolder.open(node))
-        .hasMessageContaining("format 5, and this release reads formats 1 to 4");
+        .hasMessageContaining("format 6, and this release reads formats 1 to 5");
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void aFolderOfAnEarlierFormatOpensAndIsClosedToItsOldRelease(int format) throws IOException {
     Settings node = clusterSharingOneFolder().get(0);
     Path root = Files.createDirectories(node.path(Setting.DATA_DIR));
     String owner = "-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0";
     Files.createFile(root.resolve("skytile-format-" + format + owner));
     DataFolder.open(node).close();
-    assertThat(root.resolve("skytile-format-4" + owner)).exists();
+    assertThat(root.resolve("skytile-format-5" + owner)).exists();
   }
 
   private List<Settings> clusterSharingOneFolder() {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
@@ -48,7 +49,7 @@ public final class ClusterLedger implements LedgerClient {
   /** After a failure, the exposure may or may not be saved. */
   public CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump) {
     long id = exposure.id();
-    if (!exposure.missingChips().isEmpty() && map().map(ClusterMap::featureLevel).orElse(0) < 2) {
+    if (!exposure.missingChips().isEmpty() && !has(FeatureLevel.EDITIONS)) {
       return Futures.unavailable(
           "missingChips needs release 4 on every node, and this node does not know yet that all"
               + " have it. Send the exposure again once the upgrade is finished");
@@ -62,6 +63,10 @@ public final class ClusterLedger implements LedgerClient {
               }
               return answer;
             });
+  }
+
+  private boolean has(int level) {
+    return map().filter(known -> known.has(level)).isPresent();
   }
 
   /** The operator's order to go on without files that no node has. Says what was given up. */
