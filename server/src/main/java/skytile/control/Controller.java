@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import skytile.cluster.ClusterClock;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Duty;
+import skytile.cluster.GivenUp;
 import skytile.cluster.Peers;
 import skytile.cluster.Replication;
 import skytile.cluster.Request;
@@ -131,11 +132,11 @@ public final class Controller {
     peers.handleOnLoop(LeaderRequests.RecordRejoin.class, request -> rejoin(request.node()));
     peers.handleOnLoop(
         LeaderRequests.GiveUpLostFiles.class,
-        _ ->
+        order ->
             stateMachine.whenCurrent(
                 () ->
                     duties
-                        .map(LeaderDuties::giveUpLostFiles)
+                        .map(current -> current.giveUpLostFiles(new GivenUp(order.without())))
                         .orElseGet(LedgerStateMachine::notLeading)));
     peers.handleOnLoop(HasAll.class, this::hasAll);
   }

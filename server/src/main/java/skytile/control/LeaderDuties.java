@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.Peers;
@@ -111,8 +112,8 @@ final class LeaderDuties {
     return Math.max(forWatermark, Math.max(rebalancer.syncThrough(), lostFiles.syncThrough()));
   }
 
-  CompletableFuture<String> giveUpLostFiles() {
-    return lostFiles.giveUp();
+  CompletableFuture<String> giveUpLostFiles(GivenUp without) {
+    return lostFiles.giveUp(without);
   }
 
   int leastMemoryMib() {

@@ -2,6 +2,7 @@ package skytile.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
@@ -54,7 +56,7 @@ final class LostFiles {
   }
 
   /** Says what was given up. */
-  CompletableFuture<String> giveUp() {
+  CompletableFuture<String> giveUp(GivenUp without) {
     ClusterMap map = stateMachine.ledger().map().orElseThrow();
     int cuts = stateMachine.ledger().cuts();
     List<FileName> logged =
@@ -65,39 +67,47 @@ final class LostFiles {
             found -> {
               Set<FileName> lost = new HashSet<>(logged);
               Map<FileName, Integer> unreadableAt = new HashMap<>();
+              List<Integer> silent = new ArrayList<>();
               for (int i = 0; i < nodes.size(); i++) {
                 int node = nodes.get(i);
-                found.get(i).readable().forEach(lost::remove);
-                found.get(i).unreadable().forEach(name -> unreadableAt.put(name, node));
+                FoundFiles files = found.get(i).orElse(FoundFiles.NONE);
+                files.readable().forEach(lost::remove);
+                files.unreadable().forEach(name -> unreadableAt.put(name, node));
+                if (found.get(i).isEmpty()
+                    && (map.voters().contains(node) || !map.shardsOf(node).isEmpty())) {
+                  silent.add(node);
+                }
               }
               unreadableAt.keySet().retainAll(lost);
-              return record(cuts, lost, unreadableAt);
+              return record(cuts, lost, unreadableAt, without.refusal(silent));
             },
             loop);
   }
 
-  /**
-   * A node that reports to the leader must answer. Only one that is away counts as having nothing.
-   */
-  private CompletableFuture<FoundFiles> find(int node, List<FileName> names) {
+  /** A node that reports to the leader must answer. Empty for one that is away. */
+  private CompletableFuture<Optional<FoundFiles>> find(int node, List<FileName> names) {
     boolean isAway = reports.silentFor(node, Timeouts.SILENT);
     return peers
         .call(node, new LocalFiles.FindFiles(names), Timeouts.SILENT)
+        .thenApply(Optional::of)
         .exceptionallyCompose(
             failure ->
                 isAway
-                    ? completedFuture(FoundFiles.NONE)
+                    ? completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<String> record(
-      int cuts, Set<FileName> lost, Map<FileName, Integer> unreadableAt) {
+      int cuts, Set<FileName> lost, Map<FileName, Integer> unreadableAt, Optional<String> unnamed) {
     Ledger ledger = stateMachine.ledger();
     ClusterMap map = ledger.map().orElseThrow();
     List<Long> damaged = damaged(ledger, lost);
     BadInput.require(
         !damaged.isEmpty(),
         "the log has a leader and no exposure file is lost, so it waits for nobody");
+    if (unnamed.isPresent()) {
+      throw new BadInput(unnamed.get());
+    }
     if (!map.allShards().stream()
         .allMatch(
             shard ->

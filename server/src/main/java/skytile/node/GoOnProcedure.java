@@ -15,6 +15,7 @@ import skytile.save.access.LedgerClient;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Register;
 import skytile.save.raft.RatisLog;
+import skytile.serve.api.RejoinRoute;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.World;
@@ -47,6 +48,7 @@ public final class GoOnProcedure {
   private final RatisLog log;
   private final ClusterLedger ledger;
   private final Register.OnDisk registers;
+  private Optional<RejoinRoute.Order> latestOrder = Optional.empty();
   private CompletableFuture<String> latest = CompletableFuture.completedFuture("");
 
   GoOnProcedure(
@@ -60,27 +62,35 @@ public final class GoOnProcedure {
   }
 
   /** Says what was done. An order that is repeated while it is under way is still one order. */
-  synchronized CompletableFuture<String> run() {
+  synchronized CompletableFuture<String> run(RejoinRoute.Order order) {
     if (latest.isDone()) {
-      latest = begin();
+      latestOrder = Optional.of(order);
+      latest = begin(order);
     }
-    return latest;
+    return latestOrder.equals(Optional.of(order))
+        ? latest
+        : CompletableFuture.failedFuture(
+            new BadInput("another go-on is under way, so this one was not taken"));
   }
 
   /** If the log has a leader, only lost exposure files can need the order. */
-  private CompletableFuture<String> begin() {
+  private CompletableFuture<String> begin(RejoinRoute.Order order) {
     return log.goOn(
+            order.without(),
             best ->
                 survivors()
                     .thenCompose(
                         running ->
                             requireNoneAhead(best, running)
                                 .thenCompose(_ -> outwaitTheSilent(running))))
-        .thenApply(end -> "the log goes on from " + end)
+        .thenApply(
+            went ->
+                "the log goes on from %s, and gives up %s"
+                    .formatted(went.end(), went.without().inWords()))
         .exceptionallyCompose(
             failure ->
                 Futures.cause(failure) instanceof RatisLog.HasLeader
-                    ? ledger.giveUpLostFiles()
+                    ? ledger.giveUpLostFiles(order.without())
                     : CompletableFuture.failedFuture(failure));
   }
 

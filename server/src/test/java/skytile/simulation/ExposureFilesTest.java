@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Recipe;
+import skytile.cluster.GivenUp;
 import skytile.cluster.Request;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
@@ -212,7 +213,7 @@ class ExposureFilesTest {
         () ->
             site.machines.forEach(it -> it.exposures.failSome(Set.of(SimulatedDisk.Call.READ), 1)));
 
-    assertThat(ask(node -> node.ledger().giveUpLostFiles()))
+    assertThat(ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY)))
         .isInstanceOf(BadInput.class)
         .asString()
         .contains("has the file rows-2-", "cannot read it");
@@ -262,10 +263,11 @@ class ExposureFilesTest {
 
   @Test
   void goOnCutsTheLedgerBackAndSetsTheIntactFilesAside() {
-    assertThat(ask(node -> node.ledger().giveUpLostFiles())).isInstanceOf(BadInput.class);
+    assertThat(ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY)))
+        .isInstanceOf(BadInput.class);
     loseTheRowsOfExposure2();
 
-    assertThat(ask(node -> node.ledger().giveUpLostFiles()))
+    assertThat(ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY)))
         .asString()
         .startsWith("exposure 2 and all later");
     restartAll(() -> {});
@@ -282,6 +284,24 @@ class ExposureFilesTest {
         .noneMatch(name -> name.matches("(set-aside-)?rows-1-.*|rows-3-.*"));
   }
 
+  @Test
+  void goOnCutsNothingThatASilentVoterMayHoldUntilItIsNamed() {
+    loseTheRowsOfExposure2();
+    int silent = (site.log.leader().orElseThrow() + 1) % 3;
+    site.machines.get(silent).life.kill();
+    rest(10);
+    Machine leading = site.machines.get(site.log.leader().orElseThrow());
+    List<Object> answers = new ArrayList<>();
+
+    for (GivenUp without : List.of(GivenUp.NOBODY, GivenUp.of(silent))) {
+      site.ask(leading, node -> node.ledger().giveUpLostFiles(without), answers::add, answers::add);
+      rest(5);
+    }
+
+    assertThat(answers.getFirst()).asString().contains("nothing was done", "--without " + silent);
+    assertThat(answers.getLast()).asString().startsWith("exposure 2 and all later");
+  }
+
   /** The survivor's log is ahead of its files and tiles, as a slow voter's is. */
   @Test
   void goOnCutsOffPublishedExposuresThatOnlyDestroyedNodesHad() {
@@ -295,7 +315,7 @@ class ExposureFilesTest {
     site.links.widen();
     rest(20);
 
-    assertThat(ask(node -> node.ledger().giveUpLostFiles()))
+    assertThat(ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY)))
         .asString()
         .startsWith("exposure 2 and");
     assertThatThrownBy(() -> rest(5)).hasMessageContaining("that the log has lost");
@@ -314,7 +334,7 @@ class ExposureFilesTest {
     restartAll(() -> site.machines.forEach(it -> it.exposures.wipe()));
     assertThat(status().nodes()).noneMatch(ClusterStatus.Node::reachable);
 
-    assertThat(ask(node -> node.ledger().giveUpLostFiles()))
+    assertThat(ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY)))
         .asString()
         .startsWith("no exposure is lost");
     rest(3);
@@ -354,7 +374,7 @@ class ExposureFilesTest {
     for (int tenth = 0; tenth < 150; tenth++) {
       site.ask(
           leader,
-          node -> node.peers().call(site.log.leader().orElse(0), new GiveUpLostFiles()),
+          node -> node.peers().call(site.log.leader().orElse(0), new GiveUpLostFiles(List.of())),
           answers::add,
           answers::add);
       site.timeline.rest(Duration.ofMillis(100));

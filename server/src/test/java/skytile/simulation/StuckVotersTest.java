@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import skytile.cluster.GivenUp;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
@@ -69,7 +70,7 @@ class StuckVotersTest {
     assertThat(ask(node -> node.ledger().status()).nodes())
         .allMatch(node -> node.ready() && node.waitingFor().contains("run go-on"));
 
-    String outcome = ask(node -> node.ledger().giveUpLostFiles());
+    String outcome = ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY));
     assertThat(outcome).startsWith("exposure 1 and");
     Admission resent = ask(node -> node.ledger().save(ROWS, 0, false));
     assertThat(resent).isEqualTo(new Admission.Saved());

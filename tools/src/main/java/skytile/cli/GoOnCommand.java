@@ -2,12 +2,14 @@ package skytile.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skytile.client.Client;
 import skytile.client.Reply;
+import skytile.cluster.GivenUp;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -39,6 +41,13 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
   private boolean acceptLoss;
 
   @Option(
+      names = "--without",
+      paramLabel = "NODE",
+      split = ",",
+      description = "The ids of the silent nodes that are given up. Each must be named.")
+  private List<Integer> without = List.of();
+
+  @Option(
       names = "--wait",
       paramLabel = "SECONDS",
       description = "How long the cluster may take to work again. Default: ${DEFAULT-VALUE}.")
@@ -50,12 +59,14 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
       throw new BadInput(
           "this loses any saved exposure that only a silent voter holds. "
               + RESENT
-              + " To accept that, add --accept-loss");
+              + " To accept that, add --accept-loss, and name each silent voter with --without");
     }
     err().println(RESENT);
     try (Client admin = cluster.admin()) {
+      String query = without.isEmpty() ? "" : "?without=" + new GivenUp(without).asList();
       Reply reply =
-          admin.postToOne("/v1/admin/go-on", Duration.ofSeconds(waitSeconds), ORDER_PATIENCE);
+          admin.postToOne(
+              "/v1/admin/go-on" + query, Duration.ofSeconds(waitSeconds), ORDER_PATIENCE);
       if (!reply.isFinal()) {
         throw new Unavailable(
             "the order may or may not be carried out, so see `skytile status`: " + reply);

@@ -121,7 +121,7 @@ class RecipeRestoreEndToEndTest {
       cluster.kill(0);
       cluster.reboot(1);
       cluster.restart(1);
-      succeeds("go-on", "--accept-loss", "--wait", 90, "--dir", dir);
+      succeeds("go-on", "--accept-loss", "--without", 0, "--wait", 90, "--dir", dir);
 
       assertThat(client.save(FOURTH, PATIENCE))
           .isInstanceOfSatisfying(

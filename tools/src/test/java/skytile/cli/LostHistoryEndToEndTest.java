@@ -81,8 +81,8 @@ class LostHistoryEndToEndTest {
         long beganNanos = System.nanoTime();
         await(
             "an order that outlasts its caller's patience",
-            () -> admin.post("/v1/admin/go-on", Duration.ofSeconds(8)).status() == 0);
-        assertThat(admin.post("/v1/admin/go-on", PATIENCE).status()).isEqualTo(200);
+            () -> admin.post("/v1/admin/go-on?without=0", Duration.ofSeconds(8)).status() == 0);
+        assertThat(admin.post("/v1/admin/go-on?without=0", PATIENCE).status()).isEqualTo(200);
         assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
             .as("the time in which a silent node's streams end")
             .isGreaterThan(LedgerClient.IN_TOUCH);
@@ -115,7 +115,7 @@ class LostHistoryEndToEndTest {
       cluster.reboot(1);
       cluster.restart(1);
       cluster.restart(2);
-      CommandRun.of("go-on --accept-loss", dir).succeeds();
+      CommandRun.of("go-on --accept-loss --without 0", dir).succeeds();
       save(cluster, 2, 2, 30);
 
       try (Client client = new Client(cluster.endpoints().only(2))) {

@@ -122,7 +122,7 @@ class OperationsEndToEndTest {
     run(up + " --nodes 2").succeeds();
     local().node(1).kill();
 
-    run("go-on --accept-loss");
+    run("go-on --accept-loss --without 1");
     run("cluster add-node").succeeds();
     run("cluster remove-node 1").succeeds();
   }

@@ -105,7 +105,10 @@ class RejoinEndToEndTest {
     assertWaitsFor(0, 1);
     CommandRun.of("status", dir).failsSaying("node 0 (");
     CommandRun.of("go-on", dir).failsSaying("--accept-loss");
-    assertThat(CommandRun.of("go-on --accept-loss", dir).succeeds()).contains("goes on from entry");
+    CommandRun.of("go-on --accept-loss", dir).failsSaying("add --without 0");
+    CommandRun.of("go-on --accept-loss --without 2", dir).failsSaying("add --without 0");
+    assertThat(CommandRun.of("go-on --accept-loss --without 0", dir).succeeds())
+        .contains("goes on from entry", "gives up node 0");
     awaitProgress(1);
     cluster.restart(0);
     assertEveryAlertFrom(0);

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
+import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
@@ -70,8 +71,8 @@ public final class ClusterLedger implements LedgerClient {
   }
 
   /** The operator's order to go on without files that no node has. Says what was given up. */
-  public CompletableFuture<String> giveUpLostFiles() {
-    return leader.call(new LeaderRequests.GiveUpLostFiles(), Timeouts.SLOW);
+  public CompletableFuture<String> giveUpLostFiles(GivenUp without) {
+    return leader.call(new LeaderRequests.GiveUpLostFiles(without.nodes()), Timeouts.SLOW);
   }
 
   /** Voids this node's receipts, and gives the files that it must hold if it is a voter. */

@@ -54,6 +54,6 @@ public final class LeaderRequests {
    */
   public record RecordRejoin(int node) implements Request<List<Payload.InFile>> {}
 
-  /** The operator's order to go on without files that no node has. */
-  public record GiveUpLostFiles() implements Request<String> {}
+  /** The operator's order to go on without files that no node has, or only these silent ones. */
+  public record GiveUpLostFiles(List<Integer> without) implements Request<String> {}
 }

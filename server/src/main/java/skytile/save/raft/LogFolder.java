@@ -116,6 +116,7 @@ final class LogFolder {
   private boolean triedFirstSync;
   private String syncedSegment = "";
   private Path openSegment;
+  private volatile boolean asideFailsToRead;
   private volatile Descent spare = Descent.UNBROKEN;
 
   LogFolder(LogSettings settings) {
@@ -148,7 +149,7 @@ final class LogFolder {
     StoredLog first = readCurrent();
     StoredLog second = first.isWhole() ? first : readCurrent();
     StoredLog current = best(second, List.of(first));
-    List<StoredLog> others = aside.read();
+    List<StoredLog> others = readAside();
     StoredLog best = best(current, others);
     if (!triedFirstSync) { // Ratis syncs as it closes, and a failed sync is never tried again
       triedFirstSync = true;
@@ -166,6 +167,7 @@ final class LogFolder {
             && first.end().equals(second.end());
     boolean whole =
         current.isWhole() && (stored.isPresent() || others.stream().allMatch(StoredLog::isWhole));
+    boolean missesAside = asideFailsToRead && best.end().isBelow(owner.commitBound());
     LogStanding standing =
         new LogStanding(
             owner.node(),
@@ -174,8 +176,10 @@ final class LogFolder {
             owner.commitBound(),
             best.voters(),
             owner.starts(),
-            !whole && !mayBeTorn,
-            !mayBeTorn && current.readFailed(),
+            (!whole && !mayBeTorn) || missesAside,
+            (!mayBeTorn && current.readFailed())
+                || missesAside
+                || (stored.isEmpty() && asideFailsToRead),
             Optional.empty(),
             owner.breaks());
     return new Inspection(standing, current, others, best, identity(settings.folder()));
@@ -194,6 +198,17 @@ final class LogFolder {
   /** The log that the voter would start from, as it reads now. */
   StoredLog readBest() {
     return best(readCurrent(), aside.read());
+  }
+
+  private List<StoredLog> readAside() {
+    List<StoredLog> logs = aside.read();
+    asideFailsToRead = logs.stream().anyMatch(StoredLog::readFailed);
+    return logs;
+  }
+
+  /** Whether a log that is set aside may hold more than its last reading gave. */
+  boolean asideFailsToRead() {
+    return asideFailsToRead;
   }
 
   private StoredLog readCurrent() {
@@ -220,6 +235,7 @@ final class LogFolder {
     LogSnapshot base =
         best.base().filter(_ -> !stranded).orElseGet(() -> LogSnapshot.founding(entry.voters()));
     Path former = aside.add(segments);
+    asideFailsToRead |= found.current().readFailed();
     boolean othersHoldAll = entry.grounds() == Grounds.OTHERS_WENT_ON;
     for (StoredLog older : found.aside()) {
       if (!older.equals(best) && (othersHoldAll || older.isWhole())) {
@@ -249,7 +265,7 @@ final class LogFolder {
 
   /** Whether a log that was set aside now reads further than this. */
   boolean holdsAsideBeyond(LogPosition position) {
-    return aside.read().stream().anyMatch(log -> position.isBelow(log.end()));
+    return readAside().stream().anyMatch(log -> position.isBelow(log.end()));
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.save.log.ReplicatedLog;
@@ -38,6 +39,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       super("the log has a leader, so it waits for nobody");
     }
   }
+
+  /** Where the log goes on from, and the silent nodes that it does without. */
+  public record WentOn(LogPosition end, GivenUp without) {}
 
   private record Started(LogLifecycle lifecycle, Thread thread) {}
 
@@ -223,11 +227,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   /**
    * The operator's command: every voter that answers goes on from the best log among them, without
-   * whatever the others alone hold. Completes with that log's end, once they have taken the order.
+   * whatever the others alone hold. Completes once they have taken the order.
    *
+   * @param without must name each of those others
    * @param check is told which node holds the best log, and fails to leave everything as it is
    */
-  public CompletableFuture<LogPosition> goOn(IntFunction<CompletableFuture<?>> check) {
+  public CompletableFuture<WentOn> goOn(GivenUp without, IntFunction<CompletableFuture<?>> check) {
     Started running = started;
     if (running == null) {
       return Futures.unavailable("this node is still starting");
@@ -235,8 +240,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     return askAll(running)
         .thenCompose(
             guard -> {
-              Verdict.Enter order = overrule(guard);
-              return check.apply(guard.bestNode()).thenCompose(_ -> give(order, running));
+              Verdict.Enter order = overrule(guard, without);
+              return check.apply(guard.bestNode()).thenCompose(_ -> give(order, without, running));
             });
   }
 
@@ -252,11 +257,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                         own, own.isLoneVoter() ? roster.readableWitnesses() : List.of()));
   }
 
-  private Verdict.Enter overrule(Guard guard) {
+  private Verdict.Enter overrule(Guard guard, GivenUp without) {
     if (leader().isPresent() || guard.leader().isPresent()) {
       throw new HasLeader();
     }
-    return switch (guard.overrule()) {
+    return switch (guard.overrule(without)) {
       case Verdict.Enter order -> order;
       case Verdict.Wait(String reason) -> throw new BadInput("the log cannot go on: " + reason);
       case Verdict.Idle _ -> throw new Unavailable("this node is no voter: ask one that is");
@@ -264,15 +269,17 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   /** The check may have been long, and a voter that returned meanwhile must not be overruled. */
-  private CompletableFuture<LogPosition> give(Verdict.Enter planned, Started running) {
+  private CompletableFuture<WentOn> give(Verdict.Enter planned, GivenUp without, Started running) {
     return askAll(running)
         .thenCompose(
             guard -> {
-              Verdict.Enter order = overrule(guard);
+              Verdict.Enter order = overrule(guard, without);
               if (!order.commitBound().equals(planned.commitBound())) {
                 throw new Unavailable("the best log changed meanwhile, so nothing was done");
               }
-              return inquiry.overruleAll(order, guard).thenApply(_ -> order.commitBound());
+              return inquiry
+                  .overruleAll(order, guard)
+                  .thenApply(_ -> new WentOn(order.commitBound(), new GivenUp(guard.passedOver())));
             });
   }
 

@@ -283,7 +283,7 @@ final class Session {
         voters(),
         entry.starts(),
         false,
-        false,
+        last.isBelow(commitBound) && context.folder().asideFailsToRead(),
         Optional.of(last),
         descent.breaks());
   }

@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import skytile.cluster.GivenUp;
 import skytile.save.log.ReplicatedLog;
 import skytile.save.rejoin.Verdict.Grounds;
 import skytile.save.rejoin.VoterReport.Role;
@@ -283,8 +284,13 @@ public final class Guard {
     return allBreaks().and(List.of(new Descent.Break(id, best.log(), term, ordered)));
   }
 
-  /** The verdict once an operator accepts the loss of whatever the silent voters alone hold. */
-  public Verdict overrule() {
+  /** The silent voters, and for a lone voter the silent nodes that may have become voters. */
+  public List<Integer> passedOver() {
+    return (voters().size() == 1 ? unheardWitnesses : silent()).stream().map(Voter::id).toList();
+  }
+
+  /** The verdict once an operator accepts the loss of whatever these nodes alone hold. */
+  public Verdict overrule(GivenUp without) {
     Optional<Rivalry> written =
         Rivalry.among(everyone().toList(), it -> it.descent().writtenBy(it.log()));
     if (written.isPresent()) {
@@ -306,7 +312,10 @@ public final class Guard {
               + names(absent)
               + " did not answer");
     }
-    List<Voter> unread = votersAmong(everyone().toList(), it -> it.unread() && isUnaccounted(it));
+    List<Voter> unread =
+        votersAmong(
+            everyone().toList(),
+            it -> it.unread() && (isUnaccounted(it) || best.log().isBelow(it.commitBound())));
     List<Voter> sound = votersAmong(everyone().toList(), it -> !it.cutShort() && !isBlank(it));
     // A log that lacks whole files looks sound, but for its commit bound.
     boolean mayLose = 2 * sound.size() <= voters().size() || isShort;
@@ -316,6 +325,10 @@ public final class Guard {
                   + " the file. Mend that disk. If the file is beyond repair, move it away, or put"
                   + " a copy of what still reads in its place, and run go-on again")
               .formatted(names(unread)));
+    }
+    Optional<String> unnamed = without.refusal(passedOver());
+    if (unnamed.isPresent()) {
+      return new Verdict.Wait(unnamed.get());
     }
     // This outranks a silent voter's term, unless that has been through a go-on and is a rival.
     long term =

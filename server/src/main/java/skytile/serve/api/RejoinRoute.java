@@ -3,27 +3,35 @@ package skytile.serve.api;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import skytile.cluster.GivenUp;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 import skytile.world.Futures;
 
 /** The operator's way past voters that wait for one that will not come back. */
 public final class RejoinRoute {
+  /** What the operator has stated. */
+  public record Order(GivenUp without) {}
+
   private RejoinRoute() {}
 
   /** It has no time limit of its own, since the whole log is read first. */
-  public static Route of(Supplier<CompletableFuture<String>> goOn) {
+  public static Route of(Function<Order, CompletableFuture<String>> goOn) {
     return Route.of(
             "POST",
             "/v1/admin/go-on",
-            _ -> {
+            call -> {
+              Order order =
+                  new Order(
+                      call.query().text("without").map(GivenUp::parse).orElse(GivenUp.NOBODY));
               try {
-                return Response.json(200, Map.of("outcome", goOn.get().join()));
+                return Response.json(200, Map.of("outcome", goOn.apply(order).join()));
               } catch (CompletionException e) {
                 throw Futures.cause(e) instanceof RuntimeException cause ? cause : e;
               }
             })
+        .taking("without")
         .needing(Route.Access.ADMIN);
   }
 }

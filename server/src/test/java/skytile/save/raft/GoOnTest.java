@@ -19,6 +19,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.cluster.GivenUp;
 import skytile.save.rejoin.Descent;
 
 /** An operator's order that comes at an awkward moment. */
@@ -43,6 +44,68 @@ class GoOnTest {
       assertThatThrownBy(voters.goOn(2)::join).hasMessageContaining("node 0 runs");
 
       voters.lose(_ -> false);
+      voters.awaitGoOn(2);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  /** One that hangs before it listens cannot be told from one that is stopped. */
+  @Test
+  void norASilentOneThatTheOrderDoesNotName() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(2);
+      voters.save("held by two", 10);
+      voters.stop(0, 1);
+      voters.wipe(1);
+      IntStream.range(0, 3).forEach(voters::reboot);
+      IntStream.of(1, 2).forEach(voters::start);
+      awaitWaiting(voters, 1, 2);
+
+      for (GivenUp others : List.of(GivenUp.NOBODY, GivenUp.of(1))) {
+        assertThatThrownBy(voters.goOn(2, others)::join).hasMessageContaining("add --without 0");
+      }
+
+      voters.start(0);
+      voters.await(
+          "the order",
+          () -> voters.goOn(2, GivenUp.NOBODY).handle((_, failure) -> failure == null).join());
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  /** The voter was let in without the log that it could not read, and was never refilled. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norOneWhoseSetAsideLogFailsToRead(boolean reboots) throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(2);
+      voters.save("held by two", 10);
+      voters.stop(0);
+      Path segment = voters.segments(0).getLast();
+      Path hidden = Files.move(segment, root.resolve("hidden"));
+      Path failing = Files.createDirectory(root.resolve("failing"));
+      Path link = Files.createSymbolicLink(root.resolve("link"), failing);
+      Files.createSymbolicLink(segment, link);
+      voters.lose(call -> call.to() == 0 && !call.kind().equals("Ask"));
+      Voters.Node unread = voters.start(0);
+      voters.await("its entry", () -> unread.log().session().isPresent());
+      voters.stop(1);
+      voters.wipe(1);
+      voters.lose(_ -> false);
+      if (reboots) {
+        voters.stop(0);
+        voters.reboot(0);
+        voters.start(0);
+      }
+      IntStream.of(1, 2).forEach(voters::reboot);
+      IntStream.of(1, 2).forEach(voters::start);
+      awaitWaiting(voters, 1, 2);
+
+      assertThatThrownBy(voters.goOn(2)::join).hasMessageContaining("node 0 (host) fail");
+
+      Files.move(hidden, link, StandardCopyOption.ATOMIC_MOVE);
       voters.awaitGoOn(2);
       voters.assertNothingLost(0, 1, 2);
     }

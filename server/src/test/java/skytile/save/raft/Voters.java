@@ -30,9 +30,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.node.RealWorld;
-import skytile.save.rejoin.LogPosition;
 import skytile.wire.Envelope;
 import skytile.wire.Wire;
 import skytile.world.Futures;
@@ -158,9 +158,13 @@ final class Voters implements AutoCloseable {
         .toList();
   }
 
-  /** The operator's command, with no check of the tiles. */
-  CompletableFuture<LogPosition> goOn(int id) {
-    return node(id).log().goOn(_ -> CompletableFuture.completedFuture(null));
+  /** The operator's command, with no check of the tiles. It gives up whichever node is silent. */
+  CompletableFuture<RatisLog.WentOn> goOn(int id) {
+    return goOn(id, new GivenUp(IntStream.range(0, 10).boxed().toList()));
+  }
+
+  CompletableFuture<RatisLog.WentOn> goOn(int id, GivenUp without) {
+    return node(id).log().goOn(without, _ -> CompletableFuture.completedFuture(null));
   }
 
   /** Gives the command until one node takes it. */

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skytile.cluster.GivenUp;
 import skytile.save.log.ReplicatedLog;
 import skytile.save.rejoin.Verdict.Enter;
 import skytile.save.rejoin.Verdict.Grounds;
@@ -194,7 +195,8 @@ class GuardTest {
   void emptyVotersNeverFoundACluster() {
     VoterReport[] empty = {follower(1, LogPosition.NONE), follower(2, LogPosition.NONE)};
     assertWaits(decide(EMPTY, HighWaterMark.NONE, empty), "no voter has a log");
-    assertWaits(guard(EMPTY, HighWaterMark.NONE, List.of(empty)).overrule(), "any log");
+    assertWaits(
+        guard(EMPTY, HighWaterMark.NONE, List.of(empty)).overrule(GivenUp.NOBODY), "any log");
   }
 
   @Test
@@ -204,10 +206,21 @@ class GuardTest {
             0, 5, OLD, LogPosition.NONE, THREE, 1, true, true, Optional.empty(), List.of());
     VoterReport shortened = new VoterReport(standing(1, 5, OLD, NEW, THREE), Role.OUTSIDE, 0);
     assertWaits(
-        guard(unread, HighWaterMark.NONE, List.of(shortened, follower(2, OLD))).overrule(),
+        guard(unread, HighWaterMark.NONE, List.of(shortened, follower(2, OLD)))
+            .overrule(GivenUp.NOBODY),
         "reads of the log of node 0");
-    assertThat(guard(unread, HighWaterMark.NONE, List.of(shortened, follower(2, NEW))).overrule())
+    assertThat(
+            guard(unread, HighWaterMark.NONE, List.of(shortened, follower(2, NEW)))
+                .overrule(GivenUp.NOBODY))
         .isInstanceOf(Enter.class);
+  }
+
+  @Test
+  void theOperatorMustNameTheSilentVoter() {
+    Guard guard = guard(OWN, HighWaterMark.NONE, List.of(follower(1, OLD)));
+    assertWaits(guard.overrule(GivenUp.NOBODY), "add --without 2");
+    assertWaits(guard.overrule(GivenUp.of(1, 7)), "node 2 did not answer");
+    assertThat(guard.overrule(GivenUp.of(2))).isInstanceOf(Enter.class);
   }
 
   @Test
@@ -215,12 +228,12 @@ class GuardTest {
     VoterReport knows = new VoterReport(standing(1, 5, OLD, NEW, THREE), Role.OUTSIDE, 0);
     Guard guard = guard(OWN, HighWaterMark.NONE, List.of(knows, follower(2, OLD)));
     assertWaits(guard.decide(FOLDER, Optional.empty()), "once reached " + NEW);
-    Enter order = (Enter) guard.overrule();
+    Enter order = (Enter) guard.overrule(GivenUp.NOBODY);
     assertThat(order)
         .isEqualTo(new Enter(Grounds.OPERATOR, order.term(), OLD, 2, THREE, order.breaks(), false));
     assertThat(ReplicatedLog.goOns(order.term())).isOne();
     assertThat(order.breaks()).singleElement().matches(Descent.Break::ordered);
-    assertThat(((Enter) guard.overrule()).term()).isNotEqualTo(order.term());
+    assertThat(((Enter) guard.overrule(GivenUp.NOBODY)).term()).isNotEqualTo(order.term());
     assertThat(guard.obey(order)).hasValue(order);
     assertThat(
             guard(
