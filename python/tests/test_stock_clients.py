@@ -40,7 +40,7 @@ def test_the_registry_finds_a_schemas_version_as_kafka_connect_asks_it_to(cluste
     schema = registry().get_schema(2).schema_str
     respelt = Schema(json.dumps(json.loads(schema), indent=2, sort_keys=True), "AVRO")
     found = registry().lookup_schema("alerts-value", respelt)
-    assert (found.subject, found.version, found.schema_id) == ("alerts-value", 2, 2)
+    assert (found.subject, found.version, found.schema_id) == ("alerts-value", 3, 1257425589)
     assert registry().get_version("alerts-value", 2).schema.schema_str == schema
     for subject, asked, code in [
         ("other-value", schema, 40401),

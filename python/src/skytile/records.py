@@ -47,6 +47,9 @@ class Alert(TypedDict):
     lastLimitMjd: NotRequired[float | None]
     lastLimitBand: NotRequired[Band | None]
     lastLimitFlux: NotRequired[float | None]
+    # Alerts of recipes 1 and 2 lack these.
+    nWithdrawn: NotRequired[int]
+    withdrawnIds: NotRequired[list[int]]
     history: list[Detection]
     # Only with matches=True.
     matches: NotRequired[list[Match]]

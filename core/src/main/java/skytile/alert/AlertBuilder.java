@@ -1,5 +1,6 @@
 package skytile.alert;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.avro.io.BinaryData;
 import org.jspecify.annotations.Nullable;
-import skytile.coverage.LastLimits;
+import skytile.alert.Assessor.Assessment;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.Curve;
 import skytile.exposure.CurveSource;
@@ -23,42 +24,24 @@ import skytile.world.Invariants;
 
 /** Encodes the alerts of one recipe, reading an object's light curve once for all its alerts. */
 final class AlertBuilder {
-  /**
-   * What twins share.
-   *
-   * @param primaryId that of the strongest
-   * @param leftOut the size of a long history
-   */
-  private record Assessment(
-      int detections,
-      double flaggedShare,
-      long primaryId,
-      Summary summary,
-      float outburst,
-      RiseRate rate,
-      @Nullable UpperLimit lastLimit,
-      Optional<LongHistory> leftOut) {}
-
-  private record Visited(boolean isRecipe1, long objectId, long exposureId) {}
-
   private static final int NULL_BRANCH = 0;
   private static final int VALUE_BRANCH = 1;
   private static final int LIMIT_FIELDS = 3;
+  private static final int MAX_LONG_BYTES = 10;
 
-  private final boolean isRecipe1;
+  private final Recipe recipe;
   private final long[] objectIds;
   private final long[] alertIds;
   private final boolean withHistory;
-  private final LastLimits limits;
+  private final CurveSource curves;
+  private final Assessor assessor;
   private final Curve curve;
-  private final History history = new History();
   private final Score score;
-  private final Outburst outburst;
 
   /** The rows by object, and then in their own order. Heads are first written so. */
   private final int[] order;
 
-  private final byte[] heads;
+  private byte[] heads;
   private final int[] headStarts;
   private final int[] headEnds;
   private final int[] historyStarts;
@@ -70,21 +53,21 @@ final class AlertBuilder {
   private long objectId;
   private Vector anchor = Healpix.centreVector(0);
 
-  private AlertBuilder(
-      int recipe,
+  AlertBuilder(
+      Recipe recipe,
       long[] objectIds,
       long[] alertIds,
-      int recordBytes,
-      LastLimits limits,
+      CurveSource curves,
+      Assessor assessor,
       boolean withHistory) {
-    isRecipe1 = recipe == 1;
-    this.limits = isRecipe1 ? LastLimits.NONE : limits;
-    score = isRecipe1 ? Score.RECIPE_1 : Score.RECIPE_2;
-    outburst = new Outburst(isRecipe1 ? OutburstFormula.RECIPE_1 : OutburstFormula.RECIPE_2);
+    this.recipe = recipe;
+    this.curves = curves;
+    this.assessor = assessor;
+    score = recipe.isFirst() ? Score.RECIPE_1 : Score.RECIPE_2;
     this.objectIds = objectIds;
     this.alertIds = alertIds;
     this.withHistory = withHistory;
-    curve = new Curve(withHistory, withHistory ? recordBytes : 0);
+    curve = new Curve(withHistory, withHistory ? curves.recordBytes() : 0);
     order = new int[alertIds.length];
     Arrays.setAll(order, row -> row);
     IntArrays.mergeSort(order, (a, b) -> Long.compare(objectIds[a], objectIds[b]));
@@ -95,19 +78,11 @@ final class AlertBuilder {
     historyEnds = new int[alertIds.length];
   }
 
-  static Alerts build(
-      int recipe,
-      long[] objectIds,
-      long[] alertIds,
-      CurveSource curves,
-      LastLimits limits,
-      boolean withHistory) {
-    AlertBuilder builder =
-        new AlertBuilder(recipe, objectIds, alertIds, curves.recordBytes(), limits, withHistory);
+  Alerts build() {
     for (int next = 0, object = 0; next < alertIds.length; object++) {
-      next = builder.addObject(next, curves, object);
+      next = addObject(next, object);
     }
-    return builder.finish();
+    return finish();
   }
 
   private Alerts finish() {
@@ -124,13 +99,13 @@ final class AlertBuilder {
   }
 
   /** Adds one object's alerts, from a place in the {@link #order}, and returns the next place. */
-  private int addObject(int first, CurveSource curves, int object) {
+  private int addObject(int first, int object) {
     int end = first + 1;
     while (end < order.length && objectIds[order[end]] == objectIds[order[first]]) {
       end++;
     }
     objectId = objectIds[order[first]];
-    anchor = Healpix.centreVector(objectId);
+    anchor = assessor.startObject(object, objectId, exposureAt(end - 1));
     curve.startObject(exposureAt(first), exposureAt(end - 1));
     int curveStart = curve.recordsEnd;
     Optional<PagedCurve> paged = curves.read(object, curve);
@@ -152,16 +127,13 @@ final class AlertBuilder {
     boolean isLong = withHistory && own > LongHistory.MOST_SHORT;
     Optional<LongHistory> leftOut =
         isLong ? Optional.of(LongHistory.NONE.plus(curve, own, bytes)) : Optional.empty();
-    history.use(curve, own);
-    return write(first, end, own, assess(curve, own, curve.exposureId, own, leftOut), curveStart);
+    return write(first, end, own, assessor.of(curve, own, leftOut), curveStart);
   }
 
   /** The same for a page of them, from a curve that is too long to hold. */
   private int addTwins(int first, int end, PagedCurve paged) {
     long exposureId = exposureAt(first);
-    Assessment shared =
-        paged.remembered(
-            new Visited(isRecipe1, objectId, exposureId), () -> assess(paged, exposureId));
+    Assessment shared = assessor.of(paged, exposureId);
     curve.startObject(exposureId, exposureId);
     int curveStart = curve.recordsEnd;
     if (withHistory && shared.leftOut().isEmpty() && shared.detections() > 0) {
@@ -175,44 +147,6 @@ final class AlertBuilder {
     return write(first, first + inPage, own, shared, curveStart);
   }
 
-  /** The limit on pile-ups keeps an exposure's twins few enough to hold. */
-  private Assessment assess(PagedCurve paged, long exposureId) {
-    Curve twins = new Curve(false, 0);
-    twins.startObject(exposureId, exposureId);
-    twins.add(paged.page(Ids.lastOf(exposureId - 1), exposureId, Integer.MAX_VALUE), 0);
-    Invariants.check(twins.size > 0, "an alert's detection is in its object's light curve");
-    HistoryPages pages = new HistoryPages(paged, exposureId);
-    history.use(pages);
-    long[] detectedIn = pages.exposureIds();
-    Optional<LongHistory> leftOut =
-        Optional.of(pages.size()).filter(it -> it.detections() > LongHistory.MOST_SHORT);
-    return assess(twins, 0, detectedIn, detectedIn.length, leftOut);
-  }
-
-  /**
-   * Reads the history, for the twins that start at this row of a curve.
-   *
-   * @param detectedIn begins with the history's exposures, of which there are {@code known}
-   */
-  private Assessment assess(
-      Curve twins, int own, long[] detectedIn, int known, Optional<LongHistory> leftOut) {
-    double mjd = twins.mjd[own];
-    int band = twins.band[own];
-    int primary = strongest(twins, own);
-    if (!isRecipe1) {
-      history.sortByTime(mjd);
-    }
-    return new Assessment(
-        history.size,
-        history.flaggedShare(),
-        twins.id(primary),
-        Summary.of(history, mjd, band),
-        outburst.score(history, mjd, band, twins.flux[primary], twins.fluxErr[primary]),
-        isRecipe1 ? RiseRate.NONE : RiseRate.of(history, mjd, band),
-        limits.before(objectId, anchor, twins.exposureId[own], mjd, detectedIn, known),
-        leftOut);
-  }
-
   /** Writes the twins from a place in the {@link #order}, and returns the next place. */
   private int write(int first, int end, int own, Assessment shared, int curveStart) {
     boolean hasHistory = withHistory && shared.leftOut().isEmpty();
@@ -223,10 +157,14 @@ final class AlertBuilder {
       int row = order[next++];
       twin += seek(detection, alertIds[row]);
       headStarts[row] = at;
-      writeCommonFields(detection, detection.id() == shared.primaryId(), shared);
-      if (!isRecipe1) {
-        writeAddedFields(shared.rate().to(detection.flux()), curve.confidence(twin));
+      float flux = recipe.countsPrimaries() ? shared.primaryFlux() : detection.flux();
+      writeCommonFields(detection, flux, shared);
+      if (!recipe.isFirst()) {
+        writeAddedFields(shared.rate().to(flux), curve.confidence(twin));
         writeLimit(shared.lastLimit());
+      }
+      if (recipe.schema().listsWithdrawn()) {
+        writeWithdrawn(shared.withdrawnIds(), order.length - next + 1);
       }
       writeLong(hasHistory ? shared.detections() : 0);
       headEnds[row] = at;
@@ -248,36 +186,19 @@ final class AlertBuilder {
     return moves;
   }
 
-  /** The row of the strongest of the twins that start at this one. */
-  private static int strongest(Curve curve, int first) {
-    int best = first;
-    double most = Double.NEGATIVE_INFINITY;
-    for (int row = first;
-        row < curve.size && curve.exposureId[row] == curve.exposureId[first];
-        row++) {
-      double strength = Exposure.strength(curve.flux[row], curve.fluxErr[row]);
-      if (strength > most) {
-        most = strength;
-        best = row;
-      }
-    }
-    return best;
-  }
-
-  private void writeCommonFields(
-      DetectionCodec.Reader detection, boolean isPrimary, Assessment shared) {
+  /** The flux is the one that stands for the new exposure in the summary. */
+  private void writeCommonFields(DetectionCodec.Reader detection, float flux, Assessment shared) {
     Summary summary = shared.summary();
     float separationArcsec =
         (float) anchor.separationArcsec(Vector.of(detection.ra(), detection.dec()));
-    float flux = detection.flux();
-    double snr = Exposure.strength(flux, detection.fluxErr());
+    double snr = Exposure.strength(detection.flux(), detection.fluxErr());
     writeLong(detection.id());
     writeLong(objectId);
     writeLong(Ids.exposureOf(detection.id()));
     System.arraycopy(
         curve.records, detection.start(), heads, at, detection.end() - detection.start());
     at += detection.end() - detection.start();
-    at += BinaryData.encodeBoolean(isPrimary, heads, at);
+    at += BinaryData.encodeBoolean(detection.id() == shared.primaryId(), heads, at);
     writeLong(shared.detections());
     writeFloat(score.of(snr, detection.flags(), separationArcsec, shared.flaggedShare(), summary));
     writeFloat(shared.outburst());
@@ -308,6 +229,20 @@ final class AlertBuilder {
     writeLong(VALUE_BRANCH);
     writeLong(limit.band().code());
     writeOptional(limit.limitFlux());
+  }
+
+  /** Leaves room for so many heads, this one included, that list no ids. */
+  private void writeWithdrawn(long[] ids, int headsToCome) {
+    writeLong(ids.length);
+    if (withHistory && ids.length > 0) {
+      long room = (ids.length + 1L) * MAX_LONG_BYTES + (long) headsToCome * Recipe.MAX_HEAD_BYTES;
+      heads = ByteArrays.grow(heads, Math.toIntExact(at + room));
+      writeLong(ids.length);
+      for (long id : ids) {
+        writeLong(id);
+      }
+    }
+    writeLong(0);
   }
 
   private void writeOptional(float value) {

@@ -30,10 +30,11 @@ public final class AlertColumns {
   }
 
   /**
-   * Decodes {@link Alerts#heads heads} that lie end to end. A field that the recipe lacks is null.
+   * Decodes {@link Alerts#heads heads} that lie end to end. A field that the schema lacks has its
+   * default: null, or 0 for a count.
    */
-  public static AlertColumns decode(int recipe, byte[] heads, int size) {
-    AlertField[] fields = Recipe.of(recipe).fields().toArray(AlertField[]::new);
+  public static AlertColumns decode(AlertSchema schema, byte[] heads, int size) {
+    AlertField[] fields = schema.fields().toArray(AlertField[]::new);
     long[][] whole = new long[fields.length][];
     double[][] real = new double[fields.length][];
     // Columns that are all null share one array.
@@ -55,6 +56,11 @@ public final class AlertColumns {
             real[i][row] = readReal(fields[i].type(), in);
           }
         }
+        for (long ids = schema.listsWithdrawn() ? in.readLong() : 0; ids > 0; ids = in.readLong()) {
+          for (; ids > 0; ids--) {
+            in.readLong();
+          }
+        }
         // The count that opens the history's array.
         in.readLong();
       }
@@ -68,7 +74,7 @@ public final class AlertColumns {
       if (field.mayBeNull()) {
         doubles.put(field, i < fields.length && real[i] != null ? real[i] : nulls);
       } else {
-        longs.put(field, whole[i]);
+        longs.put(field, i < fields.length ? whole[i] : new long[size]);
       }
     }
     return new AlertColumns(longs, doubles, size);

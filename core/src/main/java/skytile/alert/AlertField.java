@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * The scalar fields of an alert and of its detection, in the order in which they are encoded. A
- * recipe has those that it or an earlier one added.
+ * {@link AlertSchema} may lack the last few.
  */
 public enum AlertField {
   ALERT_ID("alertId", Type.ID),
@@ -30,11 +30,12 @@ public enum AlertField {
   PEAK_FLUX("peakFlux", Type.FLOAT),
   RISE_30("rise30", Type.FLOAT),
   RISE_180("rise180", Type.FLOAT),
-  RISE_RATE("riseRate", Type.FLOAT, 2),
-  MATCH_CONFIDENCE("matchConfidence", Type.FLOAT, 2),
-  LAST_LIMIT_MJD("lastLimitMjd", Type.DOUBLE, 2),
-  LAST_LIMIT_BAND("lastLimitBand", Type.BAND, 2),
-  LAST_LIMIT_FLUX("lastLimitFlux", Type.FLOAT, 2);
+  RISE_RATE("riseRate", Type.FLOAT, true),
+  MATCH_CONFIDENCE("matchConfidence", Type.FLOAT, true),
+  LAST_LIMIT_MJD("lastLimitMjd", Type.DOUBLE, true),
+  LAST_LIMIT_BAND("lastLimitBand", Type.BAND, true),
+  LAST_LIMIT_FLUX("lastLimitFlux", Type.FLOAT, true),
+  N_WITHDRAWN("nWithdrawn", Type.INT);
 
   public static final List<AlertField> ALL = List.of(values());
 
@@ -57,14 +58,14 @@ public enum AlertField {
 
   private final String fieldName;
   private final Type type;
-  private final int firstRecipe;
+  private final boolean isOptional;
 
   AlertField(String fieldName, Type type) {
-    this(fieldName, type, 1);
+    this(fieldName, type, false);
   }
 
-  AlertField(String fieldName, Type type, int firstRecipe) {
-    this.firstRecipe = firstRecipe;
+  AlertField(String fieldName, Type type, boolean isOptional) {
+    this.isOptional = isOptional;
     this.fieldName = fieldName;
     this.type = type;
   }
@@ -78,20 +79,13 @@ public enum AlertField {
     return type;
   }
 
-  /**
-   * Whether it is encoded as a union of null and its type. Every added field is, so that a reader
-   * with a new schema sees null in an old alert.
-   */
+  /** Whether it is encoded as a union of null and its type. */
   public boolean isOptional() {
-    return firstRecipe > 1;
+    return isOptional;
   }
 
   /** Whether its column is of doubles, in which NaN is null. */
   public boolean mayBeNull() {
     return type.isReal() || isOptional();
-  }
-
-  static List<AlertField> ofRecipe(int version) {
-    return ALL.stream().filter(field -> field.firstRecipe <= version).toList();
   }
 }

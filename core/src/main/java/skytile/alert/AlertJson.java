@@ -34,18 +34,18 @@ public final class AlertJson {
   private AlertJson() {}
 
   /** Turns Avro alerts that lie end to end into one line each. */
-  public static byte[] lines(int recipe, byte[] alerts, int length) {
-    return lines(recipe, false, alerts, length);
+  public static byte[] lines(AlertSchema schema, byte[] alerts, int length) {
+    return lines(schema, false, alerts, length);
   }
 
   /** The same, for alerts that may each be a {@link MatchedAlert}. */
-  public static byte[] lines(int recipe, boolean hasMatches, byte[] alerts, int length) {
-    Field[] summary = summary(recipe);
+  public static byte[] lines(AlertSchema schema, boolean hasMatches, byte[] alerts, int length) {
+    Field[] summary = summary(schema);
     ByteArrayOutputStream out = new ByteArrayOutputStream(4 * length);
     try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, 0, length, null);
       while (!in.isEnd()) {
-        writeAlert(json, in, summary, hasMatches);
+        writeAlert(json, in, schema, summary, hasMatches);
         json.writeRaw('\n');
       }
     } catch (IOException e) {
@@ -55,8 +55,10 @@ public final class AlertJson {
   }
 
   /** Writes one Avro alert as an object. */
-  public static void writeAlert(JsonGenerator json, int recipe, byte[] alert) throws IOException {
-    writeAlert(json, DecoderFactory.get().binaryDecoder(alert, null), summary(recipe), false);
+  public static void writeAlert(JsonGenerator json, AlertSchema schema, byte[] alert)
+      throws IOException {
+    writeAlert(
+        json, DecoderFactory.get().binaryDecoder(alert, null), schema, summary(schema), false);
   }
 
   /** Turns Avro detections into elements of an array, which may follow others. */
@@ -83,13 +85,16 @@ public final class AlertJson {
   }
 
   private static void writeAlert(
-      JsonGenerator json, BinaryDecoder in, Field[] summary, boolean hasMatches)
+      JsonGenerator json, BinaryDecoder in, AlertSchema schema, Field[] summary, boolean hasMatches)
       throws IOException {
     json.writeStartObject();
     write(json, in, IDS);
     json.writeFieldName("detection");
     writeDetection(json, in);
     write(json, in, summary);
+    if (schema.listsWithdrawn()) {
+      writeWithdrawnIds(json, in);
+    }
     json.writeArrayFieldStart("history");
     for (long count = in.readLong(); count > 0; count = in.readLong()) {
       for (long i = 0; i < count; i++) {
@@ -101,6 +106,16 @@ public final class AlertJson {
       writeMatches(json, in);
     }
     json.writeEndObject();
+  }
+
+  private static void writeWithdrawnIds(JsonGenerator json, BinaryDecoder in) throws IOException {
+    json.writeArrayFieldStart("withdrawnIds");
+    for (long count = in.readLong(); count > 0; count = in.readLong()) {
+      for (long i = 0; i < count; i++) {
+        json.writeString(Long.toString(in.readLong()));
+      }
+    }
+    json.writeEndArray();
   }
 
   private static void writeMatches(JsonGenerator json, BinaryDecoder in) throws IOException {
@@ -157,8 +172,8 @@ public final class AlertJson {
     }
   }
 
-  private static Field[] summary(int recipe) {
-    return fields(AlertField.IS_PRIMARY, Recipe.of(recipe).fields().getLast());
+  private static Field[] summary(AlertSchema schema) {
+    return fields(AlertField.IS_PRIMARY, schema.fields().getLast());
   }
 
   private static Field[] fields(AlertField first, AlertField last) {

@@ -8,7 +8,7 @@ import skytile.world.Bisection;
 /**
  * Encoded alerts, with their histories kept apart, so that a stored light curve is not copied on
  * its way and twins share one. An alert is its head, and if it has a history, that and a zero byte.
- * A head is the scalar fields and the count that opens the history's array.
+ * A head is the fields before the history, and the count that opens the history's array.
  *
  * @param heads end to end
  * @param longHistories those that are left out, by rising row. Their alerts are here as light ones

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.floats.FloatArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Curve;
+import skytile.exposure.Exposure;
 
 /**
  * An object's detections before one exposure, as columns that the summary and the scores read. One
@@ -48,7 +49,7 @@ final class History {
     fluxErr = curve.fluxErr;
     isShared = true;
     show(0, rows);
-    flagged = curve.flaggedBefore(rows);
+    flagged = curve.flaggedBefore[rows];
     size = rows;
     earlier = rows;
   }
@@ -116,6 +117,44 @@ final class History {
       it.unimi.dsi.fastutil.Arrays.mergeSort(
           0, size, (a, b) -> Double.compare(mjd[a], mjd[b]), this::swap);
     }
+    place(newMjd);
+  }
+
+  /**
+   * The same for rows that were {@link #append}ed, but the strongest of equal times comes first.
+   * Ids play no part, so the order in which exposures were saved does not show.
+   */
+  void rankByTime(double newMjd) {
+    show(0, size);
+    if (!risesStrictly()) {
+      it.unimi.dsi.fastutil.Arrays.mergeSort(0, size, this::compareRanks, this::swap);
+    }
+    place(newMjd);
+  }
+
+  private int compareRanks(int a, int b) {
+    int order = Double.compare(mjd[a], mjd[b]);
+    order = order != 0 ? order : Double.compare(strength(b), strength(a));
+    order = order != 0 ? order : Byte.compare(band[a], band[b]);
+    order = order != 0 ? order : Float.compare(flux[a], flux[b]);
+    return order != 0 ? order : Float.compare(fluxErr[a], fluxErr[b]);
+  }
+
+  double strength(int index) {
+    return Exposure.strength(flux[index], fluxErr[index]);
+  }
+
+  /** Whether each detection is later than the one before. It is not for a history in pages. */
+  boolean risesStrictly() {
+    int inOrder = 1;
+    while (inOrder < size && mjd[inOrder - 1] < mjd[inOrder]) {
+      inOrder++;
+    }
+    return inOrder >= size;
+  }
+
+  /** Places a new detection among those that are in order of time. */
+  void place(double newMjd) {
     earlier = size;
     while (earlier > 0 && mjd[earlier - 1] > newMjd) {
       earlier--;
@@ -139,7 +178,18 @@ final class History {
     return count;
   }
 
-  void grow() {
+  /** Adds a row to a history that has always had arrays of its own. */
+  void append(double itsMjd, int bandCode, float itsFlux, float itsFluxErr) {
+    if (size == mjd.length) {
+      grow();
+    }
+    mjd[size] = itsMjd;
+    band[size] = (byte) bandCode;
+    flux[size] = itsFlux;
+    fluxErr[size++] = itsFluxErr;
+  }
+
+  private void grow() {
     int capacity = 2 * mjd.length;
     mjd = Arrays.copyOf(mjd, capacity);
     band = Arrays.copyOf(band, capacity);

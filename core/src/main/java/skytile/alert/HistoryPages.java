@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import skytile.exposure.Curve;
 import skytile.exposure.LightCurves;
@@ -39,13 +40,14 @@ final class HistoryPages {
   private LongHistory size = LongHistory.NONE;
   private int flagged;
 
-  /** Reads through the detections before an exposure. */
-  HistoryPages(PagedCurve source, long exposureId) {
+  /** Reads through the detections before an exposure, and shows each page on the way. */
+  HistoryPages(PagedCurve source, long exposureId, Consumer<Curve> eachPage) {
     this.source = source;
     through = exposureId - 1;
     long afterId = 0;
     do {
       read(afterId, PAGE_ROWS);
+      eachPage.accept(page);
       size = size.plus(page, page.size, page.recordsEnd);
       flagged += page.flagged;
       for (int from = 0, to = 0; from < page.size; from = to) {

@@ -7,6 +7,7 @@ import java.util.List;
 import org.apache.avro.Schema;
 import skytile.coverage.LastLimits;
 import skytile.exposure.CurveSource;
+import skytile.exposure.Withdrawals;
 import skytile.world.Unavailable;
 
 /**
@@ -16,20 +17,29 @@ import skytile.world.Unavailable;
 public final class Recipe {
   public static final int CURRENT = 2;
 
-  /** No alert's head is longer. */
+  /** The latest that this release can build. */
+  public static final int NEWEST = 3;
+
+  /** No alert's head is longer, but for its {@code withdrawnIds}. */
   public static final int MAX_HEAD_BYTES = 160;
 
-  private static final List<Recipe> ALL = List.of(new Recipe(1), new Recipe(2));
+  static final List<Recipe> ALL =
+      List.of(
+          new Recipe(1, new AlertSchema(read("alert-1.avsc"), 1)),
+          new Recipe(2, new AlertSchema(read("alert-2.avsc"), 2)),
+          new Recipe(3, new AlertSchema(read("alert-3.avsc"))));
 
   private final int version;
-  private final Schema schema;
-  private final List<AlertField> fields;
+  private final AlertSchema schema;
 
-  private Recipe(int version) {
+  private Recipe(int version, AlertSchema schema) {
     this.version = version;
-    this.fields = AlertField.ofRecipe(version);
-    try (InputStream in = Recipe.class.getResourceAsStream("alert-" + version + ".avsc")) {
-      schema = new Schema.Parser().parse(in);
+    this.schema = schema;
+  }
+
+  private static Schema read(String name) {
+    try (InputStream in = Recipe.class.getResourceAsStream(name)) {
+      return new Schema.Parser().parse(in);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -42,26 +52,22 @@ public final class Recipe {
     return ALL.get(version - 1);
   }
 
-  /** The first recipe with this schema. Schemas only gain fields, so their number tells. */
-  public static Recipe ofSchema(Schema schema) {
-    return ALL.stream()
-        .filter(recipe -> recipe.schema.getFields().size() == schema.getFields().size())
-        .findFirst()
-        .orElseThrow(
-            () -> new Unavailable("the alerts are of a later recipe: upgrade this program"));
-  }
-
   public int version() {
     return version;
   }
 
-  public Schema schema() {
+  public AlertSchema schema() {
     return schema;
   }
 
-  /** A start of {@link AlertField#ALL}. */
-  public List<AlertField> fields() {
-    return fields;
+  /** The first has other weights, and takes a history in the order in which it was saved. */
+  boolean isFirst() {
+    return version == 1;
+  }
+
+  /** Whether an exposure counts once in a summary, by its {@link Primaries primary} detection. */
+  boolean countsPrimaries() {
+    return version >= 3;
   }
 
   /**
@@ -69,6 +75,7 @@ public final class Recipe {
    *
    * @param objectIds the object of each alert
    * @param curves has just those objects' light curves, each at least up to its alert's exposure
+   * @param withdrawals has at least those that hold for the last alert. Recipes 1 and 2 have none
    * @param withHistory false for light alerts
    */
   public Alerts build(
@@ -76,7 +83,9 @@ public final class Recipe {
       long[] alertIds,
       CurveSource curves,
       LastLimits limits,
+      Withdrawals withdrawals,
       boolean withHistory) {
-    return AlertBuilder.build(version, objectIds, alertIds, curves, limits, withHistory);
+    Assessor assessor = new Assessor(this, curves, limits, withdrawals);
+    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, withHistory).build();
   }
 }

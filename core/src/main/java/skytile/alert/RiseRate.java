@@ -12,25 +12,34 @@ record RiseRate(float sinceFlux, double days) {
 
   private static final double LONGEST_DAYS = 30;
 
-  /** Of a history that is sorted by time. */
-  static RiseRate of(History history, double mjd, int band) {
+  /**
+   * Of a history that is sorted by time.
+   *
+   * @param takesFirst whether the first of some detections with one time counts, or the last
+   */
+  static RiseRate of(History history, double mjd, int band, boolean takesFirst) {
+    RiseRate inBand = NONE;
     RiseRate inOtherBand = NONE;
     for (int row = history.earlier - 1; row >= 0; row--) {
       int i = history.at(row);
       double days = mjd - history.mjd[i];
-      if (days > LONGEST_DAYS) {
+      if (days > LONGEST_DAYS || !inBand.givesWay(days, takesFirst)) {
         break;
       }
       if (days > Past.NIGHT_GAP_DAYS && Float.isFinite(history.flux[i])) {
         if (history.band[i] == band) {
-          return new RiseRate(history.flux[i], days);
-        }
-        if (Double.isNaN(inOtherBand.days)) {
+          inBand = new RiseRate(history.flux[i], days);
+        } else if (inOtherBand.givesWay(days, takesFirst)) {
           inOtherBand = new RiseRate(history.flux[i], days);
         }
       }
     }
-    return inOtherBand;
+    return Double.isNaN(inBand.days) ? inOtherBand : inBand;
+  }
+
+  /** Whether a detection of this age, which comes before it in the history, takes its place. */
+  private boolean givesWay(double itsDays, boolean takesFirst) {
+    return Double.isNaN(days) || (takesFirst && itsDays == days);
   }
 
   /** NaN unless both fluxes are above 0. */

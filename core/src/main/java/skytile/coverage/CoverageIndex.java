@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Withdrawals;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
@@ -73,7 +74,10 @@ public final class CoverageIndex {
       square
           .grid(REHEARSED_ACROSS)
           .filter(field::contains)
-          .forEach(place -> search.before(place, Long.MAX_VALUE, Double.MAX_VALUE, new long[0], 0));
+          .forEach(
+              place ->
+                  search.before(
+                      place, Long.MAX_VALUE, Double.MAX_VALUE, new long[0], 0, Withdrawals.NONE));
     }
   }
 
@@ -134,14 +138,15 @@ public final class CoverageIndex {
         long exposureId,
         double mjd,
         long[] detectedIn,
-        int detections) {
+        int detections,
+        Withdrawals withdrawals) {
       Square square = Square.of(anchor);
       LimitSearch search = bySquare.get(square);
       if (search == null) {
         search = new LimitSearch(square, visits(square), chips);
         bySquare.put(square, search);
       }
-      return search.before(anchor, exposureId, mjd, detectedIn, detections);
+      return search.before(anchor, exposureId, mjd, detectedIn, detections, withdrawals);
     }
   }
 }

@@ -3,6 +3,7 @@ package skytile.coverage;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skytile.exposure.Withdrawals;
 import skytile.sky.Vector;
 import skytile.world.Bisection;
 
@@ -38,6 +39,7 @@ final class LimitSearch {
   private final Walk[] near;
   private long[] detectedIn = {};
   private int detections;
+  private Withdrawals withdrawals = Withdrawals.NONE;
 
   /** The last detection that is not after the visit at hand, or -1. */
   private int detection;
@@ -51,7 +53,12 @@ final class LimitSearch {
 
   /** As {@link LastLimits#before}. */
   @Nullable UpperLimit before(
-      Vector anchor, long exposureId, double mjd, long[] detectedIn, int detections) {
+      Vector anchor,
+      long exposureId,
+      double mjd,
+      long[] detectedIn,
+      int detections,
+      Withdrawals withdrawals) {
     int count = 0;
     for (Walk walk : walks) {
       if (mjd != startMjd) {
@@ -65,6 +72,7 @@ final class LimitSearch {
     startMjd = mjd;
     this.detectedIn = detectedIn;
     this.detections = detections;
+    this.withdrawals = withdrawals;
     detection = detections - 1;
     UpperLimit limit = null;
     try (Coverages pages = chips.open()) {
@@ -160,14 +168,25 @@ final class LimitSearch {
           end = firstOfDetected(at) + 1;
         } else {
           // Another list may have a later visit by now, and that must be tested first.
-          return at == latest ? test(at, anchor, pages) : null;
+          return at == latest ? test(at, anchor, exposureId, pages) : null;
         }
       }
       return null;
     }
 
-    private @Nullable UpperLimit test(int at, Vector anchor, Coverages pages) {
+    private @Nullable UpperLimit test(int at, Vector anchor, long exposureId, Coverages pages) {
       double flux = chips.limitAt(visits, at, anchor, pages, misses >= 4 * TESTED);
+      long id = visits.ids[at];
+      if (flux > 0 && withdrawals.touches(id, exposureId)) {
+        flux =
+            pages
+                .of(id)
+                .without(chip -> withdrawals.has(id, chip, exposureId))
+                .limitAt(anchor)
+                .orElse(0);
+        // It is still a limit for alerts from before the withdrawal, so no finding may span it.
+        top = at;
+      }
       if (flux > 0) {
         return visits.limit(at, flux);
       }

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import skytile.sky.Position;
 import skytile.sky.Quadrilateral;
@@ -89,6 +90,10 @@ public record Coverage(byte[] bytes) {
   /** By rising number. */
   public List<Chip> chips() {
     return IntStream.range(0, size()).mapToObj(this::chip).toList();
+  }
+
+  public Coverage without(IntPredicate dropped) {
+    return of(chips().stream().filter(it -> !dropped.test(it.chip())).toList());
   }
 
   /** The depth of the deepest chip that holds a direction. This is the quick way for one alone. */

@@ -20,6 +20,9 @@ public final class Curve {
   /** How many rows have a flag set. */
   public int flagged;
 
+  /** How many of the rows before each one do. */
+  public int[] flaggedBefore = new int[FIRST_ROWS];
+
   /** If not, rows before the first alert's may go without, and each object reuses the room. */
   public final boolean keepsRecords;
 
@@ -32,7 +35,6 @@ public final class Curve {
   // Known only from the first alert's exposure on.
   private byte[] confidence = new byte[FIRST_ROWS];
   private int[] recordStart = new int[FIRST_ROWS];
-  private int[] flaggedBefore = new int[FIRST_ROWS];
 
   public Curve(boolean keepsRecords, int recordBytes) {
     this.keepsRecords = keepsRecords;
@@ -129,13 +131,13 @@ public final class Curve {
     return row;
   }
 
+  public boolean isFlagged(int row) {
+    return (row + 1 < size ? flaggedBefore[row + 1] : flagged) > flaggedBefore[row];
+  }
+
   /** From 0 to 255. Like what follows, it is known for the rows of the alerts' exposures. */
   public int confidence(int row) {
     return Byte.toUnsignedInt(confidence[row]);
-  }
-
-  public int flaggedBefore(int row) {
-    return flaggedBefore[row];
   }
 
   public int recordStart(int row) {

@@ -7,6 +7,9 @@ public interface CurveSource {
   /** At least the length, as Avro records, of those that {@link #read} adds. */
   int recordBytes();
 
-  /** Adds the detections of the object with this index, or else gives a curve that is too long. */
+  /**
+   * Adds the detections of the object with this index, or else gives a curve that is too long. It
+   * may be asked again.
+   */
   Optional<PagedCurve> read(int object, Curve into);
 }

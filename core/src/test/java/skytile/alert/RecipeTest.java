@@ -10,19 +10,26 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
@@ -41,11 +48,14 @@ import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Matches;
 import skytile.exposure.PagedCurve;
+import skytile.exposure.Withdrawals;
+import skytile.exposure.Withdrawals.Withdrawal;
+import skytile.filter.Where;
 import skytile.sky.Healpix;
 import skytile.world.Bisection;
 
 @ParameterizedClass
-@ValueSource(ints = {1, 2})
+@ValueSource(ints = {1, 2, 3})
 class RecipeTest {
   private static final double RA = 359.9999;
   private static final double DEC = -30;
@@ -54,7 +64,8 @@ class RecipeTest {
   private static final List<String> SHA_256_OF_RECIPES =
       List.of(
           "c2dbb777683549cae6a43e69f6806caa90d4ed82601b62d5f791f5caeee340c4",
-          "044866e312d158854aaf7a449cd628b6dd5784ab3d775e0dc91e2624af2ae961");
+          "044866e312d158854aaf7a449cd628b6dd5784ab3d775e0dc91e2624af2ae961",
+          "114835eda8d85b93f764a36e1a6af510eab8a2f060cccc99ce0e78e7ec5a2849");
 
   private record Seen(
       long id, double mjd, Band band, double dec, float flux, float err, int flags) {
@@ -62,12 +73,22 @@ class RecipeTest {
       return Ids.exposureOf(id);
     }
 
+    double strength() {
+      return Exposure.strength(flux, err);
+    }
+
     int confidence() {
       return Long.hashCode(id * 0x9e3779b97f4a7c15L) >>> 24;
     }
   }
 
+  private static final Comparator<Seen> STRONGEST_FIRST =
+      Comparator.<Seen>comparingDouble(s -> -s.strength())
+          .thenComparing(Seen::band)
+          .thenComparingDouble(Seen::flux);
+
   private final Recipe recipe;
+  private List<Withdrawal> withdrawn = List.of();
 
   RecipeTest(int version) {
     recipe = Recipe.of(version);
@@ -80,6 +101,8 @@ class RecipeTest {
       if (recipe.version() > 1 && seed % 2 == 1) {
         curve = withTimesOutOfOrder(curve, new Random(seed));
       }
+      withdrawn =
+          recipe.version() > 2 && seed % 4 > 1 ? someOf(curve, new Random(seed)) : List.of();
       Alerts alerts = build(curve, curve, true);
       for (int row = 0; row < curve.size(); row++) {
         GenericRecord alert = decode(alerts.bytes(row));
@@ -88,6 +111,9 @@ class RecipeTest {
         assertThat(build(curve, List.of(curve.get(row)), true).bytes(0))
             .isEqualTo(alerts.bytes(row));
         alert.put("history", List.of());
+        if (alert.hasField("withdrawnIds")) {
+          alert.put("withdrawnIds", List.of());
+        }
         assertThat(build(curve, curve, false).bytes(row)).isEqualTo(encode(alert));
       }
     }
@@ -105,10 +131,11 @@ class RecipeTest {
         double mjd = 50_000 + ranks[seed % 4] * 0.2;
         Band band = Band.ofCode(random.nextInt(3));
         for (int twin = seed < 4 ? 1 : random.nextInt(1, 25), n = 0; n < twin; n++) {
-          long id = Ids.alertId(visit, n);
+          long id = Ids.alertId(visit, Ids.key(n, 0));
           curve.add(new Seen(id, mjd, band, DEC, random.nextInt(-900, 3000), 100, 0));
         }
       }
+      withdrawn = seed % 3 == 0 ? someOf(curve, random) : List.of();
       List<Seen> last = List.of(curve.getLast());
       Paged paged = new Paged(curve);
 
@@ -120,17 +147,28 @@ class RecipeTest {
   @Test
   void columnsAndJsonAgreeWithStockAvro() throws IOException {
     List<Seen> curve = randomCurve(new Random(7));
+    withdrawn = someOf(curve, new Random(7));
     Alerts alerts = build(curve, curve, true);
-    AlertColumns columns = AlertColumns.decode(recipe.version(), alerts.heads(), alerts.size());
+    AlertColumns columns = AlertColumns.decode(recipe.schema(), alerts.heads(), alerts.size());
     for (int row = 0; row < alerts.size(); row++) {
       GenericRecord alert = decode(alerts.bytes(row));
       JsonNode line =
           new ObjectMapper()
-              .readTree(AlertJson.lines(recipe.version(), alerts.bytes(row), alerts.length(row)));
+              .readTree(AlertJson.lines(recipe.schema(), alerts.bytes(row), alerts.length(row)));
       assertThat(line.get("history").size()).isEqualTo(alert.get("nHistory"));
+      if (alert.hasField("withdrawnIds")) {
+        assertThat(line.get("withdrawnIds"))
+            .map(JsonNode::textValue)
+            .isEqualTo(
+                ((List<?>) alert.get("withdrawnIds")).stream().map(String::valueOf).toList());
+      }
       for (AlertField field : AlertField.ALL) {
         String name = field.fieldName();
         boolean top = alert.hasField(name);
+        if (!recipe.schema().fields().contains(field) && !field.isOptional()) {
+          assertThat(columns.longs(field)[row]).isZero();
+          continue;
+        }
         if (field.isOptional() && !(top && alert.get(name) != null)) {
           assertThat(columns.doubles(field)[row]).isNaN();
           assertThat(line.path(name).isNull()).isEqualTo(top);
@@ -164,6 +202,114 @@ class RecipeTest {
         assertThat(json.isTextual()).isEqualTo(name.matches("(alert|object|detection)Id|band"));
       }
     }
+  }
+
+  @Test
+  void fromRecipe3OnWeakerTwinsChangeNoSummary() throws IOException {
+    int changed = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      List<Seen> alone = primaries(anyCurve(random), 0);
+      List<Seen> crowded = new ArrayList<>(alone);
+      for (Seen s : alone) {
+        // Some are brighter, with a larger error still, and some come before their primary.
+        for (int chip = random.nextInt(256); chip < 256 && s.strength() > 0; chip += 150) {
+          float flux = random.nextInt(-9000, 90_000);
+          float err = (float) (Math.abs(flux) / s.strength() * random.nextDouble(1.1, 9));
+          long id = Ids.alertId(s.exposure(), Ids.key(chip, 99));
+          crowded.add(new Seen(id, s.mjd, s.band, DEC, flux, err, random.nextInt(2)));
+        }
+      }
+      crowded.sort(Comparator.comparingLong(Seen::id));
+      Alerts expected = build(alone, alone, false);
+      Alerts actual = build(crowded, alone, false);
+      for (int row = 0; row < alone.size(); row++) {
+        changed += summary(actual, row).equals(summary(expected, row)) ? 0 : 1;
+      }
+    }
+    assertThat(changed == 0).as(changed + " changed").isEqualTo(recipe.version() > 2);
+  }
+
+  @Test
+  void fromRecipe3OnTheOrderOfExposuresWithOneTimeChangesNoSummary() throws IOException {
+    int changed = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      List<Seen> rows = new ArrayList<>();
+      for (Seen s : calmThen(day -> 200 * Math.max(0, day - 670))) {
+        rows.add(s);
+        float flux = s.flux * random.nextFloat(0.5f, 1.5f);
+        rows.add(new Seen(0, s.mjd, Band.ofCode(random.nextInt(1, 3)), DEC, flux, 50, 0));
+      }
+      Seen last = rows.remove(rows.size() - 2);
+      Set<List<Object>> summaries = new HashSet<>();
+      for (int order = 0; order < 2; order++) {
+        Collections.shuffle(rows, random);
+        List<Seen> curve = new ArrayList<>();
+        for (Seen s : Stream.concat(rows.stream(), Stream.of(last)).toList()) {
+          long id = Ids.alertId(curve.size() + 1, 0);
+          curve.add(new Seen(id, s.mjd, s.band, s.dec, s.flux, s.err, s.flags));
+        }
+        summaries.add(summary(build(curve, List.of(curve.getLast()), false), 0));
+      }
+      changed += summaries.size() - 1;
+    }
+    assertThat(changed == 0).as(changed + " changed").isEqualTo(recipe.version() > 2);
+  }
+
+  @Test
+  void fromRecipe3OnASummaryIsAsIfWithdrawnDetectionsHadNeverCome() throws IOException {
+    int changed = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      List<Seen> curve = anyCurve(random);
+      List<Seen> last = List.of(curve.getLast());
+      withdrawn = someOf(curve, random);
+      Alerts actual = build(curve, last, seed % 2 == 0);
+      List<Seen> rest =
+          curve.stream().filter(s -> !isWithdrawn(s, last.getFirst().exposure())).toList();
+      withdrawn = List.of();
+      changed += summary(actual, 0).equals(summary(build(rest, last, false), 0)) ? 0 : 1;
+    }
+    assertThat(changed == 0).as(changed + " changed").isEqualTo(recipe.version() > 2);
+  }
+
+  @Test
+  void aFilterSeesWhatIsWithdrawn() throws IOException {
+    List<Seen> curve = randomCurve(new Random(5));
+    withdrawn = someOf(curve, new Random(5));
+    Alerts alerts = build(curve, curve, true);
+    BitSet expected = new BitSet();
+    for (int row = 0; row < curve.size(); row++) {
+      long asOf = curve.get(row).exposure();
+      long count = curve.stream().filter(s -> recipe.version() > 2 && isWithdrawn(s, asOf)).count();
+      expected.set(row, count < 2);
+    }
+    AlertColumns columns = AlertColumns.decode(recipe.schema(), alerts.heads(), alerts.size());
+    assertThat(Where.parse("nWithdrawn < 2").passing(columns)).isEqualTo(expected);
+    assertThat(expected.cardinality() < curve.size()).isEqualTo(recipe.version() > 2);
+  }
+
+  @Test
+  void aSchemaKeepsItsId() {
+    assertThat(recipe.schema().id()).isEqualTo(List.of(1, 2, 1257425589).get(recipe.version() - 1));
+  }
+
+  /** Half of them end in an outburst. */
+  private static List<Seen> anyCurve(Random random) {
+    int perDay = random.nextInt(20, 300);
+    return random.nextBoolean()
+        ? withTimesOutOfOrder(randomCurve(random), random)
+        : calmThen(day -> perDay * Math.max(0, day - 650));
+  }
+
+  /** Every field but those that count or list the history. */
+  private List<Object> summary(Alerts alerts, int row) throws IOException {
+    GenericRecord alert = decode(alerts.bytes(row));
+    return alert.getSchema().getFields().stream()
+        .filter(field -> !field.name().matches("nHistory|history|nWithdrawn|withdrawnIds"))
+        .map(field -> alert.get(field.pos()))
+        .toList();
   }
 
   @Test
@@ -214,36 +360,39 @@ class RecipeTest {
   }
 
   @Test
-  void aReaderOfEitherSchemaReadsItsAlerts() throws IOException {
+  void aReaderOfAnySchemaReadsItsAlerts() throws IOException {
     List<Seen> curve = randomCurve(new Random(3));
+    withdrawn = someOf(curve, new Random(3));
     byte[] bytes = build(curve, List.of(curve.getLast()), true).bytes(0);
     GenericRecord written = decode(bytes);
-    for (Schema schema : List.of(Recipe.of(1).schema(), Recipe.of(2).schema())) {
+    for (Schema schema : AlertSchema.all().stream().map(AlertSchema::avro).toList()) {
       GenericRecord read =
-          new GenericDatumReader<GenericRecord>(recipe.schema(), schema)
+          new GenericDatumReader<GenericRecord>(recipe.schema().avro(), schema)
               .read(null, DecoderFactory.get().binaryDecoder(bytes, null));
       for (Schema.Field field : schema.getFields()) {
         assertThat(read.get(field.name()))
-            .isEqualTo(written.hasField(field.name()) ? written.get(field.name()) : null);
+            .isEqualTo(
+                written.hasField(field.name())
+                    ? written.get(field.name())
+                    : GenericData.get().getDefaultValue(field));
       }
     }
-    assertThat(Recipe.ofSchema(recipe.schema())).isSameAs(recipe);
+    assertThat(AlertSchema.of(recipe.schema().avro())).isSameAs(recipe.schema());
   }
 
   private void assertFollowsFormulas(GenericRecord alert, Seen seen, List<Seen> curve) {
     List<Seen> history = curve.stream().filter(s -> s.exposure() < seen.exposure()).toList();
+    List<Seen> counted = recipe.version() > 2 ? primaries(history, seen.exposure()) : history;
+    Comparator<Seen> byTime = Comparator.comparingDouble(Seen::mjd);
     List<Seen> earlier =
-        history.stream()
+        counted.stream()
             .filter(s -> s.mjd <= seen.mjd)
-            .sorted(Comparator.comparingDouble(Seen::mjd))
+            .sorted(recipe.version() > 2 ? byTime.thenComparing(STRONGEST_FIRST) : byTime)
             .toList();
     List<Seen> inBand =
-        history.stream().filter(s -> s.band == seen.band && Float.isFinite(s.flux)).toList();
-    Seen primary =
-        curve.stream()
-            .filter(s -> s.exposure() == seen.exposure())
-            .min(Comparator.comparingDouble(s -> -Exposure.strength(s.flux, s.err)))
-            .orElseThrow();
+        counted.stream().filter(s -> s.band == seen.band && Float.isFinite(s.flux)).toList();
+    Seen primary = strongest(curve.stream().filter(s -> s.exposure() == seen.exposure()).toList());
+    Seen now = recipe.version() > 2 ? primary : seen;
     assertThat(alert.get("alertId")).isEqualTo(seen.id);
     assertThat(alert.get("objectId")).isEqualTo(OBJECT);
     assertThat(alert.get("exposureId")).isEqualTo(seen.exposure());
@@ -254,7 +403,7 @@ class RecipeTest {
         .isEqualTo(history.stream().map(Seen::id).toList());
     assertThat((long) (int) alert.get("nNights"))
         .isEqualTo(
-            Stream.concat(history.stream(), Stream.of(seen))
+            Stream.concat(counted.stream(), Stream.of(seen))
                 .map(s -> Math.floor(s.mjd - 2.0 / 3))
                 .distinct()
                 .count());
@@ -270,7 +419,7 @@ class RecipeTest {
         .isEqualTo(
             (float)
                 DoubleStream.concat(
-                        inBand.stream().mapToDouble(Seen::flux), DoubleStream.of(seen.flux))
+                        inBand.stream().mapToDouble(Seen::flux), DoubleStream.of(now.flux))
                     .filter(Double::isFinite)
                     .max()
                     .orElse(Double.NaN));
@@ -280,24 +429,69 @@ class RecipeTest {
               earlier.stream()
                   .filter(s -> inBand.contains(s) && seen.mjd - s.mjd <= days)
                   .findFirst()
-                  .map(s -> seen.flux - s.flux)
+                  .map(s -> now.flux - s.flux)
                   .orElse(Float.NaN));
     }
     assertThat((float) alert.get("score")).isBetween(0f, 1f);
+    if (recipe.version() > 2) {
+      List<Long> ids =
+          history.stream().filter(s -> isWithdrawn(s, seen.exposure())).map(Seen::id).toList();
+      assertThat(alert.get("nWithdrawn")).isEqualTo(ids.size());
+      assertThat(List.<Object>copyOf((List<?>) alert.get("withdrawnIds"))).isEqualTo(ids);
+    }
     assertThat((float) alert.get("outburst")).isBetween(0f, 1f);
     if (recipe.version() > 1) {
       assertThat(alert.get("matchConfidence")).isEqualTo(seen.confidence() / 255f);
-      assertThat(alert.get("riseRate")).isEqualTo(riseRate(seen, earlier).orElse(null));
+      assertThat(alert.get("riseRate")).isEqualTo(riseRate(now, earlier).orElse(null));
       assertThat(Stream.of("Mjd", "Band", "Flux").map(part -> alert.get("lastLimit" + part)))
           .containsOnlyNulls();
     }
   }
 
-  private static Optional<Float> riseRate(Seen seen, List<Seen> earlier) {
+  private List<Seen> primaries(List<Seen> history, long asOf) {
+    return history.stream()
+        .filter(s -> !isWithdrawn(s, asOf))
+        .collect(Collectors.groupingBy(Seen::exposure, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(RecipeTest::strongest)
+        .toList();
+  }
+
+  private static Seen strongest(List<Seen> twins) {
+    return twins.stream().min(Comparator.comparingDouble(s -> -s.strength())).orElseThrow();
+  }
+
+  private boolean isWithdrawn(Seen seen, long asOf) {
+    return withdrawn.stream()
+        .anyMatch(
+            it ->
+                it.exposureId() == seen.exposure()
+                    && it.since() <= asOf
+                    && it.chips().get(Ids.chipOf(Ids.keyOf(seen.id))));
+  }
+
+  /** The chips of a fifth of the detections, each from some later exposure on. */
+  private static List<Withdrawal> someOf(List<Seen> curve, Random random) {
+    List<Withdrawal> some = new ArrayList<>();
+    for (Seen seen : curve) {
+      if (random.nextInt(5) == 0) {
+        BitSet chips = new BitSet();
+        chips.set(Ids.chipOf(Ids.keyOf(seen.id)));
+        some.add(new Withdrawal(seen.exposure(), chips, seen.exposure() + random.nextInt(1, 20)));
+      }
+    }
+    return some;
+  }
+
+  private Optional<Float> riseRate(Seen seen, List<Seen> earlier) {
     List<Seen> latestFirst =
-        earlier.reversed().stream()
-            .filter(s -> seen.mjd - s.mjd > 0.5 && seen.mjd - s.mjd <= 30 && Float.isFinite(s.flux))
-            .toList();
+        (recipe.version() > 2 ? earlier : earlier.reversed())
+            .stream()
+                .sorted(Comparator.comparingDouble(s -> -s.mjd))
+                .filter(
+                    s -> seen.mjd - s.mjd > 0.5 && seen.mjd - s.mjd <= 30 && Float.isFinite(s.flux))
+                .toList();
     return Stream.concat(
             latestFirst.stream().filter(s -> s.band == seen.band), latestFirst.stream())
         .findFirst()
@@ -307,9 +501,9 @@ class RecipeTest {
                 (float) (2.5 * StrictMath.log10((double) seen.flux / s.flux) / (seen.mjd - s.mjd)));
   }
 
-  /** Some exposures came late, and some have a mistyped time. */
+  /** Some exposures came late, some share a time, and some have a mistyped one. */
   private static List<Seen> withTimesOutOfOrder(List<Seen> curve, Random random) {
-    double[] errors = {0, 0, 0, 0, -0.25, -3, -40, 10_000};
+    double[] errors = {0, 0, 0, 0, -0.25, -0.25, -0.5, -3, -40, 10_000};
     Map<Long, Double> errorOfExposure = new HashMap<>();
     return curve.stream()
         .map(
@@ -317,7 +511,9 @@ class RecipeTest {
               double error =
                   errorOfExposure.computeIfAbsent(
                       s.exposure(), _ -> errors[random.nextInt(errors.length)]);
-              return new Seen(s.id, s.mjd + error, s.band, s.dec, s.flux, s.err, s.flags);
+              // Twins lie on different chips, so that one can be withdrawn without the other.
+              long id = Ids.alertId(s.exposure(), Ids.key(Ids.sourceOf(Ids.keyOf(s.id)), 7));
+              return new Seen(id, s.mjd + error, s.band, s.dec, s.flux, s.err, s.flags);
             })
         .toList();
   }
@@ -370,6 +566,7 @@ class RecipeTest {
         wanted.stream().mapToLong(Seen::id).toArray(),
         curve,
         LastLimits.NONE,
+        new Withdrawals(withdrawn),
         withHistory);
   }
 
@@ -438,13 +635,13 @@ class RecipeTest {
   }
 
   private GenericRecord decode(byte[] bytes) throws IOException {
-    return new GenericDatumReader<GenericRecord>(recipe.schema())
+    return new GenericDatumReader<GenericRecord>(recipe.schema().avro())
         .read(null, DecoderFactory.get().binaryDecoder(bytes, null));
   }
 
   private byte[] encode(GenericRecord alert) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    new GenericDatumWriter<GenericRecord>(recipe.schema())
+    new GenericDatumWriter<GenericRecord>(recipe.schema().avro())
         .write(alert, EncoderFactory.get().directBinaryEncoder(out, null));
     return out.toByteArray();
   }

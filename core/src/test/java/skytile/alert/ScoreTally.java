@@ -49,13 +49,7 @@ record ScoreTally(List<Best> outbursts, List<Best> others) {
   }
 
   static void append(History history, Campaign.Point point) {
-    if (history.size == history.mjd.length) {
-      history.grow();
-    }
-    history.mjd[history.size] = point.day();
-    history.band[history.size] = (byte) point.band();
-    history.flux[history.size] = point.flux();
-    history.fluxErr[history.size++] = point.fluxErr();
+    history.append(point.day(), point.band(), point.flux(), point.fluxErr());
   }
 
   /** The lowest threshold that no more than this share of the others ever passes. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Coverage;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Withdrawals;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
@@ -60,7 +61,8 @@ class CoverageIndexTest {
 
   private static UpperLimit last(
       LastLimits limits, long object, long id, double mjd, long... seen) {
-    return limits.before(object, Healpix.centreVector(object), id, mjd, seen, seen.length);
+    return limits.before(
+        object, Healpix.centreVector(object), id, mjd, seen, seen.length, Withdrawals.NONE);
   }
 
   @Test

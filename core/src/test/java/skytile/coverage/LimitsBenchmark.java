@@ -15,6 +15,7 @@ import skytile.exposure.ContentHash;
 import skytile.exposure.Coverage;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
+import skytile.exposure.Withdrawals;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
 
@@ -149,7 +150,15 @@ public final class LimitsBenchmark {
         limits = row % BATCH == 0 ? index.lastLimits() : limits;
         long[] history = histories[row % histories.length];
         found +=
-            limits.before(objects[row], anchors[row], id, mjd(id), history, history.length) == null
+            limits.before(
+                        objects[row],
+                        anchors[row],
+                        id,
+                        mjd(id),
+                        history,
+                        history.length,
+                        Withdrawals.NONE)
+                    == null
                 ? 0
                 : 1;
       }

@@ -59,9 +59,11 @@ record PlainWhere(AlertColumns alerts, RandomGenerator random) {
       case 1 -> real();
       case 2 -> {
         Sample<Number> a = number(depth - 1);
+        // A written number is a decimal, as in SQL, and so has no negative zero.
+        long sign = a.text.matches("(-\\()*0\\.0\\)*") ? 1 : -1;
         yield random.nextBoolean()
             ? new Sample<>("abs(" + a.text + ")", ATOM, row -> abs(a.at(row)))
-            : new Sample<>("-(" + a.text + ")", ATOM, row -> apply(a.at(row), "*", -1L));
+            : new Sample<>("-(" + a.text + ")", ATOM, row -> apply(a.at(row), "*", sign));
       }
       default -> {
         String op = pick("+", "-", "*", "/", "%");

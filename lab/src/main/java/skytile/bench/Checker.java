@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import skytile.alert.AlertJson;
+import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.client.Client;
 import skytile.exposure.Exposure;
@@ -90,8 +91,9 @@ final class Checker {
       throws InterruptedException, ExecutionException {
     long id = receipt.exposureId();
     Exposure exposure = numbered.exposure(id);
-    verifier.saved(sent(exposure), Recipe.CURRENT);
     JsonNode listing = client.json("/v1/exposures/" + id);
+    int recipe = listing.path("recipe").asInt();
+    verifier.saved(sent(exposure), recipe);
     int listed = listing.path("alerts").asInt();
     verifier
         .findings()
@@ -105,10 +107,11 @@ final class Checker {
     replay.read(
         id,
         alerts -> {
+          AlertSchema schema = Recipe.of(recipe).schema();
           List<byte[]> lines =
               choices.stream().anyMatch(SubscriberChoice.InJson.class::isInstance)
                   ? alerts.parallelStream()
-                      .map(a -> AlertJson.lines(Recipe.CURRENT, a.bytes(), a.bytes().length))
+                      .map(a -> AlertJson.lines(schema, a.bytes(), a.bytes().length))
                       .toList()
                   : List.of();
           due.entrySet().parallelStream()

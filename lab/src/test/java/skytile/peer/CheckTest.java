@@ -13,6 +13,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.LightCurves;
+import skytile.exposure.Withdrawals;
 import skytile.sky.Healpix;
 
 class CheckTest {
@@ -64,7 +65,13 @@ class CheckTest {
     LightCurves curves = LightCurves.ofRecipe1(objects, curve, new int[] {curve.length});
     Alerts alerts =
         Recipe.of(Recipe.CURRENT)
-            .build(objects, new long[] {THIRD.alertId(0)}, curves, LastLimits.NONE, true);
+            .build(
+                objects,
+                new long[] {THIRD.alertId(0)},
+                curves,
+                LastLimits.NONE,
+                Withdrawals.NONE,
+                true);
     ByteBuffer value = ByteBuffer.allocate(Producers.FRAMING_BYTES + alerts.length(0));
     alerts.write(0, value.position(Producers.FRAMING_BYTES));
     return value.array();

@@ -12,6 +12,7 @@ import skytile.coverage.LastLimits;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
 import skytile.exposure.LightCurves;
+import skytile.exposure.Withdrawals;
 import skytile.peer.DatabaseSession.Piece;
 import skytile.sky.Healpix;
 
@@ -92,7 +93,8 @@ final class Pipeline {
     LightCurves all = LightCurves.ofRecipe1(objects, curves.array(), ends);
     producers.send(
         alertObjects,
-        Recipe.of(Recipe.CURRENT).build(alertObjects, alertIds, all, LastLimits.NONE, true));
+        Recipe.of(Recipe.CURRENT)
+            .build(alertObjects, alertIds, all, LastLimits.NONE, Withdrawals.NONE, true));
   }
 
   /** Returns once the detections and the new objects are committed. */

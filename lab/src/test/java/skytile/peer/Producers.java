@@ -96,7 +96,8 @@ final class Producers implements AutoCloseable {
     if (filters.isEmpty()) {
       return;
     }
-    AlertColumns columns = AlertColumns.decode(Recipe.CURRENT, alerts.heads(), alerts.size());
+    AlertColumns columns =
+        AlertColumns.decode(Recipe.of(Recipe.CURRENT).schema(), alerts.heads(), alerts.size());
     for (int topic = 1; topic < topics.size(); topic++) {
       int[] rows = filters.get(topic - 1).passing(columns).stream().toArray();
       for (int row : rows) {

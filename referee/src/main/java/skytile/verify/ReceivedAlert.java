@@ -44,9 +44,9 @@ public record ReceivedAlert(
   private static final int ALERTS_PER_TASK = 256;
   private static final String CONFIDENCE = "matchConfidence";
 
-  /** The recipe whose alerts have this schema. */
+  /** The recipe of alerts with this schema, by the fields that each recipe brought. */
   static int recipe(Schema schema) {
-    return schema.getField(CONFIDENCE) == null ? 1 : 2;
+    return schema.getField(CONFIDENCE) == null ? 1 : schema.getField("nWithdrawn") == null ? 2 : 3;
   }
 
   /** Reads many in parallel, and a few on the caller's thread. */

@@ -38,7 +38,7 @@ final class ReferenceCatalog {
             .toArray(Point[]::new);
     return switch (recipe) {
       case 1 -> new NearestAnchorRule(this, radiusArcsec, sent, directions).apply();
-      case 2 -> new OddsRule(this, radiusArcsec, sent, directions).apply();
+      case 2, 3 -> new OddsRule(this, radiusArcsec, sent, directions).apply();
       default -> throw new IllegalArgumentException("the verifier does not know recipe " + recipe);
     };
   }

@@ -120,7 +120,10 @@ final class Listener {
         .isEqualTo(bytes);
     ReceivedAlert seen =
         checked
-            .got(List.of(new StreamEvent.Alert(alertId, Recipe.of(Recipe.CURRENT).schema(), bytes)))
+            .got(
+                List.of(
+                    new StreamEvent.Alert(
+                        alertId, Recipe.of(Recipe.CURRENT).schema().avro(), bytes)))
             .getFirst();
     lastAlert = alertId;
     if (site.timeline.random.nextInt(40) == 0) {

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertJson;
+import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.client.StreamEvent;
 
@@ -30,7 +31,7 @@ final class JsonPrinter implements AutoCloseable {
   private final Deque<CompletableFuture<Void>> unwritten = new ArrayDeque<>();
   private final ByteArrayOutputStream batch = new ByteArrayOutputStream();
   private @Nullable Schema schema;
-  private int recipe;
+  private AlertSchema bare = Recipe.of(Recipe.NEWEST).schema();
   private boolean hasMatches;
 
   JsonPrinter(PrintWriter out) {
@@ -42,7 +43,7 @@ final class JsonPrinter implements AutoCloseable {
     if (alert.schema() != schema) {
       flush();
       schema = alert.schema();
-      recipe = Recipe.ofSchema(alert.bareSchema()).version();
+      bare = AlertSchema.of(alert.bareSchema());
       hasMatches = alert.hasMatches();
     }
     batch.writeBytes(alert.bytes());
@@ -58,11 +59,11 @@ final class JsonPrinter implements AutoCloseable {
     }
     byte[] alerts = batch.toByteArray();
     batch.reset();
-    int version = recipe;
+    AlertSchema theirs = bare;
     boolean matched = hasMatches;
     CompletableFuture<byte[]> lines =
         CompletableFuture.supplyAsync(
-            () -> AlertJson.lines(version, matched, alerts, alerts.length), renderers);
+            () -> AlertJson.lines(theirs, matched, alerts, alerts.length), renderers);
     // After a failure nothing more is written, so the output has no hole.
     CompletableFuture<Void> before =
         unwritten.isEmpty() ? CompletableFuture.completedFuture(null) : unwritten.getLast();

@@ -80,7 +80,7 @@ class RecipeRestoreEndToEndTest {
       Ending fresh = fourth(client);
       assertThat(fresh.alert.alertId()).isEqualTo(old.alert.alertId());
       assertThat(List.of(old.alert.schema(), fresh.alert.schema()))
-          .containsExactly(Recipe.of(1).schema(), Recipe.of(2).schema());
+          .containsExactly(Recipe.of(1).schema().avro(), Recipe.of(2).schema().avro());
       String resume = "/v1/alerts?until=4&after=" + old.alert.alertId() + "&digest=";
       assertThat(client.get(resume + fresh.digest, "*/*", PATIENCE).status()).isEqualTo(200);
       assertThat(client.get(resume + old.digest, "*/*", PATIENCE).status()).isEqualTo(409);

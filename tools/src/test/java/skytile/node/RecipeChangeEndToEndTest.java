@@ -105,10 +105,10 @@ class RecipeChangeEndToEndTest {
   @Test
   void newDetectionsJoinTheOldObjectsWithAConfidence() {
     List<Alert> fresh = all.subList(old.size(), all.size());
-    assertThat(old).allMatch(alert -> alert.schema().equals(Recipe.of(1).schema()));
+    assertThat(old).allMatch(alert -> alert.schema().equals(Recipe.of(1).schema().avro()));
     assertThat(fresh).hasSizeGreaterThan(10);
     for (Alert alert : fresh) {
-      assertThat(alert.schema()).isEqualTo(Recipe.of(2).schema());
+      assertThat(alert.schema()).isEqualTo(Recipe.of(2).schema().avro());
       assertThat((int) alert.decode().get("nHistory")).isPositive();
       assertThat((float) alert.decode().get("matchConfidence")).isBetween(0.4f, 1f);
     }

@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import skytile.alert.AlertSchema;
 import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.LongAlert;
 import skytile.publish.stream.LongHistories;
@@ -40,7 +41,7 @@ record TopicSubscriber(String topic, OpenStream stream, Queue<Event> events) imp
       requireAtMost(bytes, maxBytes, "the value of max.request.size");
       requireAtMost(bytes, MAX_HELD_BYTES, "the most that the leader's memory-mib allows");
       ByteBuffer value = ByteBuffer.allocate((int) bytes);
-      frame(alert.recipe(), value);
+      frame(alert.schema(), value);
       LongHistories.Parts parts = histories.parts(alert);
       while (value.hasRemaining()) {
         value.put(parts.next().get().orElseThrow());
@@ -71,7 +72,7 @@ record TopicSubscriber(String topic, OpenStream stream, Queue<Event> events) imp
   public int take(ChunkBytes alerts, int from, int to) {
     for (int row = from; row < to; row++) {
       ByteBuffer value = ByteBuffer.allocate(FRAME_BYTES + alerts.length(row, row + 1));
-      frame(alerts.recipe(), value);
+      frame(alerts.schema(), value);
       alerts.copy(row, value);
       events.add(new Alert(topic, alerts.alertId(row), key(alerts.objectId(row)), value.array()));
     }
@@ -87,8 +88,8 @@ record TopicSubscriber(String topic, OpenStream stream, Queue<Event> events) imp
     return ByteBuffer.allocate(Long.BYTES).putLong(objectId).array();
   }
 
-  private static void frame(int recipe, ByteBuffer value) {
-    value.put((byte) 0).putInt(recipe);
+  private static void frame(AlertSchema schema, ByteBuffer value) {
+    value.put((byte) 0).putInt(schema.id());
   }
 
   @Override

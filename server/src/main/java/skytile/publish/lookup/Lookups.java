@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import skytile.alert.AlertSchema;
+import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
 import skytile.cluster.ReplicaCalls;
@@ -32,7 +34,7 @@ public final class Lookups {
    *
    * @param unread present if its history is long, and so is left out of the bytes
    */
-  public record Alert(int recipe, byte[] bytes, Optional<LongAlert> unread) {}
+  public record Alert(AlertSchema schema, byte[] bytes, Optional<LongAlert> unread) {}
 
   /**
    * An object's detections, by rising id.
@@ -96,11 +98,12 @@ public final class Lookups {
         .build(objectId, alertId, recipe)
         .thenApply(
             built -> {
+              AlertSchema schema = Recipe.of(recipe).schema();
               byte[] bytes = built.bytes(0);
               Optional<LongAlert> unread =
                   Optional.ofNullable(built.longHistory(0))
-                      .map(history -> new LongAlert(recipe, objectId, alertId, bytes, history));
-              return Optional.of(new Alert(recipe, bytes, unread));
+                      .map(history -> new LongAlert(schema, objectId, alertId, bytes, history));
+              return Optional.of(new Alert(schema, bytes, unread));
             });
   }
 

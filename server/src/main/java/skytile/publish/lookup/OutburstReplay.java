@@ -52,7 +52,7 @@ public final class OutburstReplay implements Subscriber {
   @Override
   public int take(ChunkBytes alerts, int from, int to) {
     for (int row = from; row < to; row++) {
-      AlertColumns alert = AlertColumns.decode(alerts.recipe(), alerts.bytes(row), 1);
+      AlertColumns alert = AlertColumns.decode(alerts.schema(), alerts.bytes(row), 1);
       ranking.add(
           new Candidate(
               alerts.objectId(row),

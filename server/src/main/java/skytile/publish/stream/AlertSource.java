@@ -21,6 +21,7 @@ import skytile.coverage.LastLimits;
 import skytile.exposure.CurveSource;
 import skytile.exposure.Ids;
 import skytile.exposure.Visit;
+import skytile.exposure.Withdrawals;
 import skytile.filter.Where;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
@@ -227,7 +228,13 @@ public final class AlertSource {
     long last = rows.exposureId(rows.size() - 1);
     BiFunction<CurveSource, LastLimits, Alerts> build =
         (curves, limits) ->
-            recipe.build(rows.objectIds(), rows.alertIds(), curves, limits, chunk.history());
+            recipe.build(
+                rows.objectIds(),
+                rows.alertIds(),
+                curves,
+                limits,
+                Withdrawals.NONE,
+                chunk.history());
     Supplier<CompletableFuture<Optional<Built>>> read =
         () ->
             shards.readWithCoverage(

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
+import skytile.alert.AlertSchema;
 import skytile.alert.LongHistory;
 import skytile.alert.MatchedAlert;
-import skytile.alert.Recipe;
 import skytile.arrow.ArrowEncoder;
 import skytile.arrow.DetectionBuffer;
 import skytile.arrow.LongAlertBatch;
@@ -15,7 +15,8 @@ import skytile.arrow.LongAlertBatch;
  * An Arrow IPC stream, with a record batch for each block. Progress is a batch of no rows, whose
  * metadata holds the mark.
  */
-public record ArrowStream(int recipe, boolean isCompressed, boolean hasProgress, boolean hasMatches)
+public record ArrowStream(
+    AlertSchema alerts, boolean isCompressed, boolean hasProgress, boolean hasMatches)
     implements StreamFormat {
   public static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
 
@@ -25,7 +26,7 @@ public record ArrowStream(int recipe, boolean isCompressed, boolean hasProgress,
   }
 
   @Override
-  public byte[] header(int ofRecipe) {
+  public byte[] header(AlertSchema same) {
     return encoder().header();
   }
 
@@ -98,7 +99,7 @@ public record ArrowStream(int recipe, boolean isCompressed, boolean hasProgress,
   }
 
   private Schema schema() {
-    Schema alert = Recipe.of(recipe).schema();
+    Schema alert = alerts.avro();
     return hasMatches ? MatchedAlert.flat(alert) : alert;
   }
 }

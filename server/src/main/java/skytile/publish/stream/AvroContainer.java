@@ -21,8 +21,8 @@ import org.apache.avro.file.ZstandardCodec;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryData;
 import org.apache.commons.lang3.ArrayUtils;
+import skytile.alert.AlertSchema;
 import skytile.alert.MatchedAlert;
-import skytile.alert.Recipe;
 
 /**
  * An Avro object container. Its sync marker is fixed, so that every node sends the same bytes.
@@ -58,9 +58,9 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   }
 
   /** A whole container that holds one alert. */
-  public static byte[] single(int recipe, byte[] alert) {
+  public static byte[] single(AlertSchema schema, byte[] alert) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    out.writeBytes(PLAIN.header(recipe));
+    out.writeBytes(PLAIN.header(schema));
     out.writeBytes(PLAIN.block(1, alert, alert.length));
     return out.toByteArray();
   }
@@ -71,8 +71,8 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   }
 
   @Override
-  public byte[] header(int recipe) {
-    Schema bare = Recipe.of(recipe).schema();
+  public byte[] header(AlertSchema schema) {
+    Schema bare = schema.avro();
     Schema alert = hasMatches ? MatchedAlert.around(bare) : bare;
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (DataFileWriter<Object> file = new DataFileWriter<>(new GenericDatumWriter<>())) {

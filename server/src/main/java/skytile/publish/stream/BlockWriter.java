@@ -8,11 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.alert.AlertSchema;
 import skytile.alert.MatchedAlert;
-import skytile.alert.Recipe;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
@@ -25,7 +26,7 @@ import skytile.world.Unavailable;
  * exposure, and a long alert is a block by itself, so the bytes depend on the alerts and the format
  * alone.
  *
- * <p>A stream carries one recipe, and is cut before the first alert of another. One that starts
+ * <p>A stream carries one schema, and is cut before the first alert of another. One that starts
  * among older exposures keeps its header back until it has an alert to send, so that a reader who
  * resumes after the last old alert that it wants gets the new schema, and is not cut again.
  */
@@ -41,10 +42,8 @@ public final class BlockWriter implements Subscriber {
   /** A reader that has had this many marks can resume from them. */
   private static final int MAX_HELD_MARKS = 64;
 
-  private static final int UNDECIDED = 0;
-
   private final OpenStream subscription;
-  private final IntFunction<StreamFormat> formats;
+  private final Function<AlertSchema, StreamFormat> formats;
   private final StreamConnection connection;
   private final Outbox outbox;
   private final Executor executor;
@@ -56,8 +55,11 @@ public final class BlockWriter implements Subscriber {
   private final List<ProgressMark> heldMarks = new ArrayList<>();
   private CompletableFuture<?> longAlertSent = CompletableFuture.completedFuture(null);
   private StreamFormat format;
-  private int recipe = UNDECIDED;
-  private boolean isAtOtherRecipe;
+
+  /** Null until the header is sent. */
+  private @Nullable AlertSchema schema;
+
+  private boolean isAtOtherSchema;
   private long firstAlertId;
   private long blocks;
   private int count;
@@ -67,12 +69,12 @@ public final class BlockWriter implements Subscriber {
 
   private BlockWriter(
       OpenStream subscription,
-      IntFunction<StreamFormat> formats,
+      Function<AlertSchema, StreamFormat> formats,
       Framing framing,
       StreamConnection connection) {
     this.subscription = subscription;
     this.formats = formats;
-    this.format = formats.apply(subscription.start().recipe());
+    this.format = formats.apply(subscription.start().schema());
     this.connection = connection;
     executor =
         subscription.newExecutor(
@@ -92,7 +94,7 @@ public final class BlockWriter implements Subscriber {
   /** Streams until the subscription ends or fails, or the connection closes. */
   public static void connect(
       OpenStream subscription,
-      IntFunction<StreamFormat> formats,
+      Function<AlertSchema, StreamFormat> formats,
       Framing framing,
       StreamConnection connection) {
     subscription.setStripes(framing.stripes());
@@ -123,7 +125,7 @@ public final class BlockWriter implements Subscriber {
 
   @Override
   public void take(LongAlert alert) {
-    beginAlert(alert.recipe(), alert.alertId());
+    beginAlert(alert.schema(), alert.alertId());
     flush();
     if (framing.carries(blocks++)) {
       LongAlert whole =
@@ -167,10 +169,10 @@ public final class BlockWriter implements Subscriber {
             executor);
   }
 
-  private void beginAlert(int itsRecipe, long alertId) {
-    begin(itsRecipe);
-    if (itsRecipe != recipe) {
-      isAtOtherRecipe = true;
+  private void beginAlert(AlertSchema itsSchema, long alertId) {
+    begin(itsSchema);
+    if (!itsSchema.equals(schema)) {
+      isAtOtherSchema = true;
       throw new Unavailable("the alert schema changes here");
     }
     if (progress.begin(Ids.exposureOf(alertId)) && framing.hasCheckpoints()) {
@@ -180,7 +182,7 @@ public final class BlockWriter implements Subscriber {
 
   @Override
   public int take(ChunkBytes alerts, int from, int to) {
-    beginAlert(alerts.recipe(), alerts.alertId(from));
+    beginAlert(alerts.schema(), alerts.alertId(from));
     firstAlertId = count == 0 ? alerts.alertId(from) : firstAlertId;
     int end = toMatch.isPresent() ? gather(alerts, from, toMatch.get()) : gather(alerts, from, to);
     count += end - from;
@@ -229,14 +231,14 @@ public final class BlockWriter implements Subscriber {
   @Override
   public void heartbeat() {
     if (format.hasProgress() && room().isDone()) {
-      begin(progress.likelyRecipe());
+      begin(progress.likelySchema());
       sendProgress(false);
     }
   }
 
   @Override
   public void ended() {
-    begin(progress.likelyRecipe());
+    begin(progress.likelySchema());
     if (framing.hasCheckpoints()) {
       sendProgress(true);
     }
@@ -246,7 +248,7 @@ public final class BlockWriter implements Subscriber {
 
   @Override
   public void failed(Throwable why) {
-    if (isAtOtherRecipe) {
+    if (isAtOtherSchema) {
       outbox.cutOnceSent();
     } else {
       connection.abort();
@@ -254,24 +256,25 @@ public final class BlockWriter implements Subscriber {
   }
 
   /** Sends the header, and the marks that waited for it, unless that has been done. */
-  private void begin(int withRecipe) {
-    if (recipe == UNDECIDED) {
-      recipe = withRecipe;
-      format = formats.apply(recipe);
-      send(format.header(recipe));
+  private void begin(AlertSchema withSchema) {
+    if (schema == null) {
+      schema = withSchema;
+      format = formats.apply(withSchema);
+      send(format.header(withSchema));
       heldMarks.forEach(this::send);
       heldMarks.clear();
     }
   }
 
   private void sendProgress(boolean isLast) {
-    if (progress.likelyRecipe() == Recipe.CURRENT || heldMarks.size() == MAX_HELD_MARKS) {
-      begin(progress.likelyRecipe());
+    if (progress.likelySchema().equals(progress.liveSchema())
+        || heldMarks.size() == MAX_HELD_MARKS) {
+      begin(progress.likelySchema());
     }
     if (!format.hasProgress()) {
       return;
     }
-    if (recipe == UNDECIDED) {
+    if (schema == null) {
       heldMarks.add(progress.mark(isLast));
     } else {
       send(progress.mark(isLast));

@@ -1,6 +1,7 @@
 package skytile.publish.stream;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertJson;
+import skytile.alert.AlertSchema;
 import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
 
@@ -17,7 +19,7 @@ import skytile.alert.LongHistory;
  */
 public final class ChunkBytes {
   /** A row's ids and offsets. */
-  private static final long ROW_BYTES = 32;
+  private static final long ROW_BYTES = 36;
 
   final Pages pages;
 
@@ -26,7 +28,7 @@ public final class ChunkBytes {
 
   private final Chunk chunk;
   private final int[] offsets;
-  private final byte[] headLengths;
+  private final int[] headLengths;
 
   /** By row. In the pages those rows hold light alerts. */
   private final NavigableMap<Integer, LongAlert> longAlerts = new TreeMap<>();
@@ -36,7 +38,7 @@ public final class ChunkBytes {
     pages = new Pages(pool);
     tagBytes = isTagged ? 1 : 0;
     offsets = new int[chunk.keys().size() + 1];
-    headLengths = new byte[chunk.keys().size()];
+    headLengths = new int[chunk.keys().size()];
   }
 
   /** Puts shards' alerts in the chunk's order. */
@@ -70,18 +72,18 @@ public final class ChunkBytes {
 
   private void add(int row, Alerts built, int at) {
     built.write(at, pages::append);
-    headLengths[row] = (byte) built.headLength(at);
+    headLengths[row] = built.headLength(at);
     LongHistory leftOut = built.longHistory(at);
     if (leftOut != null) {
       longAlerts.put(
-          row, new LongAlert(recipe(), objectId(row), alertId(row), built.bytes(at), leftOut));
+          row, new LongAlert(schema(), objectId(row), alertId(row), built.bytes(at), leftOut));
     }
   }
 
   private void add(int row, ChunkBytes source, int at, boolean toJson) {
     if (toJson) {
       byte[] avro = source.bytes(at);
-      pages.append(AlertJson.lines(recipe(), avro, avro.length));
+      pages.append(AlertJson.lines(schema(), avro, avro.length));
     } else {
       pages.append(source.pages, source.start(at), source.offset(at + 1));
     }
@@ -95,8 +97,8 @@ public final class ChunkBytes {
     return headLengths.length;
   }
 
-  public int recipe() {
-    return chunk.recipe();
+  public AlertSchema schema() {
+    return chunk.schema();
   }
 
   public long alertId(int row) {
@@ -143,15 +145,11 @@ public final class ChunkBytes {
   }
 
   AlertColumns decodeColumns() {
-    int total = 0;
-    for (byte length : headLengths) {
-      total += Byte.toUnsignedInt(length);
-    }
-    ByteBuffer heads = ByteBuffer.allocate(total);
+    ByteBuffer heads = ByteBuffer.allocate(Arrays.stream(headLengths).sum());
     for (int row = 0; row < size(); row++) {
-      pages.copy(start(row), start(row) + Byte.toUnsignedInt(headLengths[row]), heads);
+      pages.copy(start(row), start(row) + headLengths[row], heads);
     }
-    return AlertColumns.decode(recipe(), heads.array(), size());
+    return AlertColumns.decode(schema(), heads.array(), size());
   }
 
   /** What it counts for in a cache. */

@@ -7,9 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import skytile.alert.AlertJson;
+import skytile.alert.AlertSchema;
 
 /** One JSON object a line. */
-public record JsonLines(int recipe, boolean hasProgress, boolean hasMatches)
+public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatches)
     implements StreamFormat {
   public static final String MEDIA_TYPE = "application/x-ndjson";
 
@@ -24,7 +25,7 @@ public record JsonLines(int recipe, boolean hasProgress, boolean hasMatches)
   }
 
   @Override
-  public byte[] header(int ofRecipe) {
+  public byte[] header(AlertSchema same) {
     return new byte[0];
   }
 
@@ -41,7 +42,7 @@ public record JsonLines(int recipe, boolean hasProgress, boolean hasMatches)
 
   @Override
   public byte[] block(int count, byte[] alerts, int length) {
-    return AlertJson.lines(recipe, hasMatches, alerts, length);
+    return AlertJson.lines(schema, hasMatches, alerts, length);
   }
 
   /** A user's text comes only after the history, so the first match is the field itself. */

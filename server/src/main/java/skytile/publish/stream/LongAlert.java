@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.avro.io.BinaryData;
 import org.apache.commons.lang3.ArrayUtils;
+import skytile.alert.AlertSchema;
 import skytile.alert.LongHistory;
 
 /**
@@ -13,7 +14,12 @@ import skytile.alert.LongHistory;
  * @param suffix Avro bytes that a stream adds after the alert
  */
 public record LongAlert(
-    int recipe, long objectId, long alertId, byte[] light, LongHistory history, byte[] suffix) {
+    AlertSchema schema,
+    long objectId,
+    long alertId,
+    byte[] light,
+    LongHistory history,
+    byte[] suffix) {
   /** Every page but the last has this many detections. A multiple of 8, so that bitmaps join. */
   public static final int PAGE_DETECTIONS = 4096;
 
@@ -33,14 +39,15 @@ public record LongAlert(
   /** The whole history. */
   record Pages(PageFormat format) implements Section {}
 
-  public LongAlert(int recipe, long objectId, long alertId, byte[] light, LongHistory history) {
-    this(recipe, objectId, alertId, light, history, new byte[0]);
+  public LongAlert(
+      AlertSchema schema, long objectId, long alertId, byte[] light, LongHistory history) {
+    this(schema, objectId, alertId, light, history, new byte[0]);
   }
 
   /** The same, with what follows the light alert in these bytes as its suffix. */
   LongAlert extendedTo(byte[] longer) {
     byte[] added = Arrays.copyOfRange(longer, light.length, longer.length);
-    return new LongAlert(recipe, objectId, alertId, light, history, added);
+    return new LongAlert(schema, objectId, alertId, light, history, added);
   }
 
   byte[] withoutHistory() {

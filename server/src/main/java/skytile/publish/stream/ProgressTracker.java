@@ -1,6 +1,7 @@
 package skytile.publish.stream;
 
 import java.util.List;
+import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.exposure.DecidedExposure;
 
@@ -44,9 +45,14 @@ final class ProgressTracker {
   }
 
   /** That of the exposure reached, or the newest once only unpublished exposures remain. */
-  int likelyRecipe() {
+  AlertSchema likelySchema() {
     boolean isLive = completeThrough >= range.lastPublished() && completeThrough < range.until();
-    return isLive ? Recipe.CURRENT : recipe;
+    return isLive ? liveSchema() : Recipe.of(recipe).schema();
+  }
+
+  /** That of the exposures that are still to be saved. */
+  AlertSchema liveSchema() {
+    return Recipe.of(Recipe.CURRENT).schema();
   }
 
   ProgressMark mark(boolean isLast) {

@@ -47,11 +47,12 @@ final class PushdownFilters {
     AlertKeys.Builder kept = new AlertKeys.Builder(0);
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     for (AlertKeys chunk : rows.cut(CHUNK_BYTES)) {
+      Chunk light = new Chunk(chunk, recipe, false);
       Function<Requester, CompletableFuture<AlertColumns>> compute =
           askers ->
               builder
-                  .build(new Chunk(chunk, recipe, false), askers)
-                  .thenApply(light -> AlertColumns.decode(recipe, light.heads(), light.size()));
+                  .build(light, askers)
+                  .thenApply(it -> AlertColumns.decode(light.schema(), it.heads(), it.size()));
       done =
           done.thenCompose(_ -> columns.get(chunk, asker, compute))
               .thenAcceptAsync(

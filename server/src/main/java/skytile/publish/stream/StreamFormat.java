@@ -2,6 +2,7 @@ package skytile.publish.stream;
 
 import java.util.List;
 import java.util.Optional;
+import skytile.alert.AlertSchema;
 
 /** How a stream's alerts become bytes, a block at a time. Safe on any thread. */
 public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLines {
@@ -12,7 +13,7 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
   /** Whether it says how far the stream has got. */
   boolean hasProgress();
 
-  byte[] header(int recipe);
+  byte[] header(AlertSchema schema);
 
   /** How the alerts of a block are gathered. */
   Subscriber.Form form();

@@ -3,6 +3,7 @@ package skytile.publish.stream;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
@@ -39,6 +40,11 @@ public record StreamRange(
     NoSuchAlert(long alertId) {
       super("there is no alert " + alertId + " to resume after");
     }
+  }
+
+  /** That of the first exposure, as far as that is known. */
+  public AlertSchema schema() {
+    return Recipe.of(recipe).schema();
   }
 
   boolean holds(ExposureRecord exposure) {

@@ -49,7 +49,7 @@ final class CurveRows {
 
   /** A missing float is NaN, which the table's writers take for null. */
   static Schema schema(boolean hasLimits, boolean hasCones) {
-    Schema detection = Recipe.of(Recipe.CURRENT).schema().getField("detection").schema();
+    Schema detection = Recipe.of(Recipe.NEWEST).schema().avro().getField("detection").schema();
     SchemaBuilder.FieldAssembler<Schema> fields =
         SchemaBuilder.record("skytile.CurveRow")
             .fields()

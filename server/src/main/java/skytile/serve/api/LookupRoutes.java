@@ -79,8 +79,8 @@ final class LookupRoutes {
     Supplier<byte[]> body =
         () ->
             type.equals(AVRO)
-                ? AvroContainer.single(alert.recipe(), alert.bytes())
-                : Json.write(json -> AlertJson.writeAlert(json, alert.recipe(), alert.bytes()));
+                ? AvroContainer.single(alert.schema(), alert.bytes())
+                : Json.write(json -> AlertJson.writeAlert(json, alert.schema(), alert.bytes()));
     // Text takes over ten times the memory of the records, while it is being made.
     return Response.of(
         type, alert.bytes().length > LARGE_BYTES ? largeTurns.pass(body) : body.get());
@@ -88,13 +88,13 @@ final class LookupRoutes {
 
   private Response longAlert(Call call, String type, LongAlert alert) {
     StreamFormat format =
-        type.equals(AVRO) ? AvroContainer.PLAIN : new JsonLines(alert.recipe(), false, false);
+        type.equals(AVRO) ? AvroContainer.PLAIN : new JsonLines(alert.schema(), false, false);
     LongHistories.Parts parts = lookups.longHistories().parts(alert, format);
     return streamed(
         call,
         type,
         out -> {
-          out.write(format.header(alert.recipe()));
+          out.write(format.header(alert.schema()));
           for (var part = Call.await(parts.next());
               part.isPresent();
               part = Call.await(parts.next())) {

@@ -5,11 +5,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
-import skytile.alert.Recipe;
+import skytile.alert.AlertSchema;
 import skytile.publish.kafka.Topic;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
@@ -19,7 +18,7 @@ import skytile.serve.http.Route;
 
 /**
  * As much of Confluent's schema registry as a Kafka consumer or a Kafka Connect sink asks for. A
- * schema's id and its version are both the recipe's number.
+ * schema's version is its place among the schemas, from 1.
  */
 public final class RegistryRoutes {
   private static final int NO_SUCH_PATH = 404;
@@ -34,6 +33,8 @@ public final class RegistryRoutes {
   private static final int MAX_TOKENS = 4000;
   private static final int MAX_NAME_CHARS = 256;
   private static final int MAX_DEPTH = 40;
+
+  private static final List<AlertSchema> SCHEMAS = AlertSchema.all();
 
   record Version(String subject, int version, int id, String schema) {}
 
@@ -61,17 +62,19 @@ public final class RegistryRoutes {
   }
 
   private static Response schema(Call call) {
-    return recipe(id -> String.valueOf(id).equals(call.pathText()))
-        .map(id -> Response.json(200, Map.of("schema", text(id))))
+    return SCHEMAS.stream()
+        .filter(each -> String.valueOf(each.id()).equals(call.pathText()))
+        .findFirst()
+        .map(found -> Response.json(200, Map.of("schema", found.avro().toString())))
         .orElseGet(() -> error(404, NO_SUCH_SCHEMA, "there is no schema " + call.pathText()));
   }
 
   private Response version(Call call) {
     String version = call.pathText("version");
-    String id = List.of("latest", "-1").contains(version) ? "" + Recipe.CURRENT : version;
+    String number = List.of("latest", "-1").contains(version) ? "" + SCHEMAS.size() : version;
     return answer(
         call,
-        each -> String.valueOf(each).equals(id),
+        each -> String.valueOf(versionOf(each)).equals(number),
         error(404, NO_SUCH_VERSION, "there is no version '" + version + "'"));
   }
 
@@ -89,7 +92,7 @@ public final class RegistryRoutes {
     }
     return answer(
         call,
-        each -> asked.filter(Recipe.of(each).schema()::equals).isPresent(),
+        each -> asked.filter(each.avro()::equals).isPresent(),
         error(404, NO_SUCH_SCHEMA, "no alert has that schema"));
   }
 
@@ -113,14 +116,17 @@ public final class RegistryRoutes {
     return Optional.of(new Schema.Parser().setValidateDefaults(false).parse(schema));
   }
 
-  private Response answer(Call call, IntPredicate wanted, Response.Whole ifNone) {
+  private Response answer(Call call, Predicate<AlertSchema> wanted, Response.Whole ifNone) {
     String subject = call.pathText("subject");
     if (!subjects.contains(subject)) {
       return error(
           404, NO_SUCH_SUBJECT, "there is no subject '" + subject + "'; /subjects lists them");
     }
-    return recipe(wanted)
-        .map(id -> Response.json(200, new Version(subject, id, id, text(id))))
+    return SCHEMAS.stream()
+        .filter(wanted)
+        .findFirst()
+        .map(it -> new Version(subject, versionOf(it), it.id(), it.avro().toString()))
+        .map(found -> Response.json(200, found))
         .orElse(ifNone);
   }
 
@@ -128,12 +134,8 @@ public final class RegistryRoutes {
     return error(404, NO_SUCH_PATH, "this registry has no such path: it only gives out schemas");
   }
 
-  private static Optional<Integer> recipe(IntPredicate wanted) {
-    return IntStream.rangeClosed(1, Recipe.CURRENT).filter(wanted).boxed().findFirst();
-  }
-
-  private static String text(int recipe) {
-    return Recipe.of(recipe).schema().toString();
+  private static int versionOf(AlertSchema schema) {
+    return SCHEMAS.indexOf(schema) + 1;
   }
 
   /** The registry's form of an error, beside our own. */

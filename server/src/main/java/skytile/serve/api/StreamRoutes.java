@@ -8,12 +8,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.ArrayUtils;
+import skytile.alert.AlertSchema;
 import skytile.exposure.Ids;
 import skytile.limit.MemoryShare;
 import skytile.publish.stream.ArrowStream;
@@ -93,7 +94,7 @@ public final class StreamRoutes {
     Framing framing =
         pair(query, "stripe", (index, count) -> new Framing(checkpoints, index, count));
     boolean matches = query.flag("matches").orElse(false);
-    IntFunction<StreamFormat> formatOfRecipe =
+    Function<AlertSchema, StreamFormat> formatOfSchema =
         format(call, query.flag("progress").orElse(false) || checkpoints, matches);
     Selection.Bounds bounds = bounds(query);
     StreamPart share = pair(query, "part", StreamPart::new);
@@ -111,7 +112,7 @@ public final class StreamRoutes {
               filter ->
                   open(call, new Selection(bounds, share, filter, history), describe(call, parts)));
     }
-    StreamFormat format = formatOfRecipe.apply(subscription.start().recipe());
+    StreamFormat format = formatOfSchema.apply(subscription.start().schema());
     Map<String, String> headers = new TreeMap<>();
     headers.put("Skytile-Stripes", Integer.toString(streams.stripesOnOffer()));
     headers.put("Skytile-From", Long.toString(subscription.start().from()));
@@ -122,7 +123,7 @@ public final class StreamRoutes {
         format.mediaType(),
         headers,
         subscription.isLive(),
-        body -> BlockWriter.connect(subscription, formatOfRecipe, framing, body));
+        body -> BlockWriter.connect(subscription, formatOfSchema, framing, body));
   }
 
   /** For an operator: the parameters that were given, and the size of each part of the body. */
@@ -160,7 +161,8 @@ public final class StreamRoutes {
     }
   }
 
-  private static IntFunction<StreamFormat> format(Call call, boolean progress, boolean matches) {
+  private static Function<AlertSchema, StreamFormat> format(
+      Call call, boolean progress, boolean matches) {
     String codec = call.query().oneOf("codec", "null", "deflate", "zstandard").orElse("null");
     return switch (call.preferred(
         AvroContainer.MEDIA_TYPE, JsonLines.MEDIA_TYPE, ArrowStream.MEDIA_TYPE)) {
@@ -168,11 +170,11 @@ public final class StreamRoutes {
         BadInput.require(
             codec.equals("null"),
             "codec '" + codec + "' compresses Avro blocks; JSON lines have none");
-        yield recipe -> new JsonLines(recipe, progress, matches);
+        yield schema -> new JsonLines(schema, progress, matches);
       }
       case ArrowStream.MEDIA_TYPE -> {
         BadInput.require(!codec.equals("deflate"), "Arrow has no codec 'deflate'; use zstandard");
-        yield recipe -> new ArrowStream(recipe, codec.equals("zstandard"), progress, matches);
+        yield schema -> new ArrowStream(schema, codec.equals("zstandard"), progress, matches);
       }
       default -> _ -> new AvroContainer(codec, progress, matches);
     };

@@ -55,12 +55,13 @@ final class BlockDecoder {
     byte[] toBand = requireNonNull(into.band);
     float[] toFlux = requireNonNull(into.flux);
     float[] toFluxErr = requireNonNull(into.fluxErr);
+    int[] toFlaggedBefore = requireNonNull(into.flaggedBefore);
     byte[] records = requireNonNull(into.records);
     boolean keepsRecords = into.keepsRecords;
     long end = into.firstAlertExposure();
     int first = into.size;
     int at = into.recordsEnd;
-    int flagged = 0;
+    int flagged = into.flagged;
     int row = 0;
     for (int rows = block.size(); row < rows; row++) {
       int time = (int) times[row];
@@ -78,6 +79,7 @@ final class BlockDecoder {
       toBand[first + row] = (byte) band;
       toFlux[first + row] = Float.intBitsToFloat(flux);
       toFluxErr[first + row] = Float.intBitsToFloat(fluxErr);
+      toFlaggedBefore[first + row] = flagged;
       flagged += (flags | -flags) >>> 31;
       if (keepsRecords) {
         long id = Ids.alertId(exposureId, Ids.key((int) chips[row], (int) sources[row]));
@@ -87,7 +89,7 @@ final class BlockDecoder {
       }
     }
     into.size += row;
-    into.flagged += flagged;
+    into.flagged = flagged;
     into.recordsEnd = at;
     return row;
   }

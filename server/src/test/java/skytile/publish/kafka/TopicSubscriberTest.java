@@ -14,7 +14,12 @@ class TopicSubscriberTest {
   void anAlertThatTheProducerWouldTakeButTheHeapWouldNotIsRefused() {
     long bytes = Runtime.getRuntime().maxMemory() / 2;
     LongAlert alert =
-        new LongAlert(Recipe.CURRENT, 1, 2, new byte[1], new LongHistory(1_000_000, bytes, 0, 0));
+        new LongAlert(
+            Recipe.of(Recipe.NEWEST).schema(),
+            1,
+            2,
+            new byte[1],
+            new LongHistory(1_000_000, bytes, 0, 0));
     assertThatThrownBy(() -> new TopicSubscriber.Unread("alerts", alert, null).read(Long.MAX_VALUE))
         .cause()
         .isInstanceOf(RecordTooLargeException.class)

@@ -3,6 +3,7 @@ package skytile.serve.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.serve.http.RawClient.assertRefused;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,12 +40,19 @@ class RegistryRoutesTest {
 
   @Test
   void eachRecipeIsFoundHoweverItIsLaidOut() throws IOException {
-    for (int recipe = 1; recipe <= Recipe.CURRENT; recipe++) {
+    for (int recipe = 1; recipe <= Recipe.NEWEST; recipe++) {
       for (String schema :
           List.of(
-              Recipe.of(recipe).schema().toString(),
-              Json.MAPPER.readTree(Recipe.of(recipe).schema().toString()).toPrettyString())) {
-        assertThat(lookUp(schema).json().path("id").asInt()).isEqualTo(recipe);
+              Recipe.of(recipe).schema().avro().toString(),
+              Json.MAPPER
+                  .readTree(Recipe.of(recipe).schema().avro().toString())
+                  .toPrettyString())) {
+        JsonNode found = lookUp(schema).json();
+        assertThat(found.path("version").asInt()).isEqualTo(recipe);
+        assertThat(found.path("id").asInt()).isEqualTo(Recipe.of(recipe).schema().id());
+        RawClient.Answer byId =
+            RawClient.send(server.port, "GET /schemas/ids/" + found.path("id"), new byte[0]);
+        assertThat(byId.json().path("schema")).isEqualTo(found.path("schema"));
       }
     }
     assertRefused(lookUp("{"), 422, "Avro schema");

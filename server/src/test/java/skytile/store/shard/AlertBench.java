@@ -16,6 +16,7 @@ import skytile.coverage.LastLimits;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
+import skytile.exposure.Withdrawals;
 import skytile.world.FolderDisk;
 
 /**
@@ -36,7 +37,9 @@ public final class AlertBench {
               objectIds,
               Long.MAX_VALUE,
               false,
-              curves -> recipe.build(objectIds, alertIds, curves, LastLimits.NONE, withHistory))
+              curves ->
+                  recipe.build(
+                      objectIds, alertIds, curves, LastLimits.NONE, Withdrawals.NONE, withHistory))
           .orElseThrow();
     }
   }

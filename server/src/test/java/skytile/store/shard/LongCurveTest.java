@@ -26,6 +26,7 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
+import skytile.exposure.Withdrawals;
 import skytile.sky.Healpix;
 import skytile.world.SimulatedDisk;
 
@@ -36,7 +37,7 @@ class LongCurveTest {
 
   /** Shows in an alert which exposures the builder took its object to be detected in. */
   private static final LastLimits TELLTALE =
-      (_, _, exposureId, mjd, detectedIn, detections) ->
+      (_, _, exposureId, mjd, detectedIn, detections, _) ->
           new UpperLimit(
               0,
               mjd + exposureId,
@@ -74,10 +75,11 @@ class LongCurveTest {
       for (boolean withHistory : List.of(false, true)) {
         Recipe of = Recipe.of(recipe);
         Function<CurveSource, Alerts> build =
-            it -> of.build(objects, wanted, it, TELLTALE, withHistory);
+            it -> of.build(objects, wanted, it, TELLTALE, Withdrawals.NONE, withHistory);
         Alerts expected = build.apply(whole);
         Alerts paged = store.readCurves(OBJECT, EXPOSURES, false, build).orElseThrow();
-        AlertColumns columns = AlertColumns.decode(recipe, paged.heads(), wanted.length);
+        AlertColumns columns =
+            AlertColumns.decode(Recipe.of(recipe).schema(), paged.heads(), wanted.length);
         for (int row = 0; row < wanted.length; row++) {
           assertThat(Arrays.mismatch(paged.bytes(row), expected.bytes(row))).isEqualTo(-1);
           assertThat(paged.longHistory(row) != null)
@@ -116,7 +118,7 @@ class LongCurveTest {
               .toArray();
       long[] objects = LongStream.generate(() -> OBJECT[0]).limit(wanted.length).toArray();
       Function<CurveSource, Alerts> build =
-          it -> Recipe.of(2).build(objects, wanted, it, TELLTALE, stride > 1);
+          it -> Recipe.of(2).build(objects, wanted, it, TELLTALE, Withdrawals.NONE, stride > 1);
       Alerts expected = build.apply(whole);
       Alerts paged = store.readCurves(OBJECT, twins.length, false, build).orElseThrow();
       assertThat(Arrays.mismatch(paged.heads(), expected.heads())).isEqualTo(-1);
@@ -146,7 +148,10 @@ class LongCurveTest {
       long[] alert = {Ids.alertId(100, twin)};
       bytesRead[twin] = -disk.readBytes();
       store.readCurves(
-          OBJECT, 100, false, it -> Recipe.of(2).build(OBJECT, alert, it, LastLimits.NONE, true));
+          OBJECT,
+          100,
+          false,
+          it -> Recipe.of(2).build(OBJECT, alert, it, LastLimits.NONE, Withdrawals.NONE, true));
       bytesRead[twin] += disk.readBytes();
     }
     assertThat(bytesRead[1]).isLessThan(bytesRead[0] / 4);

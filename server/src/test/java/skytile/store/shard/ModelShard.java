@@ -32,6 +32,7 @@ import skytile.exposure.LightCurves;
 import skytile.exposure.Matches;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
+import skytile.exposure.Withdrawals;
 import skytile.save.access.Slicer;
 import skytile.save.ledger.Lineage;
 import skytile.sky.Healpix;
@@ -280,7 +281,7 @@ final class ModelShard {
       }
     }
     long[] ids = objectIds.longStream().sorted().distinct().toArray();
-    Recipe recipe = Recipe.of(1 + (int) (first % Recipe.CURRENT));
+    Recipe recipe = Recipe.of(1 + (int) (first % Recipe.NEWEST));
     Function<CurveSource, Alerts> build =
         curves ->
             recipe.build(
@@ -288,6 +289,7 @@ final class ModelShard {
                 alertIds.toLongArray(),
                 curves,
                 LastLimits.NONE,
+                Withdrawals.NONE,
                 last % 3 > 0);
     Alerts expected = build.apply(lightCurves(ids, 0, last));
     Alerts actual = store.readCurves(ids, last, false, build).orElseThrow();

@@ -1,0 +1,75 @@
+package skytile.alert;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import skytile.exposure.Curve;
+import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
+import skytile.exposure.Withdrawals;
+
+/**
+ * Folds an object's detections, by rising id, into the history that recipe 3 reads: of each
+ * exposure, the strongest detection that is not withdrawn. One instance serves object after object.
+ */
+final class Primaries {
+  private final Withdrawals withdrawals;
+  private final History history = new History();
+  private final LongArrayList withdrawnIds = new LongArrayList();
+  private long asOf;
+
+  // Of the history's last row.
+  private long exposureId;
+  private boolean isFlagged;
+
+  Primaries(Withdrawals withdrawals) {
+    this.withdrawals = withdrawals;
+  }
+
+  /** Starts again, for an alert of this exposure. */
+  void clear(long alertsExposure) {
+    asOf = alertsExposure;
+    exposureId = 0;
+    history.size = 0;
+    history.flagged = 0;
+    withdrawnIds.clear();
+  }
+
+  /** Takes a curve's first rows. Those of an exposure with a withdrawal must have their records. */
+  void add(Curve curve, int rows) {
+    for (int row = 0; row < rows; row++) {
+      if (isWithdrawn(curve, row)) {
+        withdrawnIds.add(curve.id(row));
+        continue;
+      }
+      if (curve.exposureId[row] == exposureId) {
+        if (Exposure.strength(curve.flux[row], curve.fluxErr[row])
+            <= history.strength(history.size - 1)) {
+          continue;
+        }
+        history.size--;
+        history.flagged -= isFlagged ? 1 : 0;
+      }
+      exposureId = curve.exposureId[row];
+      isFlagged = curve.isFlagged(row);
+      history.flagged += isFlagged ? 1 : 0;
+      history.append(curve.mjd[row], curve.band[row], curve.flux[row], curve.fluxErr[row]);
+    }
+  }
+
+  private boolean isWithdrawn(Curve curve, int row) {
+    long itsExposure = curve.exposureId[row];
+    return !withdrawals.isEmpty()
+        && withdrawals.touches(itsExposure, asOf)
+        && withdrawals.has(itsExposure, Ids.chipOf(Ids.keyOf(curve.id(row))), asOf);
+  }
+
+  /** All that was taken, in order of time, with a new detection placed among it. */
+  History byTime(double newMjd) {
+    history.rankByTime(newMjd);
+    return history;
+  }
+
+  /** Rising. */
+  long[] withdrawnIds() {
+    return withdrawnIds.toLongArray();
+  }
+}
