@@ -386,7 +386,7 @@ class CoverageIndexTest {
   }
 
   @Test
-  @KnownBug("deep-field-costs-grow-with-visits")
+  @KnownBug(value = "deep-field-costs-grow-with-visits", fails = "to be less than: 200")
   void norForItsFirstAlertAfterAStart() {
     assertThat(readsForASteadyStarsAlerts().getFirst()).isLessThan(200);
   }

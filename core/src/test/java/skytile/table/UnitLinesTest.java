@@ -139,7 +139,7 @@ class UnitLinesTest {
   }
 
   @Test
-  @KnownBug("units-in-a-remark-passed-over")
+  @KnownBug(value = "units-in-a-remark-passed-over", fails = "Expecting code to raise a throwable")
   void aUnitInAnyOtherWordsIsRefusedToo() {
     refused("# Flux units: uJy\nra dec flux fluxErr\n1 2 3 4\n", "it gives units");
   }

@@ -102,19 +102,25 @@ class WholeOrRefusedTest {
   }
 
   @Test
-  @KnownBug("damage-that-leaves-a-sound-file")
+  @KnownBug(
+      value = "damage-that-leaves-a-sound-file",
+      fails = "Expecting code to raise a throwable")
   void aTextThatIsCutAtALinesEndIsRefused() {
     assertRefused("ra,dec\n1,2\n3,4\n".substring(0, 11), "cut");
   }
 
   @Test
-  @KnownBug("damage-that-leaves-a-sound-file")
+  @KnownBug(
+      value = "damage-that-leaves-a-sound-file",
+      fails = "Expecting code to raise a throwable")
   void aTextThatIsCutInItsLastValueIsRefused() {
     assertRefused("ra,dec\n1,2.75\n".substring(0, 12), "cut");
   }
 
   @Test
-  @KnownBug("damage-that-leaves-a-sound-file")
+  @KnownBug(
+      value = "damage-that-leaves-a-sound-file",
+      fails = "Expecting code to raise a throwable")
   void aFitsValueThatIsZeroedIsRefused() {
     byte[] file = fits("").getBytes(ISO_8859_1);
     Arrays.fill(file, 2 * 2880, 2 * 2880 + Double.BYTES, (byte) 0);
@@ -122,7 +128,9 @@ class WholeOrRefusedTest {
   }
 
   @Test
-  @KnownBug("table-with-no-hint-of-positions")
+  @KnownBug(
+      value = "table-with-no-hint-of-positions",
+      fails = "Expecting code to raise a throwable")
   void aFurtherTableWithPositionsUnderAnyNamesIsRefused() {
     assertRefused(fits("") + FitsText.table("col1,col2", "", 3, 4), "table 2");
   }

@@ -42,7 +42,7 @@ class PlacementTest {
   }
 
   @Test
-  @KnownBug("one-zone-gets-most-votes")
+  @KnownBug(value = "one-zone-gets-most-votes", fails = "6L to be less than: 5L")
   void noZoneOfThreeHasMostOfTheVotes() {
     List<Member> members =
         IntStream.range(0, 5)

@@ -258,7 +258,7 @@ class CrowdedStreamsTest {
 
   /** Readers that resume after a cut, and know no other rule, would have it from another node. */
   @Test
-  @KnownBug("slow-outward-link-starves-stock-readers")
+  @KnownBug(value = "slow-outward-link-starves-stock-readers", fails = "Expecting all elements of")
   void aNodeWhoseWritesAllCrawlSendsItsReadersAwayWithinTheMinute() {
     expose(1100);
     List<Reader> readers =

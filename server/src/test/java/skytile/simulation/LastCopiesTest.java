@@ -108,7 +108,7 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownBug("refill-is-slow-with-many-files")
+  @KnownBug(value = "refill-is-slow-with-many-files", fails = "of its shards are catching up")
   void anEmptiedNodeCopiesHundredsOfEmptyShardsWithinSeconds() {
     try (Drill drill = new Drill(3, 0, 256, it -> it.machines.size() == 3)) {
       drill.save(1);

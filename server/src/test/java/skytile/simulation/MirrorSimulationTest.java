@@ -327,7 +327,7 @@ class MirrorSimulationTest {
 
   /** With 256 shards those requests take seconds, which a chain under stacked faults lacks. */
   @Test
-  @KnownBug("far-mirror-falls-behind")
+  @KnownBug(value = "far-mirror-falls-behind", fails = "to be less than: 8")
   void aGapOfAFewDetectionsDoesNotCostARequestForEachShard() {
     Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
     SimulatedMirror mirror = killedWithoutTheThird(site, new Telescope(site, 9), 9);

@@ -91,7 +91,7 @@ class ResizingTest {
   }
 
   @Test
-  @KnownBug("slow-move-loses-its-room-to-files")
+  @KnownBug(value = "slow-move-loses-its-room-to-files", fails = "element did: \"rows-2-")
   void filesThatHaveTakenTheRoomOfAMoveUnderWayAreDeleted() {
     try (Drill drill = movingOntoFullDisks()) {
       drill.rest(300);

@@ -167,7 +167,9 @@ class ShardHistoryTest {
 
   /** Each page that is put together again may read all shards, so this one is not. */
   @Test
-  @KnownBug("format-1-shard-proved-by-counts")
+  @KnownBug(
+      value = "format-1-shard-proved-by-counts",
+      fails = "Expecting code to raise a throwable")
   void andThoseOfOneThatDiffersOnlyInItsMiddle() {
     assertALongSurveyIsFoundToDifferAt(1500);
   }

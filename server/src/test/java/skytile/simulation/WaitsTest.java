@@ -121,7 +121,7 @@ class WaitsTest {
   }
 
   @Test
-  @KnownBug("unacknowledged-upload-counted-as-late")
+  @KnownBug(value = "unacknowledged-upload-counted-as-late", fails = "to be less than: 30.0")
   void anOutageBeforeTheAcknowledgmentIsNoWait() {
     Site site = sites().findFirst().orElseThrow();
     site.timeline.rest(Duration.ofSeconds(20));

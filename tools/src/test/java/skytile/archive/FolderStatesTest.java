@@ -85,7 +85,9 @@ class FolderStatesTest {
   }
 
   @Test
-  @KnownBug("loads-with-unlike-replicas-pass-the-check")
+  @KnownBug(
+      value = "loads-with-unlike-replicas-pass-the-check",
+      fails = "Expected size: 12 but was: 11")
   void nodesThatAreLoadedWithUnlikeReplicasHaveEveryShardBetweenThem() throws IOException {
     LocalSetup.create(dir, 3, Ports.freeBase(3), Map.of("shards", "12", "replicas", "1"));
     ClusterFolder plan = new ClusterFolder(dir);

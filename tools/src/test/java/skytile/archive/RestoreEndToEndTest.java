@@ -172,7 +172,7 @@ class RestoreEndToEndTest {
   }
 
   @Test
-  @KnownBug("remove-node-frees-an-unstarted-loaded-node")
+  @KnownBug(value = "remove-node-frees-an-unstarted-loaded-node", fails = "node 3 has left")
   void suchANodeIsNotRemovedBeforeItHasRun() throws Exception {
     Path dir = loadWithAShardOnlyOnAStreamOnlyNode();
     try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {

@@ -104,7 +104,7 @@ class LostHistoryEndToEndTest {
 
   /** One that has read the new exposure 2 sends the same request, and must be answered. */
   @Test
-  @KnownBug("lost-exposures-still-streamed")
+  @KnownBug(value = "lost-exposures-still-streamed", fails = "expected: 409 but was: 200")
   void aReaderOfWhatWasGivenUpIsToldSoThoughItSendsNoDigest() throws Exception {
     try (TestCluster cluster = TestCluster.start(dir, 3, SETTINGS)) {
       save(cluster, 2, 1, 10);

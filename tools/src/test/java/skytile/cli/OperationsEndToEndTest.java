@@ -117,7 +117,7 @@ class OperationsEndToEndTest {
 
   /** Whether it would take go-on first, or add-node alone, neither works. */
   @Test
-  @KnownBug("two-nodes-cannot-lose-an-address")
+  @KnownBug(value = "two-nodes-cannot-lose-an-address", fails = "no node can answer")
   void aClusterOfTwoReplacesANodeWhoseAddressIsGone() throws Exception {
     run(up + " --nodes 2").succeeds();
     local().node(1).kill();

@@ -37,7 +37,7 @@ class DataFolderTest {
 
   /** A mirror publishes to Kafka under its folder's id. */
   @Test
-  @KnownBug("kafka-copied-mirror-folder-repeats-alerts")
+  @KnownBug(value = "kafka-copied-mirror-folder-repeats-alerts", fails = "not to be equal to")
   void aCopyOfAMirrorsFolderIsAnotherMirror() throws IOException {
     DataFolder.ofMirror(dir.resolve("first")).close();
     Folders.copy(dir.resolve("first"), dir.resolve("copy"));

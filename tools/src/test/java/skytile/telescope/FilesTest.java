@@ -469,14 +469,14 @@ class FilesTest {
   }
 
   @Test
-  @KnownBug("band-in-name-holds-whole-exposure")
+  @KnownBug(value = "band-in-name-holds-whole-exposure", fails = "may be only a part of it")
   void norIsAShortDate() throws IOException {
     writePart(dir, "exp_270105_0003_r", 2, 1, "exposureId");
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
   }
 
   @Test
-  @KnownBug("first-exposure-lacks-chips-unseen")
+  @KnownBug(value = "first-exposure-lacks-chips-unseen", fails = "would save 1 exposure")
   void aPartThatComesAloneUnderTheNameOfAWholeExposureIsHeldToTheChips() throws IOException {
     writePart(dir, "bravo/1", 2, 1, "nothing");
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
@@ -519,7 +519,7 @@ class FilesTest {
   }
 
   @Test
-  @KnownBug("first-exposure-lacks-chips-unseen")
+  @KnownBug(value = "first-exposure-lacks-chips-unseen", fails = "would save 1 exposure")
   void aSurveysFirstExposureIsNotSavedWithoutItsLastChips() throws IOException {
     write(dir, "e1/0.csv", onChips(1, "0"));
     write(dir, "e1/1.csv", onChips(1, "1"));

@@ -101,7 +101,7 @@ class RsyncTest extends WatchedInbox {
   }
 
   @Test
-  @KnownBug("rsync-doubted-e9-waits-for-e90")
+  @KnownBug(value = "rsync-doubted-e9-waits-for-e90", fails = "following elements: [9]")
   void aDoubtedSubfolderThatSortsLastGoesOnceRsyncHasFinished() throws Exception {
     rig.chips = Chips.parse("0-1");
     rig.restart();
@@ -161,7 +161,7 @@ class RsyncTest extends WatchedInbox {
 
   /** One is stopped before a chip that has grown, and the other copies only the next subfolder. */
   @Test
-  @KnownBug("second-rsync-vouches-for-the-first")
+  @KnownBug(value = "second-rsync-vouches-for-the-first", fails = "Expecting empty but was: [1]")
   void aSecondRsyncShowsNothingOfTheFirst() throws Exception {
     rig.chips = Chips.parse("0-1");
     rig.restart();

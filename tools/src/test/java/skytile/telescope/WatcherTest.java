@@ -303,7 +303,7 @@ class WatcherTest extends WatchedInbox {
   }
 
   @Test
-  @KnownBug("chips-any-sends-loose-chips-early")
+  @KnownBug(value = "chips-any-sends-loose-chips-early", fails = "expected: 2 but was: 1")
   void withNoListOfChipsALooseChipWaitsForItsSiblings() throws Exception {
     deliver("e1-chip0.csv", table(1, 1, 0));
     rig.settle();
@@ -329,7 +329,7 @@ class WatcherTest extends WatchedInbox {
 
   /** A change that keeps the file's size and time stands for another release's reading of it. */
   @Test
-  @KnownBug("old-file-resent-with-other-alerts")
+  @KnownBug(value = "old-file-resent-with-other-alerts", fails = "Expecting empty but was: [1]")
   void afterARestoreAFileWhoseRowsAnEarlierReleaseReadOtherwiseIsHeld() throws Exception {
     deliver("e1.csv", table(1, 1, 0));
     rig.settle();

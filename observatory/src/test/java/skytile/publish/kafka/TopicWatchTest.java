@@ -95,7 +95,7 @@ class TopicWatchTest {
 
   /** A fence keeps the writer from storing the gap, as its death would. */
   @Test
-  @KnownBug("kafka-gap-unseen-on-an-unsynced-topic")
+  @KnownBug(value = "kafka-gap-unseen-on-an-unsynced-topic", fails = "actual not to be null")
   void aGapHaltsThePublisherAfterOneThatDiedAsItSawIt() throws Exception {
     KafkaSettings settings = settings("unsynced");
     try (TestWriter writer = new TestWriter(settings).begin()) {
@@ -114,7 +114,7 @@ class TopicWatchTest {
   }
 
   @Test
-  @KnownBug("kafka-loss-before-the-upgrade-unseen")
+  @KnownBug(value = "kafka-loss-before-the-upgrade-unseen", fails = "2L to be less than: 2L")
   void aTopicIsFilledAgainIfItLostAlertsUnderAnEarlierRelease() throws Exception {
     KafkaSettings settings = settings("endless");
     long synced;

@@ -391,7 +391,7 @@ class RejoinTest {
   }
 
   @Test
-  @KnownBug("one-dead-and-one-rebooted-wait")
+  @KnownBug(value = "one-dead-and-one-rebooted-wait", fails = "Optional to contain a value")
   void twoOfThreeVotersGoOnThoughOneHasRebooted() {
     try (Voters voters = new Voters(root, 3)) {
       voters.assertNothingLost(0, 1, 2);
@@ -462,7 +462,9 @@ class RejoinTest {
 
   /** Nothing on its machine differs from a reboot at the time of the copy. */
   @Test
-  @KnownBug("guard-cannot-see-an-old-log-after-reboots")
+  @KnownBug(
+      value = "guard-cannot-see-an-old-log-after-reboots",
+      fails = "element(s): [\"after the copy\"]")
   void aSingleVoterThatRebootsOnAnOldCopyLosesNothing() throws IOException {
     try (Voters voters = new Voters(root, 1)) {
       voters.assertNothingLost(0);

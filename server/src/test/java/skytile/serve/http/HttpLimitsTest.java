@@ -187,7 +187,9 @@ class HttpLimitsTest {
   }
 
   @Test
-  @KnownBug("slow-reader-evicted-in-its-first-pause")
+  @KnownBug(
+      value = "slow-reader-evicted-in-its-first-pause",
+      fails = "expected: ACTIVE but was: STALLED")
   void aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo() throws Exception {
     RawClient client = readerOfAnEndlessWrite();
     Caller caller = server.callers.take();
