@@ -40,8 +40,11 @@ def test_the_registry_finds_a_schemas_version_as_kafka_connect_asks_it_to(cluste
     schema = registry().get_schema(2).schema_str
     respelt = Schema(json.dumps(json.loads(schema), indent=2, sort_keys=True), "AVRO")
     found = registry().lookup_schema("alerts-value", respelt)
-    assert (found.subject, found.version, found.schema_id) == ("alerts-value", 3, 1257425589)
+    assert (found.subject, found.version, found.schema_id) == ("alerts-value", 2, 2)
     assert registry().get_version("alerts-value", 2).schema.schema_str == schema
+    latest = registry().get_version("alerts-value", 3)
+    assert latest.schema_id == 1257425589
+    assert "nWithdrawn" in registry().get_schema(latest.schema_id).schema_str
     for subject, asked, code in [
         ("other-value", schema, 40401),
         ("alerts-value", schema.replace("nHistory", "nPast"), 40403),
