@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import net.sf.jsqlparser.expression.BinaryExpression;
@@ -169,7 +170,9 @@ final class Compiler {
       case "AND" -> condition(left).and(condition(right));
       case "OR" -> condition(left).or(condition(right));
       case "=" ->
-          isObjectId(left) ? in(left, List.of(right)) : compare(Comparison.EQUAL, left, right);
+          isField(left, "objectId")
+              ? in(left, List.of(right))
+              : compare(Comparison.EQUAL, left, right);
       case "<>", "!=" -> compare(Comparison.EQUAL, left, right).not();
       case "<=" -> compare(Comparison.AT_MOST, left, right);
       case ">" -> compare(Comparison.AT_MOST, left, right).not();
@@ -209,8 +212,27 @@ final class Compiler {
 
   private Condition between(Between between) {
     Expression value = between.getLeftExpression();
-    return compare(Comparison.AT_LEAST, value, between.getBetweenExpressionStart())
-        .and(compare(Comparison.AT_MOST, value, between.getBetweenExpressionEnd()));
+    Expression low = between.getBetweenExpressionStart();
+    Expression high = between.getBetweenExpressionEnd();
+    Condition inside =
+        compare(Comparison.AT_LEAST, value, low).and(compare(Comparison.AT_MOST, value, high));
+    double from = ifConstant(low);
+    double to = ifConstant(high);
+    BadInput.require(
+        !(isField(value, "ra") && (from > to || from < 0 || to > 360)),
+        "ra runs from 0 to 360, and BETWEEN does not wrap; across 0, write (ra >= 350 OR ra <="
+            + " 20)");
+    BadInput.require(!(from > to), "nothing is between these; put the lower bound first");
+    return inside;
+  }
+
+  /** The value of a number that has been compiled, or NaN if it depends on the alert. */
+  private double ifConstant(Expression node) {
+    Compiled known = Objects.requireNonNull(compiled.get(node));
+    return known.fieldsRead() == 0
+            && !(known.term() instanceof Text || known.term() instanceof Condition)
+        ? Typing.real(known.term()).values().apply(NO_FIELDS)[0]
+        : Double.NaN;
   }
 
   private Condition in(Expression value, List<? extends Expression> members) {
@@ -220,7 +242,7 @@ final class Compiler {
     if (members.stream().allMatch(m -> m instanceof LongValue || m instanceof StringValue)) {
       Term term = term(value);
       if (Typing.facing(term, term) instanceof Whole whole) {
-        return inSet(term, whole, members, isObjectId(value));
+        return inSet(term, whole, members, isField(value, "objectId"));
       }
     }
     Condition any = compare(Comparison.EQUAL, value, members.getFirst());
@@ -244,9 +266,9 @@ final class Compiler {
     return areObjects ? new Condition(isIn.truth(), nearAnchors(set)) : isIn;
   }
 
-  private static boolean isObjectId(Expression node) {
+  private static boolean isField(Expression node, String name) {
     return node instanceof Column column
-        && Names.field(column.getColumnName()).equals(Names.field("objectId"));
+        && Names.field(column.getColumnName()).equals(Names.field(name));
   }
 
   /** An object's id names its anchor, so its alerts lie in the fields around that. */

@@ -5,7 +5,7 @@ import java.util.function.IntToLongFunction;
 import skytile.alert.AlertColumns;
 import skytile.sky.Cone;
 import skytile.sky.Ranges;
-import uk.ac.starlink.fits.FitsUtil;
+import skytile.table.MocReader;
 
 /** Passes alerts whose detection lies in a multi-order coverage map (IVOA MOC) of the sky. */
 public final class SkyRegion implements Filter {
@@ -25,8 +25,11 @@ public final class SkyRegion implements Filter {
   /** The same, with a lower limit on its cells or ranges. */
   public static SkyRegion read(byte[] moc, int maxCells) {
     MocCells cells = new MocCells(maxCells);
-    if (moc.length >= FitsUtil.CARD_LENG && FitsUtil.isMagic(moc)) {
-      MocFits.read(moc, cells);
+    if (MocReader.isFits(moc)) {
+      MocReader.read(
+          moc,
+          maxCells,
+          (order, first, last) -> cells.add(MocCells.checkOrder(order), first, last));
     } else {
       MocText.read(moc, cells);
     }

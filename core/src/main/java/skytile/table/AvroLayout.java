@@ -89,7 +89,7 @@ final class AvroLayout {
     for (AvroSchema type : types) {
       column =
           withUnit(column, type.properties())
-              .with(Aspect.UNSUPPORTED, type.properties().logicalType())
+              .with(Aspect.UNSUPPORTED, type.isDecimal() ? null : type.properties().logicalType())
               .with(Aspect.TYPE, type.type() == Schema.Type.INT ? "int32" : null)
               .with(
                   Aspect.TYPE,

@@ -6,6 +6,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.avro.Schema;
@@ -16,6 +18,7 @@ import skytile.world.BadInput;
 /** The records of one unpacked Avro block, read in time that follows its size. */
 final class AvroRecords {
   private static final int MAX_DEPTH = 64;
+  private static final int MAX_DECIMAL_BYTES = 32;
 
   /** Nulls and empty records take no bytes, so a few bytes can declare any number of them. */
   private static final int MAX_VALUES_PER_BYTE = 8;
@@ -79,10 +82,27 @@ final class AvroRecords {
       case ENUM -> row.parse(slot, choose(schema.symbols()));
       case STRING -> readText(row, slot);
       default -> {
-        skip(schema, 0);
-        row.parse(slot, "a value of type " + schema.type().getName());
+        if (schema.isDecimal()) {
+          readDecimal(schema, row, slot);
+        } else {
+          skip(schema, 0);
+          row.parse(slot, "a value of type " + schema.type().getName());
+        }
       }
     }
+  }
+
+  private void readDecimal(AvroSchema schema, Row row, int slot) throws IOException {
+    long length = schema.type() == Schema.Type.FIXED ? schema.fixedBytes() : in.readLong();
+    if (length == 0 || length > MAX_DECIMAL_BYTES) {
+      skipBytes(length);
+      row.parse(slot, "a decimal of " + length + " bytes");
+      return;
+    }
+    byte[] unscaled = new byte[checkLength(length)];
+    in.readFixed(unscaled);
+    row.parse(
+        slot, new BigDecimal(new BigInteger(unscaled), schema.properties().scale()).toString());
   }
 
   private void readText(Row row, int slot) throws IOException {

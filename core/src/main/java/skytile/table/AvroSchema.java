@@ -53,12 +53,17 @@ final class AvroSchema {
           "string", Schema.Type.STRING);
 
   /** Those of a type or a field that say what its values mean. */
-  record Properties(@Nullable String unit, @Nullable String units, @Nullable String logicalType) {
-    static final Properties NONE = new Properties(null, null, null);
+  record Properties(
+      @Nullable String unit, @Nullable String units, @Nullable String logicalType, int scale) {
+    static final Properties NONE = new Properties(null, null, null, 0);
 
     static Properties of(JsonNode json) {
       Properties found =
-          new Properties(text(json, "unit"), text(json, "units"), text(json, "logicalType"));
+          new Properties(
+              text(json, "unit"),
+              text(json, "units"),
+              text(json, "logicalType"),
+              json.path("scale").asInt());
       return found.equals(NONE) ? NONE : found;
     }
 
@@ -108,6 +113,11 @@ final class AvroSchema {
 
   Properties properties() {
     return properties;
+  }
+
+  boolean isDecimal() {
+    return "decimal".equals(properties.logicalType)
+        && (type == Schema.Type.BYTES || type == Schema.Type.FIXED);
   }
 
   /** Of a union. */

@@ -324,6 +324,7 @@ public final class Binding {
       declared.assume(mapping.units().get(field.quantity()));
     }
     conversions[field.slot] = new Conversion(field, declared);
+    Remarks.check(table, field, source, declared);
   }
 
   private Binding withPairs() {

@@ -105,7 +105,7 @@ final class Conversion {
     unit = declared.all(Aspect.UNIT).stream().findFirst().orElse("");
   }
 
-  private static void checkFrame(Declarations declared) {
+  static void checkFrame(Declarations declared) {
     String remedy = ", and only ICRS and FK5 at J2000 are read; convert it to ICRS";
     declared.agreed(
         Aspect.FRAME,

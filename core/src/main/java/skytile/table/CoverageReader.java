@@ -38,7 +38,8 @@ public final class CoverageReader {
         TableChoice.of(
             all,
             each -> isCoverage(each, Mapping.NONE),
-            each -> Binding.hasPositions(each, Mapping.NONE))) {
+            each -> Binding.hasPositions(each, Mapping.NONE),
+            "remove it")) {
       Binding binding = Binding.ofCoverage(table);
       CoverageReader reader = new CoverageReader(binding);
       table.scan(binding.newRow(), row -> reader.add(part, row, rows));

@@ -20,7 +20,7 @@ import skytile.table.Table.Column;
  *
  * @param line the header's last line, after which the rows begin
  */
-record CsvHeader(CsvShape shape, long line, List<Column> columns) {
+record CsvHeader(CsvShape shape, long namesLine, long line, List<Column> columns) {
   /** The header is within so many bytes of the start. */
   static final int MAX_OFFSET_BYTES = 128 << 10;
 
@@ -91,6 +91,7 @@ record CsvHeader(CsvShape shape, long line, List<Column> columns) {
   private CsvHeader withUnits(long lastLine, List<String> units) {
     return new CsvHeader(
         shape,
+        namesLine,
         lastLine,
         IntStream.range(0, columns.size())
             .mapToObj(

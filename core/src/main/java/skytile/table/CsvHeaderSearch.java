@@ -87,7 +87,7 @@ final class CsvHeaderSearch {
                     Math.min(line.number, header.number), Math.max(line.number, header.number)));
       }
     }
-    return new CsvHeader(header.shape, header.number, header.shape.columns());
+    return new CsvHeader(header.shape, header.number, header.number, header.shape.columns());
   }
 
   private Optional<Line> search(int enoughNames) {

@@ -57,7 +57,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     this.jsonColumns = jsonColumns;
     shape = header.shape();
     comments = new CsvComments(shape);
-    laterHeaders = new LaterHeaders(shape, comments, units);
+    laterHeaders = new LaterHeaders(header, comments, units);
     worded = new WordedLine(units.columns());
     rowNames = new RowNames(shape, linesToSkip > 0);
     totals = new Totals(shape, row);
@@ -185,10 +185,11 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   /** Says that a row has come, or that another piece of the file follows. */
   void noteMoreRows() {
-    LaterHeaders.Problem problem = laterHeaders.beforeARow();
-    if (problem != null) {
-      damage(problem.line(), problem.text());
-    }
+    damage(laterHeaders.beforeARow());
+  }
+
+  void noteEnd() {
+    damage(laterHeaders.atTheEnd());
   }
 
   /** Says that the rows that could show it have been seen. */
@@ -198,6 +199,12 @@ final class CsvRows extends CsvCallbackHandler<Row> {
           firstRowLine,
           "the rows have one value more than the header has names; %s, and otherwise end the header as the rows end"
               .formatted(RowNames.REMEDY));
+    }
+  }
+
+  private void damage(LaterHeaders.@Nullable Problem problem) {
+    if (problem != null) {
+      damage(problem.line(), problem.text());
     }
   }
 

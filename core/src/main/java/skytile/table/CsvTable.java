@@ -164,6 +164,7 @@ final class CsvTable implements Table {
       if (piece.address() + piece.byteSize() < bytes.address() + bytes.byteSize()) {
         rows.noteMoreRows();
       }
+      rows.noteEnd();
       rows.requireWhole(linesAbove);
     } catch (CsvParseException e) {
       throw FormatErrors.of("CSV", e.getCause() instanceof CsvParseException cause ? cause : e);

@@ -24,7 +24,8 @@ public enum Field {
       10,
       "radius",
       "radiusArcsec radiusArcsecs radiusArcsecond radiusArcseconds radiusArcmin radiusArcmins"
-          + " radiusArcminute radiusArcminutes radiusDeg radiusDegree radiusDegrees"),
+          + " radiusArcminute radiusArcminutes radiusDeg radiusDegree radiusDegrees"
+          + " radiusMas radiusRad radiusRadian radiusRadians"),
   NAME(11, "name", "targetName mainId designation"),
   OBJECT_ID(12, "objectId", ""),
   LIMIT_FLUX(13, "limitFlux", ""),

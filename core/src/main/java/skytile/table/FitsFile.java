@@ -22,6 +22,7 @@ import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 import skytile.table.Table.Parameter;
 import skytile.world.BadInput;
+import uk.ac.starlink.fits.CardType;
 import uk.ac.starlink.fits.FitsHeader;
 import uk.ac.starlink.fits.FitsUtil;
 import uk.ac.starlink.fits.ParsedCard;
@@ -137,6 +138,8 @@ final class FitsFile {
             Column.titled(key.replaceFirst("^HIERARCH ", ""))
                 .with(Aspect.FITS_TIME, key.equals("MJD-AVG") ? key : null);
         cards.add(new Parameter(column, List.of(value.strip())));
+      } else if (card.getType() == CardType.COMMENT && card.getComment() != null) {
+        cards.add(Parameter.of("COMMENT", card.getComment()));
       }
     }
     List<Parameter> keywords = new ArrayList<>(Parameter.ofOneHeader(cards.reversed()));

@@ -213,8 +213,9 @@ final class FitsTable implements Table {
       while (rows > 0 && from > 0 && data.get(ValueLayout.JAVA_BYTE, from - 1) == 0) {
         from--;
       }
-      // The rest of a table's last sector is padding.
-      if ((rows > 0 && to - from >= SECTOR_BYTES) || (rows > 1 && to == end)) {
+      // The rest of a table's last sector is padding. A MOC's one column may end in a few zeros.
+      if ((rows > 0 && to - from >= SECTOR_BYTES)
+          || (rows > 1 && to == end && columns.size() > 1)) {
         throw new BadInput(
             "the FITS file is damaged: its table holds only zeros in rows %s to %s"
                 .formatted(at / width + 1, at / width + rows));

@@ -33,12 +33,20 @@ final class HeaderUnits {
       return allows(named.with(Aspect.UNIT, unit));
     }
 
+    Remarks.Subject subject() {
+      Declarations all =
+          new Declarations(field, declared, List.of(), given.isEmpty() ? null : given);
+      return Remarks.Subject.of(field, declared.name(), all);
+    }
+
     boolean isAngle() {
       return field.quantity() != Field.FLUX && field != Field.FLUX_ERR;
     }
   }
 
   private final List<Used> used = new ArrayList<>();
+  private final Remarks aboveRows;
+  private final Remarks belowARow;
 
   HeaderUnits(CsvShape header, List<Column> declared, Mapping mapping, Row row) {
     for (int at : row.wantedColumns()) {
@@ -52,6 +60,15 @@ final class HeaderUnits {
                 used.add(new Used(at, field, header.columns().get(at), declared.get(at), given));
               });
     }
+    aboveRows =
+        new Remarks(
+            declared, used.stream().filter(it -> it.given.isEmpty()).map(Used::subject).toList());
+    belowARow = new Remarks(declared, used.stream().map(Used::subject).toList());
+  }
+
+  /** The user's unit goes before any remark, unless that may begin rows of another file. */
+  Remarks remarks(boolean isBelowARow) {
+    return isBelowARow ? belowARow : aboveRows;
   }
 
   /** The columns that are read as a position, a brightness, a radius or a time. */

@@ -67,6 +67,8 @@ final class IpacTable implements Table {
       if (line.startsWith("\\") && !line.startsWith("\\ ") && keyword.length == 2) {
         keywords.add(
             Parameter.of(keyword[0].substring(1).strip(), keyword[1].replaceAll("['\"]", "")));
+      } else if (line.startsWith("\\")) {
+        keywords.add(Parameter.of("COMMENT", line.substring(1)));
       }
     }
   }

@@ -1,9 +1,11 @@
 package skytile.table;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -32,12 +34,6 @@ final class LaterHeaders {
               + "(?: *+[(\\[]([^)\\]]*+)[)\\]] *+|(?: *+[:(\\[]| {2}|\t| - )"
               + "(?:[^\\[]*+\\[([^\\]]*+)\\] *+|.*))?");
 
-  /** A whole clause such as "flux=uJy" or "flux in uJy". */
-  private static final Pattern PAIRED =
-      Pattern.compile(
-          "(?i)(?:^[# \t]*+(?:units?+ *+: *+)?+|[,;] *+)([\\w.-]++)(?: *+[=:]| ++in ) *+(\\p{L}++)"
-              + "\\.?+ *+(?=[,;]|$)");
-
   private static final int MAX_REMEMBERED = 1000;
 
   record Problem(long line, String text) {}
@@ -49,11 +45,13 @@ final class LaterHeaders {
   }
 
   private final CsvShape header;
+  private final long namesLine;
   private final CsvComments comments;
   private final HeaderUnits units;
   private final boolean areUnitsApart;
   private final Matcher listed = LISTED.matcher("");
   private final Map<String, Says> remembered = new HashMap<>();
+  private final Set<String> harmless = new HashSet<>();
 
   /** For each known column that comments have listed since the last row, its number's lead. */
   private final Map<Integer, Integer> leads = new HashMap<>();
@@ -63,32 +61,36 @@ final class LaterHeaders {
 
   private @Nullable Problem inList;
   private @Nullable Problem found;
+  private boolean isFoundOfAllRows;
 
   /** Of a repeat of the names, until the units are repeated too. */
   private @Nullable Problem unitless;
 
-  LaterHeaders(CsvShape header, CsvComments comments, HeaderUnits units) {
-    this.header = header;
+  LaterHeaders(CsvHeader header, CsvComments comments, HeaderUnits units) {
+    this.header = header.shape();
+    namesLine = header.namesLine();
     this.comments = comments;
     this.units = units;
     areUnitsApart = units.areApartFromNames();
   }
 
-  /** A title may say anything, unless it is a list of units or states a flux's. */
   void seeAboveHeader(long line, String comment) {
     isEcsv |= comment.stripLeading().startsWith("%ECSV");
-    if (UnitLine.inComment(header, comment)
-        .map(units::differFrom)
-        .orElseGet(
-            () -> !isEcsv && (listsAnotherFluxUnit(comment) || pairsAFluxWithOtherUnit(comment)))) {
+    Optional<List<String>> ofEachColumn = UnitLine.inComment(header, comment);
+    if (ofEachColumn.filter(units::differFrom).isPresent()) {
       note(line, OTHER_UNITS);
+    } else if (ofEachColumn.isEmpty()) {
+      seeRemark(line, comment, isEcsv, false);
     }
     seeListed(line, comment, false);
   }
 
   void seeAboveHeader(long line, List<String> cells) {
-    if (UnitLine.inCells(header, header.separator(), cells).filter(units::differFrom).isPresent()) {
+    Optional<List<String>> ofEachColumn = UnitLine.inCells(header, header.separator(), cells);
+    if (ofEachColumn.filter(units::differFrom).isPresent()) {
       note(line, OTHER_UNITS);
+    } else if (ofEachColumn.isEmpty() && line < namesLine) {
+      seeRemark(line, String.join(" ", cells), false, false);
     }
   }
 
@@ -98,12 +100,10 @@ final class LaterHeaders {
       return true;
     } else if (comments.contradicts(comment, isBelowARow)) {
       note(line, OTHER_NAMES);
-    } else if (pairsAFluxWithOtherUnit(comment)
-        || (isBelowARow && comment.endsWith("Jy") && endsNamesWithOtherUnit(comment))) {
-      note(line, OTHER_UNITS);
     } else if (areUnitsApart && unitless == null && comments.listsNames(comment)) {
       unitless = new Problem(line, NO_UNITS);
     }
+    seeRemark(line, comment, false, isBelowARow);
     seeListed(line, comment, isBelowARow);
     return false;
   }
@@ -132,6 +132,7 @@ final class LaterHeaders {
       }
       return true;
     }
+    seeRemark(line, text, false, true);
     return false;
   }
 
@@ -146,10 +147,9 @@ final class LaterHeaders {
     return found == null ? unitless : found;
   }
 
-  /** Such as "ra dec flux fluxErr in uJy", which its little word would make a remark. */
-  private boolean endsNamesWithOtherUnit(String comment) {
-    return comments.listsNames(comment)
-        && units.mayDifferFrom(List.of(UnitLine.unitWords(comment).getLast()));
+  /** Why the rows so far would be misread. A remark below the last row still speaks of them. */
+  @Nullable Problem atTheEnd() {
+    return isFoundOfAllRows ? found : null;
   }
 
   private boolean differs(int at, List<Column> names) {
@@ -182,26 +182,20 @@ final class LaterHeaders {
         : Says.NO_UNITS;
   }
 
-  /** A title's angles may be those of any column, such as the seeing. */
-  private boolean listsAnotherFluxUnit(String comment) {
-    return UnitLine.saysThatItListsUnits(comment)
-        && UnitLine.isLoose(header, comment)
-        && units.mayDifferFrom(
-            UnitLine.unitWords(comment).stream()
-                .filter(unit -> Units.scale(Field.FLUX, unit) != null)
-                .toList());
-  }
-
-  /** An angle that is paired so may be an offset or an error. */
-  private boolean pairsAFluxWithOtherUnit(String text) {
-    return text.contains("Jy")
-        && PAIRED
-            .matcher(text)
-            .results()
-            .anyMatch(
-                pair ->
-                    Units.scale(Field.FLUX, pair.group(2)) != null
-                        && units.differFrom(header.knownColumn(pair.group(1)), pair.group(2)));
+  private void seeRemark(long line, String text, boolean isMetadata, boolean isBelowARow) {
+    if (found != null
+        || harmless.contains(text)
+        || !Remarks.mayRaiseDoubt(text)
+        || !comments.mayJudge(text)) {
+      return;
+    }
+    Optional<String> doubt = units.remarks(isBelowARow).doubt(text, isMetadata);
+    if (doubt.isPresent() && !comments.repeatsHeader(text)) {
+      note(line, doubt.get());
+      isFoundOfAllRows = units.remarks(false).doubt(text, isMetadata).isPresent();
+    } else if (isBelowARow && harmless.size() < MAX_REMEMBERED) {
+      harmless.add(text);
+    }
   }
 
   private boolean heed(long line, Says says) {
@@ -215,7 +209,7 @@ final class LaterHeaders {
 
   private void seeListed(long line, String comment, boolean isBelowARow) {
     int column = listed.reset(comment).matches() ? header.knownColumn(listed.group(2)) : Row.ABSENT;
-    if (column != Row.ABSENT) {
+    if (column != Row.ABSENT && comments.mayJudge(comment)) {
       int lead = Integer.parseInt(listed.group(1)) - column;
       String unit = listed.group(listed.group(3) == null ? 4 : 3);
       if (unit != null && UnitLine.isUnit(unit) && units.differFrom(column, unit)) {

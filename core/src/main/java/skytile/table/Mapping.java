@@ -10,16 +10,24 @@ import java.util.Optional;
  * @param columns a field's column; an empty name says that there is none
  * @param units a field's unit
  * @param values a field's value in every row
+ * @param skipsOtherTables whether a table without the columns of a position is surely not wanted
  */
 public record Mapping(
-    Map<Field, String> columns, Map<Field, String> units, Map<Field, String> values) {
+    Map<Field, String> columns,
+    Map<Field, String> units,
+    Map<Field, String> values,
+    boolean skipsOtherTables) {
   public static final Mapping NONE = new Mapping(Map.of(), Map.of(), Map.of());
+
+  public Mapping(Map<Field, String> columns, Map<Field, String> units, Map<Field, String> values) {
+    this(columns, units, values, false);
+  }
 
   /** Version 2 read a coverage's depth in the unit that was given for the flux. */
   public Mapping asInVersion2() {
     Map<Field, String> all = new HashMap<>(units);
     Optional.ofNullable(units.get(Field.FLUX))
         .ifPresent(unit -> all.putIfAbsent(Field.LIMIT_FLUX, unit));
-    return new Mapping(columns, all, values);
+    return new Mapping(columns, all, values, skipsOtherTables);
   }
 }

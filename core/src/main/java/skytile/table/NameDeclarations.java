@@ -16,6 +16,9 @@ final class NameDeclarations {
 
   private static final Pattern SPLIT_ARC = Pattern.compile("(?i)arc[-_ ]?(min|sec)");
 
+  private static final Pattern SPLIT_JANSKY =
+      Pattern.compile("(?i)(?<!\\p{L})(nano|micro|milli)[-_ ](?=jy|jansky)");
+
   /** Each of these matches a whole word in lower case, which may have run on from the last. */
   private static final Pattern SCALE =
       Pattern.compile(
@@ -24,7 +27,7 @@ final class NameDeclarations {
   private static final Pattern AT_THE_SUN = Pattern.compile("[bh]m?jd.*|bary.*|helio.*");
   private static final Pattern ANGLE =
       Pattern.compile(
-          "(?:ra|dec?|radius)?(deg|degrees?|rad|radians?|h|hrs?|hours?|hourangle|arc(?:min(?:ute)?|sec(?:ond)?)s?|mas)");
+          "(?:.*(?:ra|dec?|radius|alpha|delta|2000|icrs))?(deg|degrees?|rad|radians?|h|hrs?|hours?|hourangle|arc(?:min(?:ute)?|sec(?:ond)?)s?|mas)");
   private static final Pattern OLD_EQUINOX =
       Pattern.compile("(?:.*?(?=[bj]1[89])|ra|dec?|)([bj]?1[89][0-9]{2})");
   private static final Pattern OTHER_FRAME =
@@ -34,14 +37,17 @@ final class NameDeclarations {
   private static final Pattern MAGNITUDE = Pattern.compile(".*(mag)(?!g|e(?!rr)|i[cn]|ne|nif).*");
 
   private static final Pattern OTHER_FLUX_UNIT =
-      Pattern.compile("(?:flux(?:err)?)?(nmgy|(?:nano)?magg(?:y|ies)|adu|counts|cts)");
+      Pattern.compile(".*?(nmgy|(?:nano)?magg(?:y|ies)|adus?|counts|(?<![ae])cts|electrons)");
 
   /** What stands before the unit must be known, or it could be a prefix such as milli. */
   private static final Pattern JANSKY =
-      Pattern.compile("(?:d|e|err|sig|sigma|.*flux(?:err)?|psf)?([num]?|micro)(?:jy|jansky).*");
+      Pattern.compile(
+          "(?:d|e|err|sig|sigma|.*flux(?:err)?(?:in)?|psf)?([num]?|nano|micro|milli)(?:jy|jansky).*");
 
   private static final Map<String, String> JANSKYS =
-      Map.of("n", "nJy", "u", "uJy", "micro", "uJy", "m", "mJy", "", "Jy");
+      Map.of(
+          "n", "nJy", "nano", "nJy", "u", "uJy", "micro", "uJy", "m", "mJy", "milli", "mJy", "",
+          "Jy");
 
   private NameDeclarations() {}
 
@@ -76,7 +82,8 @@ final class NameDeclarations {
     }
     if (field.quantity() == Field.FLUX || field == Field.FLUX_ERR) {
       // The capital in mJy begins no word.
-      for (String word : BETWEEN_WORDS.split(shortened(name), -1)) {
+      for (String word :
+          BETWEEN_WORDS.split(SPLIT_JANSKY.matcher(shortened(name)).replaceAll("$1"), -1)) {
         janskys(word).ifPresent(unit -> all.add(new Declaration(Aspect.UNIT, unit)));
       }
     }

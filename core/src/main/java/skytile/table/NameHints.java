@@ -69,14 +69,6 @@ final class NameHints {
                                 && POSITION_UCD.matcher(each.value()).lookingAt())));
   }
 
-  static boolean hasBrightness(List<Column> columns) {
-    return columns.stream()
-        .anyMatch(
-            column ->
-                isBrightness(column.name())
-                    || column.declarations().stream().anyMatch(each -> isBrightness(each.value())));
-  }
-
   /** Of a name, a unit or a UCD. */
   static boolean isBrightness(String text) {
     return BRIGHTNESS.matcher(text).find();

@@ -26,6 +26,17 @@ public final class ObjectIdReader {
     if (tables.isEmpty()) {
       throw ColumnNames.missing(all.getFirst().columns(), ID.label(), "");
     }
+    for (Table other : all) {
+      if (!tables.contains(other)) {
+        other.scan(
+            new Row(other),
+            _ -> {
+              throw new BadInput(
+                  "table %s has no column objectId; give it one, or remove it"
+                      .formatted(all.indexOf(other) + 1));
+            });
+      }
+    }
     LongArrayList ids = new LongArrayList();
     for (Table table : tables) {
       Binding binding = Binding.ofColumns(table, List.of(ID));

@@ -73,7 +73,7 @@ public final class TableFile {
         return;
       }
       List<Table> all = FileFormat.open(bytes, mapping, ReadBudget.unlimited());
-      // Beside detections with fluxes, a table with no brightness is of pointings or the like.
+      // Beside detections with fluxes, a table with no room for a flux is not of detections.
       boolean hasFluxes =
           all.size() > 1
               && all.stream()
@@ -85,10 +85,8 @@ public final class TableFile {
               all,
               each ->
                   Binding.hasPositions(each, mapping) || CoverageReader.isCoverage(each, mapping),
-              each ->
-                  hasFluxes
-                      && !Binding.hasFlux(each, mapping)
-                      && !NameHints.hasBrightness(each.columns()))) {
+              each -> mapping.skipsOtherTables() || (hasFluxes && each.columns().size() <= 2),
+              "give --skip-other-tables")) {
         reader.accept(all.size() == 1 ? name : name + "#" + (all.indexOf(table) + 1), table);
       }
     }

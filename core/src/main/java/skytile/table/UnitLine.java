@@ -115,11 +115,6 @@ final class UnitLine {
             .anyMatch(at -> !units.get(at).isEmpty() && units.get(at).equals(units.get(at - 1)));
   }
 
-  /** Astropy's header has "unit:" for one column, and never this. */
-  static boolean saysThatItListsUnits(String text) {
-    return LABEL.matcher(text).lookingAt() && lower(text).contains("units");
-  }
-
   private static boolean hasLittleWords(String text) {
     return Arrays.stream(words(lower(text))).anyMatch(CsvComments.LITTLE_WORDS::contains);
   }

@@ -39,7 +39,8 @@ public final class WatchlistReader {
         TableChoice.of(
             FileFormat.open(bytes, Mapping.NONE, budget),
             each -> Binding.hasPositions(each, Mapping.NONE),
-            each -> ColumnNames.find(each.columns(), Field.LIMIT_FLUX) != Row.ABSENT)) {
+            each -> ColumnNames.find(each.columns(), Field.LIMIT_FLUX) != Row.ABSENT,
+            "remove it")) {
       Binding binding = Binding.ofColumns(table, withNames ? Field.OF_NAMED_CONE : Field.OF_CONE);
       if (!binding.has(Field.RADIUS) && defaultRadiusArcsec.isEmpty()) {
         throw ColumnNames.missing(

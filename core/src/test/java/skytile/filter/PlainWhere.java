@@ -128,6 +128,11 @@ record PlainWhere(AlertColumns alerts, RandomGenerator random) {
   }
 
   private Sample<Boolean> between(Sample<Number> a, Sample<Number> low, Sample<Number> high) {
+    // Fixed bounds in the wrong order are refused.
+    if ((low.text + high.text).replace("abs", "").matches("[^a-df-zA-DF-Z]*")
+        && Boolean.TRUE.equals(holds(low.at(0), ">", high.at(0)))) {
+      return between(a, high, low);
+    }
     return maybeNot(
         a.text + " %sBETWEEN " + low.text + " AND " + high.text,
         row -> and(holds(a.at(row), ">=", low.at(row)), holds(a.at(row), "<=", high.at(row))));

@@ -20,6 +20,7 @@ import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
+import skytile.table.FitsText;
 import skytile.world.BadInput;
 
 class RegionTest {
@@ -107,7 +108,7 @@ class RegionTest {
         "MOCTOOL = 'CDS MOC Rust lib' | TZERO1  =         2147483648 | signed",
         "MOCTOOL = 'CDS MOC Rust lib' | TSCAL1  =                2.0 | signed",
         "COORDSYS= 'C' | COORDSYS= 'G' | ICRS",
-        "TFIELDS =                    1 | TFIELDS =                    2 | probability map",
+        "TFORM1  = '1K | TFORM1  = '1D | probability map",
         "`          168` | 9000000000000 | cut short",
         "168 | 167 | no end"
       })
@@ -125,13 +126,40 @@ class RegionTest {
     String file = new String(whole, ISO_8859_1);
     int at = file.indexOf("NAXIS2  =") + 10;
     long rows = Long.parseLong(file.substring(at, at + 20).strip());
-    String padded =
-        file.substring(0, at)
-            + "%20s".formatted(rows + 3)
-            + file.substring(at + 20)
-            + "\0".repeat(2880);
+    String padded = file.substring(0, at) + "%20s".formatted(rows + 3) + file.substring(at + 20);
     assertThat(SkyRegion.read(padded.getBytes(ISO_8859_1)).passing(ALERTS))
         .isEqualTo(SkyRegion.read(whole).passing(ALERTS));
+  }
+
+  @Test
+  void everyTableOfAFileCounts() {
+    String file = FitsText.primary("") + nuniq("", 4, 5) + nuniq("COORDSYS= 'ICRS'", 9);
+    assertThat(SkyRegion.read(file.getBytes(ISO_8859_1)).passing(ALERTS))
+        .isEqualTo(SkyRegion.read("0/0 1 5".getBytes(UTF_8)).passing(ALERTS));
+    assertRefused(file + FitsText.table("a,b", "", 1, 2), "not a MOC");
+  }
+
+  @Test
+  void fitsThatIsDamagedOrInAnotherFrameIsRefused() {
+    assertThat(
+            SkyRegion.read((FitsText.primary("") + nuniq("DATASUM = '9'", 4, 5)).getBytes(UTF_8)))
+        .isNotNull();
+    assertRefused(FitsText.primary("") + nuniq("DATASUM = '9'", 4, 6), "DATASUM");
+    long[] zeroed = new long[100];
+    zeroed[0] = zeroed[99] = 4;
+    assertRefused(FitsText.primary("") + nuniq("", zeroed), "only zeros");
+    assertRefused(FitsText.primary("RADESYS = 'FK4'") + nuniq("", 4), "FK4");
+  }
+
+  private static String nuniq(String cards, long... cells) {
+    double[] bits = Arrays.stream(cells).mapToDouble(Double::longBitsToDouble).toArray();
+    return FitsText.table("UNIQ", "ORDERING= 'NUNIQ'|" + cards, bits).replace("'D'", "'K'");
+  }
+
+  private static void assertRefused(String file, String cause) {
+    assertThatThrownBy(() -> SkyRegion.read(file.getBytes(ISO_8859_1)))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining(cause);
   }
 
   @Test

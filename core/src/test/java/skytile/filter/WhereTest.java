@@ -143,6 +143,9 @@ class WhereTest {
           flux = NULL                ~ 8 (         ~ IS [NOT] NULL
           flux & 1                   ~ 8 (         ~ whole numbers
           flags & 4 + 1 = 0          ~ 13 (        ~ Add parentheses
+          ra BETWEEN 350 AND 20      ~ >>>         ~ (ra >= 350 OR ra <= 20)
+          ra BETWEEN 5 - 9 AND 5 + 9 ~ >>>         ~ does not wrap
+          mag NOT BETWEEN 21 AND 18  ~ >>>         ~ lower bound first
           cone(10, 20)               ~ >>>         ~ cone(ra, dec, arcsec)
           cone(10, 95, 3)            ~ >>>         ~ dec is 95.0
           altitude(20, 95) > 0       ~ >>>         ~ lat is 95.0

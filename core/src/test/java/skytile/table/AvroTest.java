@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.Deflater;
@@ -52,6 +54,33 @@ class AvroTest {
   @ValueSource(strings = {"null", "deflate", "snappy", "zstandard", "bzip2", "xz"})
   void aDamagedFileIsReadOrRefusedButNeverCrashes(String codec) throws IOException {
     Fuzz.run(written(codec, 12), 2000, bytes -> Samples.read(UploadFormat.AVRO, bytes).whole());
+  }
+
+  @Test
+  void decimalsAreRead() throws IOException {
+    Schema schema =
+        new Schema.Parser()
+            .parse(
+                """
+                {"type": "record", "name": "Row", "fields": [
+                  {"name": "ra", "type": {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 3}},
+                  {"name": "dec", "type": ["null", {"type": "fixed", "name": "D", "size": 2,
+                    "logicalType": "decimal", "precision": 4, "scale": 2}]},
+                  {"name": "flux", "type": "D"}, {"name": "fluxErr", "type": "int"}]}\
+                """);
+    GenericRecord row = new GenericData.Record(schema);
+    row.put(0, ByteBuffer.wrap(BigInteger.valueOf(150_125).toByteArray()));
+    row.put(1, new GenericData.Fixed(schema.getField("flux").schema(), new byte[] {-1, 6}));
+    row.put(2, row.get(1));
+    row.put(3, 1);
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>(schema))) {
+      writer.create(schema, file).append(row);
+    }
+    Exposure read = Samples.read(UploadFormat.AVRO, file.toByteArray()).whole();
+    assertThat(read.ra()).containsExactly(150.125);
+    assertThat(read.dec()).containsExactly(-2.5);
+    assertThat(read.flux()).containsExactly(-2.5f);
   }
 
   @Test

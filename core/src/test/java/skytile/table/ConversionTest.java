@@ -272,7 +272,7 @@ class ConversionTest {
     "MJD, mjd_tdb, time scale 'TDB'",
     "MJD, bmjd, BARYCENTER",
     "FLUX, psf_mag, is in 'mag'",
-    "FLUX, fluxMilliJy, not a known unit",
+    "FLUX, fluxPicoJy, not a known unit",
     "RA, ra_rad, has no unit",
     "RA, RA_B1950, equinox 'B1950'"
   })

@@ -7,17 +7,17 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes the units of FITS files, with a character for each byte. Bars separate cards. */
-final class FitsText {
+public final class FitsText {
   private static final int BLOCK = 2880;
 
   private FitsText() {}
 
-  static String primary(String cards) {
+  public static String primary(String cards) {
     return header("SIMPLE  = T|BITPIX  = 8|NAXIS   = 0|" + cards);
   }
 
   /** A table of doubles, whose cells are given row by row. */
-  static String table(String columns, String cards, double... cells) {
+  public static String table(String columns, String cards, double... cells) {
     String[] names = columns.split(",", -1);
     List<String> all =
         new ArrayList<>(

@@ -77,7 +77,6 @@ class MeaningTest {
     for (String names : List.of("ra_rms,maglim", "RA_PNT,DEC_PNT", "l,b")) {
       assertThat(read(first + table(names, "", 1, 2))).as(names).hasSize(1);
     }
-    assertThat(cones(first + table("ra_rms,decErr,L,B", "", 1, 2, 3, 4))).hasSize(1);
     for (String names :
         List.of("l,b,flux", "raMean,y,gPSFMag", "alpha,delta,uJy", "lon,lat,flux")) {
       assertRefused(() -> read(first + table(names, "", 1, 2, 3)), "table 2");
@@ -170,7 +169,43 @@ class MeaningTest {
     String first = primary(STAMP) + CHIP;
     assertRefused(() -> cones(first + table(name + ",y", "", 1, 2)), "table 2");
     assertThat(cones(first + table(name + ",y", ""))).hasSize(1);
-    assertThat(cones(first + table("rate,spectra,H_alpha", "", 1, 2, 3))).hasSize(1);
+  }
+
+  @Test
+  void aFurtherTableIsLeftOutOnlyIfItCannotHoldAPlace() throws IOException {
+    String first = primary(STAMP) + CHIP;
+    String unclear = first + table("a,b,c", "", 1e6, 1e6, 0, 210.5, -30.25, 1e6);
+    assertRefused(() -> cones(unclear), "table 2");
+    assertRefused(() -> read(unclear), "--skip-other-tables");
+    assertThat(read(unclear, new Mapping(Map.of(), Map.of(), Map.of(), true))).hasSize(1);
+    for (String other :
+        List.of(
+            table("a,b,c", "", 1.5, 400.5, 1e6),
+            table("a,b,c", "", 100.5, 200.5, 300.5),
+            table("a,b,c", "TUNIT1  = 'mag'|TUNIT2  = 'arcsec'", 1, 2, 3),
+            table("a,b,c", "TUCD1   = 'stat.rank'|TUCD2   = 'pos.angDistance'", 1, 2, 3))) {
+      assertThat(cones(first + other)).hasSize(1);
+      assertThat(read(first + other)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aKeywordOrCommentThatGivesTheFluxAnotherUnitIsRefused() throws IOException {
+    for (String card : List.of("FLUXUNIT= 'uJy'", "COMMENT Fluxes are in mJy")) {
+      assertRefused(() -> read(primary(STAMP + "|" + card) + CHIP), "--unit flux=");
+      assertRefused(() -> read(primary(STAMP) + chip(card)), "--unit flux=");
+      assertThat(read(primary(STAMP) + chip(card), unit(Field.FLUX, "nJy"))).hasSize(1);
+    }
+    assertThat(read(primary(STAMP) + chip("BUNIT   = 'ADU'|FLUXZP  = '3631 Jy'"))).hasSize(1);
+  }
+
+  @Test
+  void aUnitIsFoundHoweverItIsJoinedToAName() throws IOException {
+    for (String name : List.of("flux_micro_jansky", "fluxInMicroJy", "apfluxuJy")) {
+      assertThat(named(Field.FLUX, name).flux()).as(name).isEqualTo(5000);
+    }
+    assertThat(named(Field.RA, "meanrahours").ra()).isEqualTo(15);
+    assertRefused(() -> named(Field.FLUX, "apercounts"), "'counts'");
   }
 
   @Test

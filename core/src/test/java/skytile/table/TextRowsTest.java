@@ -288,7 +288,7 @@ class TextRowsTest {
         List.of(
             "# 1 ra\n# 2 dec\n# 3 flux\n# 4 fluxErr\n",
             "# Column 0: ra (deg)\n# Column 1: dec (deg)\n# Column 2: flux\n# Column 3: fluxErr\n",
-            "# 1 flux is from the fit (Jy)\n# 2 dec was refit\n# 3 ra too\n# 4 fluxErr is low\n",
+            "# 1 flux is from the fit (nJy)\n# 2 dec was refit\n# 3 ra too\n# 4 fluxErr is low\n",
             "# 1. dec: refit\n# 2. flux: recalibrated\n")) {
       String file = "# Night 12\n" + above + header + "%s 2 3 4\n";
       String text = file.formatted(1) + file.formatted(2);

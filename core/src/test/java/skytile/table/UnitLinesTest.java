@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 
 /** A line of units is used or refused. Bad rows are skipped here, so it may not pass for one. */
 class UnitLinesTest {
@@ -139,9 +138,60 @@ class UnitLinesTest {
   }
 
   @Test
-  @KnownBug(value = "units-in-a-remark-passed-over", fails = "Expecting code to raise a throwable")
-  void aUnitInAnyOtherWordsIsRefusedToo() {
-    refused("# Flux units: uJy\nra dec flux fluxErr\n1 2 3 4\n", "it gives units");
+  void aUnitInAnyOtherWordsIsRefusedUntilTheColumnStatesItsOwn(@TempDir Path dir)
+      throws IOException {
+    Mapping nano = new Mapping(Map.of(), Map.of(Field.FLUX, "nJy"), Map.of());
+    for (String remark :
+        List.of(
+            "Flux units: uJy",
+            "flux [uJy]",
+            "flux in microjansky",
+            "All values are in micro-Janskys.",
+            "photometry (\u00b5Jy)",
+            "flux_unit = 'mJy'",
+            "BUNIT=UJY",
+            "in units of 1e-6 Jy",
+            "fluxes are in nanomaggies",
+            "fluxes are AB magnitudes",
+            "flux units: ADU",
+            "the sky is in uJy",
+            "flux in uJy was converted")) {
+      for (String file :
+          List.of(
+              "# %s\nNAMES\n1,2,3,4\n",
+              "%s\nNAMES\n1,2,3,4\n", "NAMES\n# %s\n1,2,3,4\n", "NAMES\n1,2,3,4\n# %s\n")) {
+        String text = file.formatted(remark).replace("NAMES", "ra,dec,flux,fluxErr");
+        refused(text, "--unit flux=");
+        assertThat(fluxesOfFile(dir, text, nano)).as(text).containsExactly(3.0);
+      }
+    }
+    assertThat(fluxes("# Flux units: uJy\nra,dec,flux[uJy],fluxErr\n1,2,3,4\n"))
+        .containsExactly(3000);
+    assertThat(fluxes("# the sky is in uJy\nra,dec,flux[nJy],fluxErr\n1,2,3,4\n"))
+        .containsExactly(3);
+    assertThat(fluxes("# the sky is in uJy\nra,dec,flux,fluxErr,sky\n1,2,3,4,5\n"))
+        .containsExactly(3);
+    assertThat(fluxes("# ra,dec,flux,fluxErr,sky [uJy]\n1,2,3,4,5\n".repeat(2)))
+        .containsExactly(3, 3);
+  }
+
+  @Test
+  void aRemarkOnAnAngleIsHeededToo() {
+    for (String remark :
+        List.of("RA in hours", "ra and dec are in radians", "radius in arcmin", "equinox B1950")) {
+      assertThatThrownBy(() -> cones("# " + remark + "\nra,dec,radius\n1,2,3\n"), "%s", remark)
+          .hasMessageContaining("state the true unit");
+    }
+    assertThat(cones("# ra, dec in degrees, radius in arcsec\nra,dec,radius\n1,2,3\n"))
+        .containsExactly(1.0, 3.0);
+  }
+
+  @Test
+  void commentsThatListColumnsCountTowardsTheLimit() {
+    for (String comment : List.of("#1 ra[deg]\n", "#1 ra:[deg]\n")) {
+      String text = "ra,dec\n" + comment.repeat((16 << 20) / comment.length());
+      assertThatThrownBy(() -> cones(text)).isInstanceOf(BadInput.TooLarge.class);
+    }
   }
 
   @Test
@@ -258,23 +308,16 @@ class UnitLinesTest {
   void aRemarkGivesNoUnit() {
     for (String remark :
         List.of(
-            "1 flux is from the fit (Jy)",
             "seeing 1.2 arcsec, depth 5 uJy",
             "depth 5 uJy 24 mag",
-            "the sky is in uJy",
-            "sky (uJy), seeing (arcsec)",
             "zero point 3631 Jy",
             "AB mag",
             "limit: flux=5uJy",
-            "flux in uJy was converted",
-            "sky flux in uJy",
             "offsets: ra in arcsec, dec in arcsec",
             "H mag",
             "offsets: arcsec arcsec",
-            "1 deg x 1 deg field, 1 uJy depth",
             "Units: AB mag, zero point 31.4",
             "Units: deg, deg, nJy, nJy; times are MJD",
-            "offset (deg) 0.1, tilt (deg) 2, depth (uJy) 5",
             "sky mag arcsec-2",
             "2 hours, 3 mag",
             "clouds, wind, rain, hours")) {
@@ -301,15 +344,7 @@ class UnitLinesTest {
         new Mapping(Map.of(Field.FLUX, "uJy", Field.FLUX_ERR, "duJy"), Map.of(), Map.of());
     String table = "MJD uJy duJy F RA Dec\n61409.25 3 4 r 1 2\n";
     for (String text : List.of(table, "###" + table + "###" + table)) {
-      List<Double> fluxes = new ArrayList<>();
-      TableFile.read(
-          Files.writeString(dir.resolve("atlas.txt"), text),
-          atlas,
-          (_, read) -> {
-            Binding binding = Binding.ofFile(read, atlas, Map.of());
-            read.scan(binding.newRow(), row -> fluxes.add(binding.real(row, Field.FLUX)));
-          });
-      assertThat(fluxes).as(text).containsOnly(3000.0);
+      assertThat(fluxesOfFile(dir, text, atlas)).as(text).containsOnly(3000.0);
     }
   }
 
@@ -320,6 +355,19 @@ class UnitLinesTest {
     assertThat(cones("name ra dec flux\n# deg deg uJy\na 1 2 3\n")).containsExactly(1.0, 1.0);
     assertThatThrownBy(() -> cones("name ra dec radius\n# deg deg arcmin\na 1 2 3\n"))
         .hasMessageContaining("it gives units");
+  }
+
+  private static List<Double> fluxesOfFile(Path dir, String text, Mapping mapping)
+      throws IOException {
+    List<Double> fluxes = new ArrayList<>();
+    TableFile.read(
+        Files.writeString(dir.resolve("table.txt"), text),
+        mapping,
+        (_, read) -> {
+          Binding binding = Binding.ofFile(read, mapping, Map.of());
+          read.scan(binding.newRow(), row -> fluxes.add(binding.real(row, Field.FLUX)));
+        });
+    return fluxes;
   }
 
   private static List<Double> cones(String text) {

@@ -128,9 +128,6 @@ class WholeOrRefusedTest {
   }
 
   @Test
-  @KnownBug(
-      value = "table-with-no-hint-of-positions",
-      fails = "Expecting code to raise a throwable")
   void aFurtherTableWithPositionsUnderAnyNamesIsRefused() {
     assertRefused(fits("") + FitsText.table("col1,col2", "", 3, 4), "table 2");
   }
@@ -162,7 +159,7 @@ class WholeOrRefusedTest {
     String first = "<VOTABLE><RESOURCE>" + table.formatted("ra", "dec");
     String end = "</RESOURCE></VOTABLE>";
     assertRefused(first + table.formatted("RAB1950", "DEB1950") + end, "table 2");
-    assertThat(ras(first + table.formatted("rate", "depth") + end)).containsExactly(1.0);
+    assertThat(ras(first + table.formatted("rate", "depth' unit='mag") + end)).containsExactly(1.0);
   }
 
   @Test

@@ -55,6 +55,11 @@ final class IngestOptions {
   private boolean skipBadRows;
 
   @Option(
+      names = "--skip-other-tables",
+      description = "Pass over a file's tables that have no ra and dec, whatever they hold.")
+  private boolean skipOtherTables;
+
+  @Option(
       names = "--gaps",
       description =
           "Allow gaps in the ids, or in a watched folder's counter. A missing id can never be saved"
@@ -92,7 +97,7 @@ final class IngestOptions {
     Optional.ofNullable(band).ifPresent(value -> values.put(Field.BAND, value));
     Optional.ofNullable(id).ifPresent(value -> values.put(Field.EXPOSURE_ID, value.toString()));
     return new IngestSettings(
-        new Mapping(byField(columns), byField(units), values),
+        new Mapping(byField(columns), byField(units), values, skipOtherTables),
         skipBadRows,
         gaps,
         jump,

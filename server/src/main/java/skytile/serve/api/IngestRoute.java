@@ -102,6 +102,7 @@ final class IngestRoute {
             "jump",
             "badRows",
             "partialCoverage")
+        .withBody()
         .withQueryUnchecked();
   }
 

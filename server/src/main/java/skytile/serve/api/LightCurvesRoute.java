@@ -85,6 +85,7 @@ final class LightCurvesRoute {
 
   Route route() {
     return Route.of("POST", "/v1/light-curves", this::answer)
+        .withBody()
         .taking("format", "radius", "limits", "unmatched");
   }
 

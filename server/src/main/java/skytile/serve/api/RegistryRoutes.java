@@ -58,7 +58,11 @@ public final class RegistryRoutes {
                 path ->
                     Stream.of("GET", "POST", "PUT", "DELETE")
                         .map(method -> Route.of(method, path, _ -> other())));
-    return Stream.concat(served, refused).map(Route::withQueryUnchecked).toList();
+    // Stock clients add parameters and bodies of their own, which select nothing here.
+    return Stream.concat(served, refused)
+        .map(Route::withQueryUnchecked)
+        .map(Route::withBody)
+        .toList();
   }
 
   private static Response schema(Call call) {

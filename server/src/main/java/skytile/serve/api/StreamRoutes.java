@@ -74,6 +74,7 @@ public final class StreamRoutes {
     routes.add(Route.get("/v1/alerts", call -> counted(call, false)).taking(PARAMETERS));
     routes.add(
         Route.of("POST", "/v1/alerts", call -> counted(call, true))
+            .withBody()
             .taking(ArrayUtils.add(PARAMETERS, "radius")));
     return routes;
   }

@@ -107,6 +107,7 @@ public final class MirrorRoutes {
                   "a mirror takes no upload; send it to a node of the cluster",
                   Map.of("Allow", "GET"));
             })
+        .withBody()
         .withQueryUnchecked();
   }
 }

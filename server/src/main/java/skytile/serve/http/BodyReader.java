@@ -59,6 +59,10 @@ public final class BodyReader {
     if (!List.of("identity", "gzip", "x-gzip").contains(encoding)) {
       throw new HttpError(415, "Content-Encoding '" + encoding + "' is not gzip or identity");
     }
+    String transfer = call.header("Transfer-Encoding").orElse("chunked");
+    if (!transfer.equalsIgnoreCase("chunked")) {
+      throw new HttpError(415, "Transfer-Encoding '" + transfer + "' is not chunked");
+    }
     long declaredBytes = call.header("Content-Length").map(Long::parseLong).orElse(-1L);
     if (declaredBytes > maxBodyBytes) {
       throw tooLarge();

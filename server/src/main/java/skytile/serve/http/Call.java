@@ -1,6 +1,7 @@
 package skytile.serve.http;
 
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Locale;
@@ -79,8 +80,23 @@ public final class Call {
     return Query.parseWhole(name, pathValue, min, max);
   }
 
+  /** A header that has one value. Of two that differ, neither is taken. */
   public Optional<String> header(String name) {
-    return Optional.ofNullable(request.headers().get(name));
+    List<String> values = request.headers().getAll(name);
+    if (values.stream().distinct().count() > 1) {
+      throw new BadInput("the header " + name + " is given twice; leave out the wrong one");
+    }
+    return values.stream().findFirst();
+  }
+
+  /** Some clients send an empty body in chunks, and only reading it shows that it is empty. */
+  void requireNoBody() {
+    if (HttpUtil.getContentLength(request, 0L) > 0
+        || (HttpUtil.isTransferEncodingChunked(request) && body.read() >= 0)) {
+      throw new BadInput(
+          "%s %s reads no body; put parameters in the URL, and send a watchlist or a region with POST"
+              .formatted(route.method(), route.path()));
+    }
   }
 
   /** Whether a proxy has left its mark on the request. */

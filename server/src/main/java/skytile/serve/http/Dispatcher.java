@@ -134,6 +134,9 @@ final class Dispatcher implements AutoCloseable {
 
   private static Response answer(Call call) {
     try {
+      if (!call.route().takesBody()) {
+        call.requireNoBody();
+      }
       if (call.route().checksQueryFirst()) {
         Query _ = call.query();
       }

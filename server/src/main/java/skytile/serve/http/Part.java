@@ -72,6 +72,7 @@ public record Part(String name, String mediaType, ByteBuffer content) {
         case T_FIELD -> {
           Field field = tokens.getField();
           if (field.getName().equalsIgnoreCase("Content-Disposition")) {
+            BadInput.require(name.isEmpty(), "a part has two names; put a boundary before each");
             name = parameter(field.getBody(), "name");
           } else if (field.getName().equalsIgnoreCase("Content-Type")) {
             type = Call.mediaTypeOf(field.getBody());

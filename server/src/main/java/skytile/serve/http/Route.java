@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param checksQueryFirst false if the handler calls {@link Call#query} itself, late or never
  * @param vital whether it has a limit apart from other public routes, because the telescope or a
  *     monitor needs it
+ * @param takesBody false if a request with a body is refused, since nothing would read it
  */
 public record Route(
     String method,
@@ -19,6 +20,7 @@ public record Route(
     List<String> parameters,
     boolean checksQueryFirst,
     boolean vital,
+    boolean takesBody,
     Handler handler) {
 
   /** Which bearer token a route needs. */
@@ -41,27 +43,32 @@ public record Route(
   }
 
   public static Route of(String method, String path, Handler handler) {
-    return new Route(method, path, Access.PUBLIC, List.of(), true, false, handler);
+    return new Route(method, path, Access.PUBLIC, List.of(), true, false, false, handler);
   }
 
   public Route taking(String... names) {
-    return new Route(method, path, access, List.of(names), checksQueryFirst, vital, handler);
+    return new Route(
+        method, path, access, List.of(names), checksQueryFirst, vital, takesBody, handler);
   }
 
   public Route needing(Access token) {
-    return new Route(method, path, token, parameters, checksQueryFirst, vital, handler);
+    return new Route(method, path, token, parameters, checksQueryFirst, vital, takesBody, handler);
   }
 
   public Route withQueryUnchecked() {
-    return new Route(method, path, access, parameters, false, vital, handler);
+    return new Route(method, path, access, parameters, false, vital, takesBody, handler);
+  }
+
+  public Route withBody() {
+    return new Route(method, path, access, parameters, checksQueryFirst, vital, true, handler);
   }
 
   public Route handledBy(Handler other) {
-    return new Route(method, path, access, parameters, checksQueryFirst, vital, other);
+    return new Route(method, path, access, parameters, checksQueryFirst, vital, takesBody, other);
   }
 
   public Route asVital() {
-    return new Route(method, path, access, parameters, checksQueryFirst, true, handler);
+    return new Route(method, path, access, parameters, checksQueryFirst, true, takesBody, handler);
   }
 
   /** The value of the segment in braces, or "" if there is none; empty if the path differs. */

@@ -34,6 +34,8 @@ final class Router {
   Call route(HttpRequest request, RequestBody body) {
     // A proxy's client may name the scheme and the host too.
     String target = request.uri().replaceFirst("^(?i)https?://[^/?]*", "");
+    // The decoder would drop all that follows it.
+    BadInput.require(!target.contains("#"), "the URL has a #; write it as %23");
     QueryStringDecoder uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
     List<String> segments;
     try {

@@ -59,6 +59,32 @@ class HttpServerTest {
   }
 
   @Test
+  void aBodyThatNothingWouldReadIsRefused() throws IOException {
+    try (RawClient client = new RawClient(server.port)) {
+      client.head("GET /echo/7", "Content-Length: 3").write("n=1");
+      assertRefused(client.answer(), 400, "reads no body");
+      client.head("GET /echo/7", "Transfer-Encoding: chunked").write("3\r\nn=1\r\n0\r\n\r\n");
+      assertRefused(client.answer(), 400, "reads no body");
+      client.head("GET /echo/7", "Transfer-Encoding: chunked").write("0\r\n\r\n");
+      assertThat(client.answer().status()).isEqualTo(200);
+      assertThat(client.head("GET /echo/7", "Content-Length: 0").answer().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void noPartOfAUrlOrOfTheHeadersIsDropped() throws IOException {
+    assertRefused(get("/echo/7?n=1#&on=true"), 400, "%23");
+    assertRefused(
+        put(
+            new byte[1],
+            server.ingestHeader,
+            "Content-Encoding: identity",
+            "Content-Encoding: gzip"),
+        400,
+        "Content-Encoding is given twice");
+  }
+
+  @Test
   void failuresHaveTheirStatuses() throws IOException {
     assertRefused(get("/nowhere"), 404, "/nowhere");
     assertRefused(get("/bytes"), 405, "only PUT");

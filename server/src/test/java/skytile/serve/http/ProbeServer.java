@@ -50,8 +50,8 @@ public final class ProbeServer implements AutoCloseable {
                 _ -> {
                   throw new Unavailable("no majority");
                 }),
-            Route.of("PUT", "/bytes", this::bytes).needing(Route.Access.INGEST),
-            Route.of("POST", "/parts", this::parts));
+            Route.of("PUT", "/bytes", this::bytes).withBody().needing(Route.Access.INGEST),
+            Route.of("POST", "/parts", this::parts).withBody());
     List<Route> routes = Stream.concat(own.stream(), Stream.of(more)).toList();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = new HttpServer(address, Optional.empty(), tokens, routes, limits);

@@ -1,0 +1,211 @@
+package skytile.table;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+import skytile.table.Declaration.Aspect;
+import skytile.table.Table.Column;
+import skytile.table.Table.Parameter;
+import skytile.world.BadInput;
+
+/**
+ * Finds the titles, comments and keywords that put the unit of a column in doubt. Prose is never
+ * taken for a declaration: it can only get a table refused, and a declaration settles the doubt.
+ */
+final class Remarks {
+  /** Every word that can raise a doubt has one of these in it. */
+  private static final Pattern STEM =
+      Pattern.compile(
+          "jy|jansk|mgy|mag|adu|count|electron|erg|rad|hour|hr|arc|deg|mas|19[057]|fk4|ut|tt|tdb|gps");
+
+  private static final String BETWEEN_WORDS = " \t,;|#[](){}<>\"'=:/\\";
+  private static final Pattern PREFIX = Pattern.compile("(?i)(nano|micro|milli)[- ]");
+  private static final Pattern JANSKYS =
+      Pattern.compile("(?i)[\\p{L}\\ufffd]{0,5}(jy|jansk(y|ys|ies))|nmgy|nanomagg(y|ies)");
+  private static final Pattern NANOJANSKYS = Pattern.compile("(?i)n(ano)?j.*");
+
+  /** After any other number, a unit is that of a quantity, such as a depth. */
+  private static final Pattern QUANTITY =
+      Pattern.compile("(?!1(\\.0*)?([eE].*)?$|10[-^*])[-+~]?\\.?[0-9].*");
+
+  private static final Pattern OF_ONE_COLUMN = Pattern.compile("(?:XT )?T[A-Z]{3,4}([0-9]{1,6})");
+  private static final Pattern OF_FLUX = Pattern.compile(".*flux.*|units?");
+
+  private static final String JOINT =
+      "(?: (?:is|are|in|of|the|all|and|given|units?|values?|columns?|errors?|fluxerr|ab|dec|decimal|time|scale|equinox|frame)){0,6}"
+          + " ";
+  private static final Pattern OTHER_FLUX =
+      statement("(?:psf)?flux(?:es|err|units?)?", "mags?|magnitudes?|adus?|counts|electrons|ergs?");
+  private static final Pattern OTHER_ANGLE =
+      statement(
+          "ra|ascensions?|coordinates|coords|positions|angles|equinox|frame",
+          "rad|radians?|hours?|hourangle|hrs?|(?:[bj]|(?<=equinox ))19(?:00|50|75)(?:\\.0)?|fk4");
+  private static final Pattern OTHER_RADIUS =
+      statement("radius|radii", "arcmin(?:ute)?s?|deg(?:ree)?s?|mas|rad|radians?");
+  private static final Pattern OTHER_TIME = statement("mjds?|times|timesys", "utc?|tt|tdb|gps");
+
+  /**
+   * A column that is read.
+   *
+   * @param declared its unit, or for a time its scale; empty if it has the default
+   */
+  record Subject(Field field, String name, String declared) {
+    static Subject of(Field field, String name, Declarations all) {
+      List<Aspect> aspects =
+          switch (field.quantity()) {
+            case MJD -> List.of(Aspect.TIME_SCALE);
+            case RA -> List.of(Aspect.UNIT, Aspect.FRAME, Aspect.EQUINOX);
+            default -> List.of(Aspect.UNIT);
+          };
+      return new Subject(
+          field, name, aspects.stream().flatMap(it -> all.all(it).stream()).findFirst().orElse(""));
+    }
+  }
+
+  private final List<Subject> subjects;
+  private final Set<String> otherNames;
+
+  Remarks(List<Column> columns, List<Subject> subjects) {
+    this.subjects = subjects;
+    otherNames = columns.stream().map(it -> lower(it.name())).collect(Collectors.toSet());
+    subjects.forEach(subject -> otherNames.remove(lower(subject.name)));
+  }
+
+  private static Pattern statement(String subjects, String units) {
+    return Pattern.compile(" (?:%s)%s(%s) ".formatted(subjects, JOINT, units));
+  }
+
+  /** A quick test, for a file with millions of comments. */
+  static boolean mayRaiseDoubt(String text) {
+    return STEM.matcher(lower(text)).find();
+  }
+
+  /**
+   * Why a table with this text cannot be read.
+   *
+   * @param isMetadata whether it is among keywords, which say much of other things. There a unit
+   *     counts only beside its subject, and never against a declaration.
+   */
+  Optional<String> doubt(String text, boolean isMetadata) {
+    List<String> words = words(text);
+    String sentence = " " + lower(String.join(" ", words)) + " ";
+    for (Subject subject : subjects) {
+      boolean isDeclared = !subject.declared.isEmpty();
+      String unit =
+          subject.field.quantity() == Field.FLUX && !(isDeclared && isMetadata)
+              ? otherJanskys(subject, words, isDeclared || isMetadata)
+              : null;
+      if (unit == null && !isDeclared) {
+        unit = stated(subject.field, sentence);
+      }
+      if (unit != null) {
+        return Optional.of(
+            ("it gives units that the header does not, so %1$s may be in %2$s; remove it, or state"
+                 + " the true unit, as in the name %3$s[UNIT] or ingest's --unit %4$s=UNIT")
+                .formatted(
+                    Row.quote(subject.name),
+                    Row.quote(unit),
+                    Row.shortened(subject.name),
+                    subject.field.label()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Throws if one of a table's keywords, such as FLUXUNIT or COMMENT, raises a doubt. */
+  static void check(Table table, Field field, Column source, Declarations declared) {
+    List<Parameter> parameters = table.metadata().parameters();
+    Subject subject = Subject.of(field, source.name(), declared);
+    if (parameters.isEmpty() || !field.hasUnits() || !subject.declared.isEmpty()) {
+      return;
+    }
+    Remarks remarks = new Remarks(table.columns(), List.of(subject));
+    for (Parameter parameter : parameters) {
+      String title = parameter.column().title();
+      Matcher numbered = OF_ONE_COLUMN.matcher(title);
+      if (numbered.matches()
+          && Integer.parseInt(numbered.group(1)) != table.columns().indexOf(source) + 1) {
+        continue;
+      }
+      for (String value : parameter.values()) {
+        String text = title + " " + value;
+        if (isOneRemark(text) && mayRaiseDoubt(text)) {
+          Optional<String> doubt = remarks.doubt(text, true);
+          if (doubt.isPresent()) {
+            throw new BadInput("the keyword " + Row.quote(title) + ": " + doubt.get());
+          }
+        }
+      }
+    }
+  }
+
+  /** A writer's own YAML or JSON describes all columns at once. */
+  private static boolean isOneRemark(String text) {
+    return text.length() <= Row.MAX_TEXT_BYTES && !StringUtils.containsAny(text, "\n{");
+  }
+
+  /** A remark that names only another column is about that one. */
+  private @Nullable String otherJanskys(Subject flux, List<String> words, boolean needsSubject) {
+    Double used = Units.scale(Field.FLUX, flux.declared);
+    boolean namesFlux = false;
+    boolean namesOther = false;
+    boolean agrees = false;
+    String other = null;
+    for (int at = 0; at < words.size(); at++) {
+      String word = words.get(at);
+      String before = at == 0 ? "" : words.get(at - 1);
+      if (otherNames.contains(lower(word))) {
+        namesOther = true;
+      } else if (word.equalsIgnoreCase(flux.name) || OF_FLUX.matcher(lower(word)).matches()) {
+        namesFlux |= !namesOther || !lower(word).startsWith("unit");
+      } else if (JANSKYS.matcher(word).matches() && !QUANTITY.matcher(before).matches()) {
+        String unit = before.startsWith("1") ? before + " " + word : word;
+        Double scale = Units.scale(Field.FLUX, NANOJANSKYS.matcher(unit).matches() ? "nJy" : unit);
+        agrees |= Objects.equals(scale, used);
+        other = Objects.equals(scale, used) ? other : unit;
+      }
+    }
+    boolean isAboutFlux = namesFlux || !(needsSubject || namesOther);
+    return isAboutFlux && !(agrees && !flux.declared.isEmpty()) ? other : null;
+  }
+
+  private @Nullable String stated(Field field, String sentence) {
+    Pattern statement =
+        switch (field.quantity()) {
+          case FLUX -> OTHER_FLUX;
+          case RA -> OTHER_ANGLE;
+          case RADIUS -> OTHER_RADIUS;
+          case MJD -> OTHER_TIME;
+          default -> null;
+        };
+    Matcher found = statement == null ? null : statement.matcher(sentence);
+    return found != null && found.find() && !otherNames.contains(found.group(1))
+        ? found.group(1)
+        : null;
+  }
+
+  /** A column's name stays one word, and any other is split at its underscores. */
+  private List<String> words(String text) {
+    return List.of(StringUtils.split(PREFIX.matcher(text).replaceAll("$1"), BETWEEN_WORDS)).stream()
+        .map(word -> StringUtils.stripEnd(word, ".!"))
+        .flatMap(
+            word -> (isName(word) ? List.of(word) : List.of(StringUtils.split(word, '_'))).stream())
+        .toList();
+  }
+
+  private boolean isName(String word) {
+    return otherNames.contains(lower(word))
+        || subjects.stream().anyMatch(subject -> subject.name.equalsIgnoreCase(word));
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}
