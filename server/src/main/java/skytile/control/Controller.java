@@ -76,6 +76,7 @@ public final class Controller {
   private final Duration deadAfter;
   private final ClusterClock clock;
   private final PublishTimer timer;
+  private final Due due;
   private final List<Consumer<ExposureRecord>> publishListeners = new ArrayList<>();
   private Optional<LeaderDuties> duties = Optional.empty();
   private final IdentityHashMap<ClusterMap, byte[]> lastEncoded = new IdentityHashMap<>();
@@ -116,6 +117,7 @@ public final class Controller {
     this.replication = replication;
     this.deadAfter = deadAfter;
     this.clock = clock;
+    this.due = new Due(world.loop());
     this.timer =
         new PublishTimer(
             clock, exposure -> publishListeners.forEach(listener -> listener.accept(exposure)));
@@ -156,6 +158,7 @@ public final class Controller {
             Timeouts.HEARTBEAT,
             () -> {
               found();
+              due.observe(stateMachine.ledger());
               duties.ifPresent(LeaderDuties::tick);
             });
   }
@@ -230,6 +233,7 @@ public final class Controller {
                   stateMachine,
                   log,
                   timer,
+                  due,
                   replication,
                   deadAfter,
                   slackBytes));
@@ -283,7 +287,8 @@ public final class Controller {
                     current.timeliness(),
                     current.absencesFor(report.node()),
                     clock.now(),
-                    current.leastMemoryMib()))
+                    current.leastMemoryMib(),
+                    current.yielding()))
         .orElseGet(
             () ->
                 new NodeReport.Bulletin(
@@ -296,7 +301,8 @@ public final class Controller {
                     Timeliness.NONE,
                     List.of(),
                     clock.now(),
-                    0));
+                    0,
+                    List.of()));
   }
 
   private CompletableFuture<ClusterStatus> status(Function<LeaderDuties, ClusterStatus> part) {

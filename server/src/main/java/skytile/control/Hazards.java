@@ -22,6 +22,20 @@ final class Hazards {
         : Optional.empty();
   }
 
+  /** A raise does not wait for a node that stays away, so its settings may have missed one. */
+  static Optional<String> lowReplicasSetting(ClusterMap map, NodeReports reports) {
+    int inForce = map.charter().replicas();
+    return map.members().stream()
+        .map(Member::id)
+        .filter(node -> reports.replicasWanted(node) > 0 && reports.replicasWanted(node) < inForce)
+        .findFirst()
+        .map(
+            node ->
+                ("The settings of node %s say replicas=%s, but the cluster keeps %s, which cannot"
+                     + " be lowered. Set replicas=%s there, and restart it.")
+                    .formatted(node, reports.replicasWanted(node), inForce, inForce));
+  }
+
   /** A zone without which every shard would have its majority, and the log would not. */
   static Optional<String> zoneWithMostVotes(ClusterMap map) {
     return map.members().stream()

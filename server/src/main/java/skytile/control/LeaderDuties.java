@@ -66,6 +66,7 @@ final class LeaderDuties {
 
   // Each of these takes a pass over the members, so heartbeats get them as of the last tick.
   private List<PeerHealth.Absence> absences;
+  private List<Integer> yielding = List.of();
   private int leastMemoryMib;
   private double alertWaitSeconds;
 
@@ -77,6 +78,7 @@ final class LeaderDuties {
       LedgerStateMachine stateMachine,
       ReplicatedLog log,
       PublishTimer timer,
+      Due due,
       Replication replication,
       Duration deadAfter,
       long slackBytes) {
@@ -90,7 +92,7 @@ final class LeaderDuties {
     this.stateMachine = stateMachine;
     this.log = log;
     this.timer = timer;
-    this.reports = new NodeReports(world.loop(), peers);
+    this.reports = new NodeReports(world.loop(), peers, due);
     this.succession = new Succession(world.loop(), peers, files, log, reports);
     this.rebalancer = new Rebalancer(world.background(), reports, deadAfter);
     this.absences = peers.health().absences();
@@ -122,6 +124,10 @@ final class LeaderDuties {
 
   List<PeerHealth.Absence> absencesFor(int node) {
     return map().voters().contains(node) ? absences : List.of();
+  }
+
+  List<Integer> yielding() {
+    return yielding;
   }
 
   void hear(NodeReport report) {
@@ -174,6 +180,7 @@ final class LeaderDuties {
   private List<String> hazards(ClusterMap map) {
     return Stream.of(
             Hazards.tooFewReplicas(map, replication),
+            Hazards.lowReplicasSetting(map, reports),
             Hazards.zoneWithMostVotes(map),
             rebalancer.waitForRoom())
         .flatMap(Optional::stream)
@@ -191,7 +198,8 @@ final class LeaderDuties {
     absences = reports.noteAbsences(map);
     leastMemoryMib = reports.leastMemoryMib(map);
     alertWaitSeconds = reports.alertWaitSeconds(map.members());
-    ownDuties.judge(reports.isInTouchWithMajority(map));
+    yielding = succession.yielding(map);
+    ownDuties.judge(reports.isInTouchWithMajority(map), succession.isOutdone(map));
     raiseWatermark(map);
     // The map says who should vote, so a change that a deposed leader began is finished here.
     List<Member> voters = votersOfMap();
@@ -307,7 +315,9 @@ final class LeaderDuties {
   Optional<Integer> heir() {
     return map().voters().stream()
         .filter(node -> node != self && reports.isReady(node))
-        .min(Comparator.comparing(node -> !reports.isWell(node)));
+        .min(
+            Comparator.comparing((Integer node) -> !reports.isWell(node))
+                .thenComparing(node -> reports.fitness(map(), node)));
   }
 
   boolean logHasTheMapsVoters() {

@@ -31,6 +31,7 @@ final class NodeReports {
   private final Scheduler loop;
   private final PeerHealth health;
   private final CallBacks callBacks;
+  private final Due due;
   private final long sinceNanos;
   private final Map<Integer, Heard> heard = new HashMap<>();
 
@@ -38,7 +39,8 @@ final class NodeReports {
   private long indexedVersion;
   private Map<Integer, List<Integer>> shardsByNode = Map.of();
 
-  NodeReports(Scheduler loop, Peers peers) {
+  NodeReports(Scheduler loop, Peers peers, Due due) {
+    this.due = due;
     this.health = peers.health();
     this.callBacks = new CallBacks(loop, peers);
     this.loop = loop;
@@ -199,6 +201,11 @@ final class NodeReports {
         NodeReport::replicasWanted);
   }
 
+  /** As it has just reported; 0 if that is not known. */
+  int replicasWanted(int node) {
+    return fresh(node).map(last -> last.report().replicasWanted()).orElse(0);
+  }
+
   private int leastOf(Stream<Member> members, ToIntFunction<NodeReport> value) {
     return members
         .mapToInt(
@@ -357,13 +364,55 @@ final class NodeReports {
     return replica(node, shard).filter(NodeReport.Replica::current).isPresent();
   }
 
-  ClusterStatus.Node node(ClusterMap map, Member member, long deleteWatermark, long lastDecided) {
+  Fitness fitness(ClusterMap map, int node) {
+    List<Integer> shards = shardsOf(map, node);
+    int late = lateShards(map, node).size();
+    if (fresh(node).filter(last -> !lacksFiles(last.report())).isEmpty()
+        || (late > 0 && late == shards.size())) {
+      return Fitness.BEHIND;
+    }
+    return late > 0 || shards.isEmpty() ? Fitness.PARTLY : Fitness.CAUGHT_UP;
+  }
+
+  private boolean lacksFiles(NodeReport report) {
+    return report.files().firstMissing() > 0 && report.files().firstMissing() <= due.filesLogged();
+  }
+
+  /** Those that lack an exposure which is due, or that do not serve. */
+  private List<Integer> lateShards(ClusterMap map, int node) {
+    return shardsOf(map, node).stream()
+        .filter(
+            shard ->
+                replica(node, shard)
+                    .filter(it -> it.current() && it.applied() >= due.published())
+                    .isEmpty())
+        .toList();
+  }
+
+  /** What a node has missed while it ran, in words; empty if nothing. */
+  private Optional<String> arrears(ClusterMap map, Heard last, long lastDecided) {
+    NodeReport report = last.report();
+    if (map.voters().contains(report.node()) && lacksFiles(report)) {
+      int missing = report.files().missing();
+      return Optional.of(
+          missing == 0 ? "its log is catching up" : "it lacks " + missing + " exposure files");
+    }
+    return Optional.of(lateShards(map, report.node()))
+        .filter(late -> !late.isEmpty())
+        .map(late -> catchingUp(last, late, lastDecided));
+  }
+
+  private List<Integer> shardsOf(ClusterMap map, int node) {
     if (indexedVersion != map.version()) {
       indexedVersion = map.version();
       shardsByNode = map.shardsByNode();
     }
+    return shardsByNode.getOrDefault(node, List.of());
+  }
+
+  ClusterStatus.Node node(ClusterMap map, Member member, long deleteWatermark, long lastDecided) {
     int id = member.id();
-    List<Integer> shards = shardsByNode.getOrDefault(id, List.of());
+    List<Integer> shards = shardsOf(map, id);
     List<Integer> behind =
         shards.stream()
             .filter(
@@ -376,16 +425,21 @@ final class NodeReports {
         fresh(id)
             .map(last -> waitingFor(last, behind, lastDecided))
             .orElseGet(() -> absence(map, id, shards));
-    return new ClusterStatus.Node(
-        member,
-        map.voters().contains(id),
-        shards.size(),
-        fresh(id).isPresent(),
-        waitingFor,
-        Optional.ofNullable(heard.get(id)).map(last -> last.report().version()),
-        behind.isEmpty()
-            && logWaitsForNothing(id)
-            && fresh(id).map(Heard::report).filter(NodeReports::servesMeanwhile).isPresent());
+    ClusterStatus.Node node =
+        new ClusterStatus.Node(
+            member,
+            map.voters().contains(id),
+            shards.size(),
+            fresh(id).isPresent(),
+            waitingFor,
+            Optional.ofNullable(heard.get(id)).map(last -> last.report().version()),
+            behind.isEmpty()
+                && logWaitsForNothing(id)
+                && fresh(id).map(Heard::report).filter(NodeReports::servesMeanwhile).isPresent());
+    return fresh(id)
+        .flatMap(last -> arrears(map, last, lastDecided))
+        .map(node::waitingAlsoFor)
+        .orElse(node);
   }
 
   private static boolean servesMeanwhile(NodeReport report) {
@@ -415,20 +469,22 @@ final class NodeReports {
             : "and keep all files until it returns or is removed");
   }
 
-  private static String waitingFor(Heard last, List<Integer> behind, long lastDecided) {
+  private static String catchingUp(Heard last, List<Integer> behind, long lastDecided) {
     long reached =
         behind.stream()
             .map(last.replicas()::get)
             .mapToLong(replica -> replica == null ? 0 : replica.applied())
             .min()
             .orElse(0);
+    return "%s of its shards are catching up, and the slowest is at exposure %s of %s"
+        .formatted(behind.size(), reached, lastDecided);
+  }
+
+  private static String waitingFor(Heard last, List<Integer> behind, long lastDecided) {
     return Stream.of(
             last.report().logWaitingFor(),
             last.report().files().waitingFor(),
-            behind.isEmpty()
-                ? ""
-                : "%s of its shards are catching up, and the slowest is at exposure %s of %s"
-                    .formatted(behind.size(), reached, lastDecided),
+            behind.isEmpty() ? "" : catchingUp(last, behind, lastDecided),
             last.report().failing().stream().findFirst().map(it -> "it " + it.words()).orElse(""))
         .filter(words -> !words.isEmpty())
         .findFirst()

@@ -14,11 +14,13 @@ import skytile.save.ledger.LedgerStateMachine;
 /** The duties that a leader can judge at a glance. The control thread owns this. */
 final class OwnDuties {
   private static final String DECIDE = "decide";
+  private static final String KEEP_UP = "keep up";
 
   private final LedgerStateMachine stateMachine;
   private final Supplier<Optional<String>> tooDense;
   private final Duty inTouch;
   private final Duty fits;
+  private final Duty keepsUp;
 
   OwnDuties(
       Duties duties,
@@ -29,6 +31,13 @@ final class OwnDuties {
     this.stateMachine = stateMachine;
     inTouch = duties.add(Duty.Kind.LEAD, "stay in touch with a majority", reachesMajority);
     fits = duties.add(Duty.Kind.LEAD, DECIDE, () -> completedFuture(lackOfMemory().isEmpty()));
+    // It has no trial, since a voter that is behind is a better heir than none.
+    keepsUp = duties.add(Duty.Kind.LEAD, KEEP_UP);
+  }
+
+  /** Whether only a node that has caught up could do better. */
+  static boolean isForLag(Duty.Failure failure) {
+    return failure.job().equals(KEEP_UP);
   }
 
   /** Whether only a node with more memory could do better. */
@@ -37,7 +46,12 @@ final class OwnDuties {
   }
 
   /** On the leader, at each tick. */
-  void judge(boolean isInTouchWithMajority) {
+  void judge(boolean isInTouchWithMajority, boolean isOutdone) {
+    if (isOutdone) {
+      keepsUp.failed("its files or shards are behind another voter's");
+    } else {
+      keepsUp.succeeded();
+    }
     if (isInTouchWithMajority) {
       inTouch.succeeded();
     } else {

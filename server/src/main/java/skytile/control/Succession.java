@@ -1,11 +1,13 @@
 package skytile.control;
 
+import static java.util.Comparator.naturalOrder;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
@@ -40,6 +42,33 @@ final class Succession {
     this.files = files;
     this.log = log;
     this.reports = reports;
+  }
+
+  /** The voters that hold less than the best of those that could follow this leader. */
+  List<Integer> yielding(ClusterMap map) {
+    Fitness best =
+        others(map)
+            .filter(reports::isReady)
+            .map(node -> reports.fitness(map, node))
+            .min(naturalOrder())
+            .orElse(Fitness.BEHIND);
+    return map.voters().stream()
+        .filter(node -> reports.fitness(map, node).compareTo(best) > 0)
+        .toList();
+  }
+
+  /** Whether this leader is behind, while a voter that could take over has caught up. */
+  boolean isOutdone(ClusterMap map) {
+    return reports.fitness(map, peers.self()) == Fitness.BEHIND
+        && others(map).anyMatch(node -> reports.isWell(node) && isCaughtUp(map, node));
+  }
+
+  private boolean isCaughtUp(ClusterMap map, int node) {
+    return reports.fitness(map, node) == Fitness.CAUGHT_UP;
+  }
+
+  private Stream<Integer> others(ClusterMap map) {
+    return map.voters().stream().filter(node -> node != peers.self());
   }
 
   /** Hands over if there is a reason and an heir. */
@@ -81,10 +110,11 @@ final class Succession {
         node ->
             !OwnDuties.isForMemory(failure)
                 || reports.memoryMib(node) > reports.memoryMib(peers.self());
+    IntPredicate keepsUp = node -> !OwnDuties.isForLag(failure) || isCaughtUp(map, node);
     return heir(
             map,
             new Controller.HasAll(List.of(), List.of(), Optional.of(failure.kind()), despiteRests),
-            hasTheMemory)
+            hasTheMemory.and(keepsUp))
         .thenApplyAsync(asked -> asked.or(() -> heirThatCannotBeAsked(map, despiteRests)), loop);
   }
 
@@ -148,13 +178,30 @@ final class Succession {
             });
   }
 
-  /** The first other voter that says yes. One that is not heard from may still hear the leader. */
+  /** A voter that says yes. Those that hold less are asked only if no fitter one does. */
   private CompletableFuture<Optional<Integer>> heir(
+      ClusterMap map, Controller.HasAll needs, IntPredicate fits) {
+    CompletableFuture<Optional<Integer>> found = completedFuture(Optional.empty());
+    for (Fitness fitness : Fitness.values()) {
+      List<Integer> alike = others(map).filter(it -> reports.fitness(map, it) == fitness).toList();
+      found =
+          found.thenComposeAsync(
+              heir ->
+                  heir.isPresent()
+                      ? completedFuture(heir)
+                      : firstWilling(map, needs, fits.and(alike::contains)),
+              loop);
+    }
+    return found;
+  }
+
+  /** One that is not heard from may still hear the leader. */
+  private CompletableFuture<Optional<Integer>> firstWilling(
       ClusterMap map, Controller.HasAll needs, IntPredicate fits) {
     CompletableFuture<Optional<Integer>> first = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> answers =
-        map.voters().stream()
-            .filter(node -> node != peers.self() && fits.test(node))
+        others(map)
+            .filter(fits::test)
             .filter(
                 node ->
                     reports.isReady(node)

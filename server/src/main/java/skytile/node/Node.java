@@ -150,17 +150,12 @@ final class Node {
 
   /**
    * Stops the node if its settings differ from those that the log was founded with, which are the
-   * ones in force.
+   * ones in force. Its replicas may differ, since they can rise while it is away.
    */
   private void checkCharter() {
     Optional<Charter> founded = services.ledger().map().map(ClusterMap::charter);
     if (founded.isEmpty()) {
       world.loop().schedule(CHARTER_POLL, this::checkCharter);
-    } else if (founded.get().replicas() > settings.replication().wanted()) {
-      throw new BadInput(
-          "%s says replicas=%s, but the cluster keeps %s, which can only be raised"
-              .formatted(
-                  settings.file(), settings.replication().wanted(), founded.get().replicas()));
     } else if (!founded.get().equals(settings.charter().withReplicas(founded.get().replicas()))) {
       throw new BadInput(
           "%s says %s, but the cluster was founded with %s, which cannot change"

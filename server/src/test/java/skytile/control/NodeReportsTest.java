@@ -50,7 +50,7 @@ class NodeReportsTest {
 
   private final Clock clock = new Clock();
   private final NodeReports nodeReports =
-      new NodeReports(clock, new Peers(0, List.of(), clock, new NoNetwork()));
+      new NodeReports(clock, new Peers(0, List.of(), clock, new NoNetwork()), new Due(clock));
   private final Random random = new Random(1);
 
   @Test
@@ -170,7 +170,7 @@ class NodeReportsTest {
                         new NodeReport.Replica(
                             it, 0, 0, held.contains(it), held.contains(it) ? 100 : 0))
                 .toList();
-        var files = new NodeReport.Files("", false, false, false, List.of(), 550);
+        var files = new NodeReport.Files("", false, false, false, List.of(), 550, 0, 0);
         nodeReports.add(
             new NodeReport(node, 1, "", 0, files, replicas, 1, "2.0.0", 0, 0, List.of(), false, 3));
       }
@@ -193,7 +193,7 @@ class NodeReportsTest {
   private boolean takesAShard(int replicasWanted, boolean refusesRows) {
     ClusterMap map =
         new ClusterMap(1, new Charter(10, 2, 1, 1), List.of(), List.of(), List.of(List.of(0)), 0);
-    var files = new NodeReport.Files("", false, false, refusesRows, List.of(), 0);
+    var files = new NodeReport.Files("", false, false, refusesRows, List.of(), 0, 0, 0);
     var held = List.of(new NodeReport.Replica(0, 0, 0, true, 100));
     nodeReports.add(
         new NodeReport(0, 1, "", 0, NodeReport.Files.WELL, held, 1, "", 0, 0, List.of(), true, 3));

@@ -72,7 +72,8 @@ class HeartbeatTest {
                     NodeReport.Timeliness.NONE,
                     List.of(),
                     clock.now(),
-                    0)));
+                    0,
+                    List.of())));
     return peers;
   }
 }

@@ -145,6 +145,16 @@ final class ModelLog {
     return leader.stream().mapToInt(voter -> voter.id).findAny();
   }
 
+  /** As an election may, whatever the advice. */
+  void makeLeader(int node) {
+    depose();
+    elect(nodes.get(node));
+  }
+
+  List<Integer> adviceTo(int node) {
+    return nodes.get(node).advice;
+  }
+
   private void tick() {
     timeline.after(50 * MILLI, this::tick);
     if (leader.filter(this::hasMajority).isPresent()) {
@@ -245,6 +255,7 @@ final class ModelLog {
     final Life life;
     final Folder folder;
     Listener listener;
+    List<Integer> advice = List.of();
     long given;
     long leadingIn;
 
@@ -355,6 +366,11 @@ final class ModelLog {
                   depose();
                 }
               });
+    }
+
+    @Override
+    public void preferOthersTo(List<Integer> yielding) {
+      advice = yielding;
     }
 
     @Override

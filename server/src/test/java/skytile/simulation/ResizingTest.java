@@ -50,6 +50,24 @@ class ResizingTest {
   }
 
   @Test
+  void aNodeThatMissedARaiseOfTheReplicasTakesItsShareAndIsNamed() {
+    try (Drill drill = new Drill(1, 3, _ -> true)) {
+      configure(drill, new Replication(3, 1, false));
+      drill.save(1);
+      grow(drill, 3);
+      drill.site.replication = Replication.of(1);
+      drill.restart(drill.site.machines.get(2), () -> {});
+      drill.rest(40);
+
+      assertThat(drill.status().tiles().healthy()).isEqualTo(drill.map().charter().shards());
+      assertThat(drill.status().problems())
+          .singleElement()
+          .asString()
+          .contains("node 2 say replicas=1", "keeps 3");
+    }
+  }
+
+  @Test
   void aNewNodeWithoutRoomKeepsNoCopyOffTheOthersAndLeavesTheShardsDegraded() {
     try (Drill drill = new Drill(1, 3, _ -> true)) {
       configure(drill, new Replication(3, 1, false));

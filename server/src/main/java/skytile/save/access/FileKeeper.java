@@ -18,6 +18,7 @@ import skytile.cluster.Timeouts;
 import skytile.save.files.FileName;
 import skytile.save.files.FileReads;
 import skytile.save.files.LocalFiles;
+import skytile.save.ledger.Custody;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Payload;
 import skytile.world.Futures;
@@ -29,8 +30,8 @@ import skytile.world.Watch;
  * finding damage in a file or a tile, it rejoins: the log voids its receipts, and a voter then
  * <em>owes</em> every file above the watermark. It is not reachable until it holds those, and has
  * read any that it had before its start, though it votes and vouches meanwhile. A voter fetches
- * later files that it missed too. Any node deletes files up to the watermark. The control thread
- * owns this.
+ * later files that it missed too, and reports them. Any node deletes files up to the watermark. The
+ * control thread owns this.
  */
 public final class FileKeeper {
   /**
@@ -66,6 +67,7 @@ public final class FileKeeper {
   private Set<FileName> loggedAtRejoin = Set.of();
   private List<Payload.InFile> missedLastTick = List.of();
   private Optional<Cause> rejoinedFor = Optional.empty();
+  private long firstMissing;
   private long tileDamageFound;
   private boolean isRejoining;
   private boolean isReading;
@@ -126,7 +128,9 @@ public final class FileKeeper {
         files.isShortOfSpace(),
         refusesRows,
         unobtainable,
-        files.spareBytes());
+        files.spareBytes(),
+        firstMissing,
+        missedLastTick.size());
   }
 
   private String waitingFor() {
@@ -170,12 +174,18 @@ public final class FileKeeper {
       unfoundSinceNanos.keySet().removeIf(name -> !lacks(name));
       // A file that was missing only just now is probably on its way here.
       wanted.addAll(missedLastTick);
-      missedLastTick =
-          isVoter()
-              ? stateMachine.ledger().custody().files().filter(file -> lacks(file.name())).toList()
-              : List.of();
+      noteMissing();
       fetchNext();
     }
+  }
+
+  private void noteMissing() {
+    Custody custody = stateMachine.ledger().custody();
+    List<Custody.Logged> missing =
+        isVoter() ? custody.logged().filter(it -> lacks(it.file().name())).toList() : List.of();
+    long firstUnheard = isVoter() ? custody.filesLogged() + 1 : 0;
+    missedLastTick = missing.stream().map(Custody.Logged::file).toList();
+    firstMissing = missing.stream().mapToLong(Custody.Logged::number).min().orElse(firstUnheard);
   }
 
   private boolean isVoter() {

@@ -378,6 +378,7 @@ public final class Heartbeat implements Supervision {
       deleteWatermark = bulletin.deleteWatermark();
       incarnation = bulletin.incarnation();
       leastMemoryMib = bulletin.leastMemoryMib() > 0 ? bulletin.leastMemoryMib() : leastMemoryMib;
+      log.preferOthersTo(bulletin.yielding());
       answeredNanos = loop.nanoTime();
       leader = node;
       if (node != peers.self()) {

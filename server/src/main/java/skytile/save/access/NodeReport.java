@@ -51,6 +51,9 @@ public record NodeReport(
    * @param refusesRows whether its disk is too full for uploads, or fails to write
    * @param unobtainable the first files that no node has given it for a long time
    * @param spareBytes how much of its disk further shards may take
+   * @param firstMissing the number of the first logged file that it lacks or has not heard of; 0
+   *     from a node that is no voter, and before release 4
+   * @param missing how many of those that it has heard of it lacks
    */
   public record Files(
       String waitingFor,
@@ -58,8 +61,11 @@ public record NodeReport(
       boolean isShortOfSpace,
       boolean refusesRows,
       List<FileName> unobtainable,
-      long spareBytes) {
-    public static final Files WELL = new Files("", false, false, false, List.of(), Long.MAX_VALUE);
+      long spareBytes,
+      long firstMissing,
+      int missing) {
+    public static final Files WELL =
+        new Files("", false, false, false, List.of(), Long.MAX_VALUE, 0, 0);
   }
 
   /**
@@ -83,6 +89,7 @@ public record NodeReport(
    * @param absences for a voter, which may be the next leader
    * @param leastMemoryMib of the nodes that vote or hold tiles, as far as they have reported it; or
    *     0
+   * @param yielding the voters that hold less than another, and so should leave the lead to it
    */
   public record Bulletin(
       long term,
@@ -94,7 +101,8 @@ public record NodeReport(
       Timeliness timeliness,
       List<PeerHealth.Absence> absences,
       Timestamp answeredAt,
-      int leastMemoryMib) {}
+      int leastMemoryMib,
+      List<Integer> yielding) {}
 
   /**
    * How the cluster keeps its promise of a minute.

@@ -81,6 +81,11 @@ public final class Custody {
     return files.values().stream().map(Logged::file);
   }
 
+  /** The same, with their numbers. */
+  public Stream<Logged> logged() {
+    return files.values().stream();
+  }
+
   public long incarnation(int node) {
     return incarnations.getOrDefault(node, 0L);
   }

@@ -75,6 +75,12 @@ public interface ReplicatedLog {
    */
   CompletableFuture<Void> setVoters(List<Member> voters);
 
+  /**
+   * Advises that these voters should not take or be given the lead while another could. Nothing
+   * that is promised here depends on it.
+   */
+  default void preferOthersTo(List<Integer> voters) {}
+
   /** On the leader, the ids of the voters that the log counts now. */
   List<Integer> voters();
 

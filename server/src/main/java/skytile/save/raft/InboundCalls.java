@@ -168,6 +168,9 @@ final class InboundCalls {
     return callThread.submit(
         () -> {
           LogPosition theirs = Protos.position(TermIndex.valueOf(request.getCandidateLastEntry()));
+          if (theirs.isBelow(session.last())) {
+            session.context().deference().sawShorterLog();
+          }
           if (theirs.isBelow(session.commitBound())) {
             return Futures.unavailable("the candidate's log lacks " + session.commitBound());
           }
@@ -176,7 +179,9 @@ final class InboundCalls {
           if (request.getPreVote() && session.candidacy().backsAnotherThan(candidate)) {
             return Futures.unavailable("this voter's disk is slow, and it backs another");
           }
-          if (request.getPreVote() && session.timer().outranks(candidate, theirs, session.last())) {
+          if (request.getPreVote()
+              && !session.holdsBack()
+              && session.timer().outranks(candidate, theirs, session.last())) {
             return Futures.unavailable("this voter is standing itself");
           }
           // Otherwise Ratis refuses a newcomer, and so tells it this voter's term.

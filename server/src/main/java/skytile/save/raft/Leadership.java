@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -155,10 +156,17 @@ final class Leadership {
     return session.quorum().replicators().stream()
         .filter(it -> session.isAmongNewestVoters(it.getFollowerId()) && answers(it))
         .filter(it -> staying.stream().anyMatch(v -> Protos.id(v.id()).equals(it.getFollowerId())))
-        .max(comparingLong(it -> it.getFollower().getMatchIndex()))
+        .max(betterHeir())
         .map(successor -> handOver(successor.getFollowerId()))
         .orElseGet(() -> Futures.unavailable("no voter that stays can take over"))
         .thenCompose(_ -> Futures.unavailable("this node leaves, so the next leader does that"));
+  }
+
+  private Comparator<Replicator> betterHeir() {
+    Deference deference = session.context().deference();
+    return Comparator.comparing(
+            (Replicator it) -> !deference.yields(Protos.node(it.getFollowerId())))
+        .thenComparingLong(it -> it.getFollower().getMatchIndex());
   }
 
   /**
@@ -183,7 +191,13 @@ final class Leadership {
       var _ = handOver(null);
     } else if (cause == SlowLeaderDetector.Cause.DISK) {
       LOG.warn("handing over, because this node's disk is slower than its followers'");
-      var _ = handOver(ahead.get().getFollowerId());
+      long flushed = session.log().getFlushIndex();
+      Replicator heir =
+          quorum.replicators().stream()
+              .filter(it -> answers(it) && it.getFollower().getMatchIndex() >= flushed)
+              .max(betterHeir())
+              .orElseGet(ahead::get);
+      var _ = handOver(heir.getFollowerId());
     } else if (cause == SlowLeaderDetector.Cause.LINK
         && quorum.othersAreMajority(Leadership::answers)) {
       // Ratis hands over only to a follower that holds every entry, which is what takes so long.

@@ -50,6 +50,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final LogFolder folder;
   private final HighWaterFile highWater;
   private final Roster roster;
+  private final Deference deference;
   private final Peers peers;
   private final Inquiry inquiry;
   private volatile @Nullable Started started;
@@ -65,6 +66,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     this.folder = new LogFolder(settings);
     this.highWater = new HighWaterFile(settings);
     this.roster = new Roster(settings);
+    this.deference = new Deference(settings.self().id());
     List<Member> seeds = settings.voters().stream().map(Voter::asPeer).toList();
     this.peers = new Peers(settings.self().id(), seeds, world.loop(), network);
     this.inquiry = new Inquiry(peers, settings.cluster().toString(), settings.voter());
@@ -92,7 +94,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     ListenerCalls listenerCalls = new ListenerCalls(listener, this::stopNode);
     LogLifecycle lifecycle =
         new LogLifecycle(
-            new SessionContext(settings, peers, folder, highWater, roster, listenerCalls), inquiry);
+            new SessionContext(
+                settings, peers, folder, highWater, roster, deference, listenerCalls),
+            inquiry);
     Thread thread =
         Thread.ofPlatform().name("log-lifecycle").daemon().unstarted(() -> run(lifecycle));
     started = new Started(lifecycle, thread);
@@ -200,6 +204,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     Invariants.check(!voters.isEmpty(), "the log has a voter");
     return inSession(
         session -> session.leadership().setVoters(voters.stream().map(Voter::of).toList()));
+  }
+
+  @Override
+  public void preferOthersTo(List<Integer> voters) {
+    deference.hear(voters);
   }
 
   @Override

@@ -80,7 +80,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     if (session.isBelowCommitBound()) {
       throw new IOException("this voter does not stand until it has caught up");
     }
-    if (session.leadership().standsAside()) {
+    if (session.leadership().standsAside() || (request.getPreVote() && session.holdsBack())) {
       throw new IOException("this voter leaves the lead to another");
     }
     if (request.getPreVote()

@@ -153,6 +153,11 @@ final class Session {
     }
   }
 
+  /** Whether this voter is behind, and gives the others a head start in an election. */
+  boolean holdsBack() {
+    return context.deference().holdsBack(inbound.silence());
+  }
+
   long term() {
     return division.getInfo().getCurrentTerm();
   }

@@ -9,4 +9,5 @@ record SessionContext(
     LogFolder folder,
     HighWaterFile highWater,
     Roster roster,
+    Deference deference,
     ListenerCalls listenerCalls) {}
