@@ -30,7 +30,8 @@ def main() -> None:
         history=False,
     ):
         star = alert["objectId"]
-        first_mjd.setdefault(star, alert["detection"]["mjd"])
+        mjd = alert["detection"]["mjd"]
+        first_mjd[star] = min(mjd, first_mjd.get(star, mjd))
         best[star] = max(best.get(star, 0), alert["outburst"])
 
     args.plots.mkdir(parents=True, exist_ok=True)

@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack, cast
 
 import fastavro
 
+from . import arguments
+from .arguments import Angle
 from .connection import Connection, Node
 from .formats import Arrow
 from .look_ups import Headers, LookUps
@@ -142,9 +144,10 @@ class Client:
             whole: Any = {"detectionId": "Int64", "flags": "Int64"} if limits else None
             table = pandas.read_csv(body, float_precision="round_trip", dtype=whole)
             floats = ("flux", "fluxErr", "mag", "magErr", "limitFlux", "limitMag")
+            table = table.sort_values("mjd", kind="stable", ignore_index=True)
             return table.astype({name: "float32" for name in floats if name in table})
 
-        query = {"limits": "true"} if limits else {}
+        query = {"limits": "true"} if arguments.flag("limits", limits) else {}
         return self._get(f"/v1/objects/{_id(object_id)}", read, format="csv", **query)
 
     def light_curves(
@@ -152,11 +155,13 @@ class Client:
         objects: Iterable[int | str] | None = None,
         *,
         watchlist: Watchlist | None = None,
-        radius: float | None = None,
+        radius: Angle | None = None,
         limits: bool = False,
         unmatched: bool | None = None,
     ) -> "pandas.DataFrame":
-        """Many objects' detections in one table, by object. It needs pandas and pyarrow.
+        """Many objects' detections in one table. It needs pandas and pyarrow.
+
+        Rows come by object and then by exposure, which need not be the order of their times.
 
         Args:
             objects: up to a million ids. One that no object has gives no rows.
@@ -172,13 +177,15 @@ class Client:
 
         if (objects is None) == (watchlist is None):
             raise ValueError("give either objects or a watchlist")
-        if isinstance(objects, str | bytes):
+        if isinstance(objects, str | bytes | bytearray):
             raise ValueError(f"objects is a list of ids, not the text {objects!r}")
         files = files_of({"watchlist": watchlist})
         if objects is not None:
             files["objects"] = "\n".join(["objectId", *map(_id, objects)]).encode()
+        unmatched = None if unmatched is None else arguments.flag("unmatched", unmatched)
+        radius = None if radius is None else arguments.angle("radius", radius, "arcsec")
         asks_unmatched = unmatched or (unmatched is None and watchlist is not None)
-        query = {"limits": limits, "unmatched": asks_unmatched}
+        query = {"limits": arguments.flag("limits", limits), "unmatched": asks_unmatched}
         target = target_of(
             "/v1/light-curves", {"radius": radius} | {key: "true" for key in query if query[key]}
         )
@@ -197,9 +204,15 @@ class Client:
         types = whole.get if limits or unmatched else None
         return cast("pandas.DataFrame", table.to_pandas(types_mapper=types))
 
-    def cone(self, ra: float, dec: float, radius_arcsec: float) -> Iterator[SkyObject]:
+    def cone(self, ra: Angle, dec: Angle, radius_arcsec: Angle) -> Iterator[SkyObject]:
         """The objects whose anchors are in a cone, by rising id."""
-        query: dict[str, object] = {"ra": ra, "dec": dec, "radius": radius_arcsec}
+        return self._cone(
+            ra=arguments.angle("ra", ra, "deg"),
+            dec=arguments.angle("dec", dec, "deg"),
+            radius=arguments.angle("radius_arcsec", radius_arcsec, "arcsec"),
+        )
+
+    def _cone(self, **query: object) -> Iterator[SkyObject]:
         while True:
             page = self._get("/v1/objects", fastavro.reader, format="avro", limit=10_000, **query)
             yield from cast(Iterator[SkyObject], page)
@@ -259,8 +272,4 @@ def _warn_unmatched(cones: Any) -> None:
 
 
 def _id(given: int | str) -> str:
-    """A float is refused: it has lost the id's last digits, and could name a neighbour."""
-    text = str(given)
-    if not (text.isascii() and text.isdigit()):
-        raise ValueError(f"an id is a whole number or its digits, not {given!r}")
-    return text
+    return str(arguments.whole("an id", given))

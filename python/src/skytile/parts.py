@@ -11,6 +11,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar, Unpack, cast
 
+from . import arguments
 from .client import Client
 from .position import Position, PositionFile
 from .selection import STARTS, AnyPath, Selection, files_of, query_of
@@ -34,15 +35,17 @@ def read_in_parts(
     An object's alerts all fall in one part. If one handler fails, the others are ended and its
     error is raised here. The handler must be importable, as `multiprocessing` requires.
     """
+    follow = arguments.flag("follow", follow)
     files = files_of(selection)
     selection["watchlist"], selection["region"] = files.get("watchlist"), files.get("region")
     selection["exclude"] = files.get("exclude")
     if position_folder is not None:
         Path(position_folder).mkdir(parents=True, exist_ok=True)
-    if query_of(selection).keys().isdisjoint(STARTS):
+    query = query_of(selection)
+    if query.keys().isdisjoint(STARTS):
         selection["from_exposure"] = _live_start(client, parts, position_folder)
     if not follow:
-        selection["until_exposure"] = _present_end(client, selection.get("until_exposure"))
+        selection["until_exposure"] = _present_end(client, cast(int | None, query.get("until")))
     read = partial(_read_part, client, handler, position_folder, autocommit, selection)
     spawning = multiprocessing.get_context("spawn")
     watched, lifeline = spawning.Pipe(duplex=False)

@@ -1,9 +1,13 @@
 """Which alerts a stream carries."""
 
 import os
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict
 
+from . import arguments
+from .arguments import Angle, Mjd
 from .tables import Table, table_bytes
 
 AnyPath: TypeAlias = str | os.PathLike[str]
@@ -14,11 +18,12 @@ class Selection(TypedDict, total=False):
     """The keywords that choose alerts. With no start, a stream begins with the next exposure."""
 
     from_exposure: int | None
-    from_mjd: float | None
+    from_mjd: Mjd | None
+    """An MJD in TAI, or an Astropy time."""
     after: int | None
     """The id of the alert to go on after."""
     until_exposure: int | None
-    until_mjd: float | None
+    until_mjd: Mjd | None
     where: str | None
     """An SQL condition, such as ``brighteningMag < 21 AND band = 'r'``."""
     watchlist: Watchlist | None
@@ -27,7 +32,7 @@ class Selection(TypedDict, total=False):
     """True gives each alert its ``matches``: the watchlist's cones that hold it."""
     exclude: Watchlist | None
     """A list like a watchlist, whose alerts are left out."""
-    radius: float | None
+    radius: Angle | None
     """In arcsec, for the rows of either list that have none."""
     region: AnyPath | bytes | None
     """A MOC's file, or its bytes."""
@@ -37,14 +42,14 @@ class Selection(TypedDict, total=False):
 
 STARTS = ("from", "fromMjd", "after")
 
-_PARAMETERS = {
-    "from_exposure": "from",
-    "from_mjd": "fromMjd",
-    "after": "after",
-    "until_exposure": "until",
-    "until_mjd": "untilMjd",
-    "where": "where",
-    "radius": "radius",
+_PARAMETERS: dict[str, tuple[str, Callable[[str, Any], object]]] = {
+    "from_exposure": ("from", arguments.whole),
+    "from_mjd": ("fromMjd", arguments.mjd),
+    "after": ("after", arguments.whole),
+    "until_exposure": ("until", arguments.whole),
+    "until_mjd": ("untilMjd", arguments.mjd),
+    "where": ("where", arguments.text),
+    "radius": ("radius", partial(arguments.angle, unit="arcsec")),
 }
 
 
@@ -54,16 +59,26 @@ def query_of(selection: Selection) -> dict[str, object]:
         raise TypeError(
             f"unknown keywords {sorted(unknown)}; there are {sorted(Selection.__optional_keys__)}"
         )
-    query = {name: selection.get(key) for key, name in _PARAMETERS.items()}
-    query["history"] = "true" if selection.get("history", True) else "false"
-    query["matches"] = "true" if selection.get("matches") else None
-    return {name: value for name, value in query.items() if value is not None}
+    query = {
+        name: plain(key, given)
+        for key, (name, plain) in _PARAMETERS.items()
+        if (given := selection.get(key)) is not None
+    }
+    history = selection.get("history", True)
+    query["history"] = (
+        "true" if history == "lazy" or arguments.flag("history", history) else "false"
+    )
+    if arguments.flag("matches", selection.get("matches") or False):
+        query["matches"] = "true"
+    return query
 
 
 def files_of(selection: Selection) -> dict[str, bytes]:
     sources: dict[str, Any] = {
         name: selection.get(name) for name in ("watchlist", "exclude", "region")
     }
+    if not isinstance(sources["region"], str | os.PathLike | bytes | None):
+        raise TypeError("region is a MOC's file or bytes: save a mocpy MOC with its save() first")
     return {name: _read(source) for name, source in sources.items() if source is not None}
 
 

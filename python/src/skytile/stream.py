@@ -8,6 +8,7 @@ from functools import partial
 from itertools import chain
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
+from . import arguments
 from .bookmark import Bookmark
 from .errors import SkytileError
 from .feed import Feed
@@ -45,12 +46,15 @@ class _Subscription(Iterator[T]):
         patience: float,
         outage: float,
     ) -> None:
-        if position_file is None and not autocommit:
+        if not arguments.flag("autocommit", autocommit) and position_file is None:
             raise ValueError("autocommit=False needs a position_file to commit to")
         if connections is not None and connections < 1:
             raise ValueError(f"connections must be None or at least 1, not {connections}")
-        query = query_of(selection) | {"part": f"{part[0]}/{part[1]}"}
-        query["follow"] = None if follow else "false"
+        if isinstance(part, str) or len(part) != 2:
+            raise ValueError(f"part is (i, n), not {part!r}")
+        query = query_of(selection)
+        query["part"] = "/".join(str(arguments.whole("part", each)) for each in part)
+        query["follow"] = None if arguments.flag("follow", follow) else "false"
         files = files_of(selection)
         self._encoding = self._encoding_of(selection)
         self._file, found, self._until_mjd = None, None, math.inf

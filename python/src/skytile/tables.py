@@ -53,7 +53,11 @@ _ROW = "skytile_row"
 """A first column, so that no row is blank or begins as a comment does."""
 
 _MANY_COLUMNS = 100
-_MAY_BE_READ = re.compile(r"(^|\.)[\W_]*(ra|right|alpha|de|coord|name|target|main)", re.IGNORECASE)
+_MAY_BE_READ = re.compile(
+    r"(^|\.)[\W_]*((ra|de|dec|decl)([\W_\d]|$|j2|icrs|deg)|radius|right|declin"
+    r"|(alpha|delta)[\W_]*j|coord|name|target|main|desig)",
+    re.IGNORECASE,
+)
 """Begins every name that the cluster takes for a cone's value, and others too."""
 
 
@@ -70,7 +74,7 @@ def table_bytes(source: Any) -> bytes:
         return _ecsv(_of_fits(source))
     if names := _field_names(source):
         return _csv(names, source.tolist())
-    return _of_rows(list(source))
+    return _of_rows(list(_unlabelled(source)))
 
 
 def _of_columns(columns: Mapping[str, Any]) -> bytes:
@@ -111,8 +115,22 @@ def _of_rows(rows: list[Any]) -> bytes:
     if _all_or_none([bool(row) for row in named]):
         names = list(dict.fromkeys(name for row in named for name in row))
         return _csv(names, ([row.get(name) for name in names] for row in named))
-    cones = (tuple(_values(row)) for row in rows)
+    cones = (tuple(_values(_unlabelled(row))) for row in rows)
     return _csv(_CONE, (cone + ("",) * (len(_CONE) - len(cone)) for cone in cones))
+
+
+def _unlabelled(values: Any) -> Any:
+    """A column's name and unit would be lost if its numbers were read by position."""
+    name = getattr(values, "name", None)
+    if (isinstance(name, str) and name.lower() in _CONE) or getattr(values, "unit", None):
+        raise TypeError("these are columns, not rows: give a table, or a dict of named columns")
+    return values
+
+
+def _wanted(names: Sequence[Any]) -> list[int]:
+    """The places of the columns to send. A survey's whole table would pass the header's limit."""
+    is_wide = len(names) > _MANY_COLUMNS
+    return [at for at, name in enumerate(names) if not is_wide or _MAY_BE_READ.search(str(name))]
 
 
 def _all_or_none(are_of_a_kind: list[bool]) -> bool:
@@ -191,6 +209,7 @@ def _values(row_or_column: Any) -> Any:
 def _of_pandas(frame: Any) -> bytes:
     levels = [name for name in frame.index.names if name is not None and name not in frame]
     frame = frame.reset_index(levels) if levels else frame.copy(deep=False)
+    frame = frame.iloc[:, _wanted(frame.columns)].copy(deep=False)
     for at, kind in enumerate(frame.dtypes):
         if kind.kind in "OS":
             # Series.map would turn whole numbers beside a missing one into floats.
@@ -204,9 +223,9 @@ def _of_pandas(frame: Any) -> bytes:
 def _ecsv(table: Any) -> bytes:
     """ECSV keeps the units and the frame, for the cluster to convert or refuse."""
     numbered = table.copy(copy_data=False)
-    if len(table.colnames) > _MANY_COLUMNS:
-        # The descriptions of a survey's whole table would pass the limit on a header.
-        numbered.remove_columns([name for name in table.colnames if _is_unread(table, name)])
+    wanted = set(_wanted(table.colnames))
+    others = [name for at, name in enumerate(table.colnames) if at not in wanted]
+    numbered.remove_columns([name for name in others if not hasattr(table[name], "frame")])
     # Astropy does not quote a name such as #1, so no name may begin its line.
     numbered.add_column(range(len(table)), index=0, name=_ROW, rename_duplicate=True)
     text = io.StringIO()
@@ -214,22 +233,24 @@ def _ecsv(table: Any) -> bytes:
     return text.getvalue().encode()
 
 
-def _is_unread(table: Any, name: str) -> bool:
-    return not _MAY_BE_READ.search(name) and not hasattr(table[name], "frame")
-
-
 def _parquet(table: Any) -> bytes:
     file = io.BytesIO()
     if type(table).__module__.startswith("polars"):
-        table.write_parquet(file)  # Its users need not have pyarrow.
+        table[:, _wanted(table.columns)].write_parquet(file)  # Its users need not have pyarrow.
     else:
         import pyarrow.parquet
 
-        pyarrow.parquet.write_table(pyarrow.table(table), file)
+        whole = pyarrow.table(table)
+        pyarrow.parquet.write_table(whole.select(_wanted(whole.column_names)), file)
     return file.getvalue()
 
 
 def _csv(names: Sequence[str], rows: Iterable[Iterable[Any]]) -> bytes:
+    if len(wanted := _wanted(names)) < len(names):
+        names, rows = (
+            [names[at] for at in wanted],
+            ([row[at] for at in wanted] for row in map(list, rows)),
+        )
     text = io.StringIO()
     table = csv.writer(text, quoting=csv.QUOTE_NONNUMERIC)
     table.writerow([_ROW, *names])

@@ -79,6 +79,7 @@ public record Subscription(
   }
 
   public Subscription narrowedBy(Body multipart) {
+    BadInput.require(body.isEmpty(), "it has a body already; put all the parts into one");
     return new Subscription(
         parameters, Optional.of(multipart), firstNode, silence, connections, patience);
   }

@@ -157,7 +157,20 @@ public final class Binding {
         binding.bindConstant(field, Optional.ofNullable(pathValues.get(field)));
       }
     }
+    binding.requireUnitOfTimeApplied();
     return binding.withPairs().withPairedUnits();
+  }
+
+  /** A time that an option or the path gives is in TAI, whatever the user says of the files'. */
+  private void requireUnitOfTimeApplied() {
+    String unit = mapping.units().get(Field.MJD);
+    if (unit != null && isConstant(Field.MJD) && !sources.containsKey(Field.MJD)) {
+      Declarations declared = new Declarations(Field.MJD, Column.titled("mjd"), List.of(), unit);
+      BadInput.require(
+          new Conversion(Field.MJD, declared).describe().isEmpty(),
+          "--unit mjd= does not apply to a time from --mjd or the path; give that as an MJD in"
+              + " TAI");
+    }
   }
 
   /** From the scale of the table's times to TAI. */

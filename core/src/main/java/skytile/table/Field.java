@@ -116,7 +116,7 @@ public enum Field {
     };
   }
 
-  boolean hasUnits() {
+  public boolean hasUnits() {
     return switch (quantity()) {
       case RA, DEC, FLUX, FLUX_ERR, MJD, RADIUS -> true;
       default -> false;

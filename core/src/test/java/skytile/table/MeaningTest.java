@@ -148,6 +148,16 @@ class MeaningTest {
   }
 
   @Test
+  void aScaleThatWouldNotBeAppliedIsRefused() throws IOException {
+    Map<Field, String> stamp = Map.of(Field.MJD, "61409.25", Field.BAND, "r");
+    String file = COLUMNS + "\n1,2,3,4\n";
+    assertRefused(
+        () -> read(file, new Mapping(Map.of(), Map.of(Field.MJD, "UTC"), stamp)), "--unit mjd=");
+    assertThat(mjd(read(file, new Mapping(Map.of(), Map.of(Field.MJD, "TAI"), stamp))))
+        .isEqualTo(MJD);
+  }
+
+  @Test
   void aTimeIsInTheScaleOfItsOwnHeader() throws IOException {
     assertThat(mjd(read(primary(STAMP) + chip("TIMESYS = 'UTC'")))).isEqualTo(MJD);
   }

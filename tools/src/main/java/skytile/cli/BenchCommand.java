@@ -44,7 +44,10 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
 
   @Mixin private BenchOptions options = new BenchOptions();
 
-  @Option(names = "--nodes", paramLabel = "N", description = "The nodes of a new cluster.")
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Without --dir or --url: the nodes of a new cluster.")
   private int nodes = 3;
 
   @Mixin private SetOption settings = new SetOption();

@@ -33,7 +33,8 @@ final class ClusterOptions {
       defaultValue = "${env:SKYTILE_TOKEN}",
       showDefaultValue = Visibility.NEVER,
       paramLabel = "TOKEN",
-      description = "The token for writing. SKYTILE_TOKEN or --token-file keeps it out of 'ps'.")
+      description =
+          "Without --token-file: the token for writing. SKYTILE_TOKEN keeps it out of 'ps'.")
   private @Nullable String token;
 
   @Option(names = "--token-file", paramLabel = "FILE", description = "A file that holds the token.")

@@ -12,6 +12,7 @@ import skytile.exposure.Chips;
 import skytile.table.Field;
 import skytile.table.Mapping;
 import skytile.telescope.IngestSettings;
+import skytile.world.BadInput;
 
 /** The options that say how files of detections are to be read. */
 final class IngestOptions {
@@ -96,6 +97,9 @@ final class IngestOptions {
     Optional.ofNullable(mjd).ifPresent(value -> values.put(Field.MJD, value.toString()));
     Optional.ofNullable(band).ifPresent(value -> values.put(Field.BAND, value));
     Optional.ofNullable(id).ifPresent(value -> values.put(Field.EXPOSURE_ID, value.toString()));
+    for (Field field : byField(units).keySet()) {
+      BadInput.require(field.hasUnits(), "--unit names " + field.label() + ", which has no unit");
+    }
     return new IngestSettings(
         new Mapping(byField(columns), byField(units), values, skipOtherTables),
         skipBadRows,

@@ -120,22 +120,26 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
       names = "--kafka-topics",
       showDefaultValue = Visibility.NEVER,
       paramLabel = "TOPICS",
-      description = "Filtered topics beside 'alerts', as 'NAME: CONDITION; NAME: CONDITION'.")
+      description =
+          "With --kafka: filtered topics beside 'alerts', as 'NAME: CONDITION; NAME: CONDITION'.")
   private String kafkaTopics = "";
 
-  @Option(names = "--kafka-partitions", paramLabel = "N", description = "Those of a new topic.")
+  @Option(
+      names = "--kafka-partitions",
+      paramLabel = "N",
+      description = "With --kafka: those of a new topic.")
   private String kafkaPartitions = "8";
 
   @Option(
       names = "--kafka-from",
       paramLabel = "EXPOSURE",
-      description = "Where a new topic starts.")
+      description = "With --kafka: where a new topic starts.")
   private long kafkaFrom = 1;
 
   @Option(
       names = "--kafka-client-file",
       paramLabel = "FILE",
-      description = "Properties for Kafka's clients, such as a password.")
+      description = "With --kafka: properties for Kafka's clients, such as a password.")
   private @Nullable Path kafkaClientFile;
 
   @Option(names = "--no-warm-up", description = "Be ready sooner, and slower at first.")
@@ -181,9 +185,7 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
     BadInput.require(
         kafkaFrom >= 1 && kafkaFrom <= Ids.MAX_EXPOSURE,
         "--kafka-from must be an exposure's id, not " + kafkaFrom);
-    BadInput.require(
-        Setting.KAFKA_TOPICS.parse(kafkaTopics).isEmpty() || kafka != null,
-        "--kafka-topics needs --kafka");
+    var _ = Setting.KAFKA_TOPICS.parse(kafkaTopics);
     BadInput.require(keepGib >= 0, "--keep-gib must be at least 0, not " + keepGib);
     BadInput.require((certificate == null) == (key == null), "--certificate and --key go together");
     BadInput.require(!rewinds || !urls.isEmpty(), "--rewind needs the --url to compare with");

@@ -45,7 +45,9 @@ final class SimulateCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--interval",
       paramLabel = "SECONDS",
-      description = "Real time from one upload to the next; 0 is as fast as they are taken.")
+      description =
+          "With --dir or --url: real time from one upload to the next; 0 is as fast as they are"
+              + " taken.")
   private double intervalSeconds;
 
   @Option(
