@@ -17,6 +17,7 @@ public final class Assembly {
   private static final int KEY_SHIFT = INDEX_BITS + BATCH_BITS;
 
   private final RowBatch[] batches;
+  private final DetectionRows[] values;
   private final long[] entries;
   private int kept;
 
@@ -31,6 +32,7 @@ public final class Assembly {
           "an exposure is in more than " + (1 << BATCH_BITS) + " pieces; join its tables");
     }
     this.batches = batches.toArray(RowBatch[]::new);
+    values = batches.stream().map(RowBatch::finish).toArray(DetectionRows[]::new);
     entries = new long[(int) rows];
   }
 
@@ -98,6 +100,7 @@ public final class Assembly {
         if (source == RowBatch.BAD || source > Ids.MAX_SOURCE) {
           dropped.add(place << 1);
         } else {
+          values[number].keys()[index] = Ids.key(chip, source);
           entries[kept++] = (long) Ids.key(chip, source) << KEY_SHIFT | place;
         }
       }
@@ -118,22 +121,10 @@ public final class Assembly {
   }
 
   private Exposure gather(Heading heading) {
-    Exposure exposure = Exposure.blank(heading.id(), heading.mjd(), heading.band(), kept);
-    Stripe.of(kept).forEach(stripe -> gather(stripe, exposure));
-    return exposure;
-  }
-
-  private void gather(Stripe stripe, Exposure exposure) {
-    for (int row = stripe.from(); row < stripe.to(); row++) {
-      RowBatch batch = batchOf(entries[row]);
-      int index = indexOf(entries[row]);
-      exposure.keys()[row] = keyOf(entries[row]);
-      exposure.ra()[row] = batch.ra[index];
-      exposure.dec()[row] = batch.dec[index];
-      exposure.flux()[row] = batch.flux[index];
-      exposure.fluxErr()[row] = batch.fluxErr[index];
-      exposure.flags()[row] = batch.flags[index];
-    }
+    DetectionRows rows =
+        DetectionRows.gather(
+            values, kept, row -> batchNumber(entries[row]), row -> indexOf(entries[row]));
+    return new Exposure(heading.id(), heading.mjd(), heading.band(), rows);
   }
 
   private List<BadRow> badRows() {
@@ -172,7 +163,11 @@ public final class Assembly {
   }
 
   private RowBatch batchOf(long entry) {
-    return batches[(int) (entry >>> INDEX_BITS) & ((1 << BATCH_BITS) - 1)];
+    return batches[batchNumber(entry)];
+  }
+
+  private static int batchNumber(long entry) {
+    return (int) (entry >>> INDEX_BITS) & ((1 << BATCH_BITS) - 1);
   }
 
   private static int indexOf(long entry) {

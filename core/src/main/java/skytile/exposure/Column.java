@@ -1,7 +1,10 @@
 package skytile.exposure;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import skytile.world.BadInput;
 
 /**
@@ -17,11 +20,34 @@ public record Column(String name, Type type, boolean history) {
 
   /** What a column holds. */
   public enum Type {
-    BOOLEAN,
-    INT,
-    LONG,
-    FLOAT,
-    DOUBLE;
+    BOOLEAN(0, 1),
+    INT(1, Integer.BYTES),
+    LONG(2, Long.BYTES),
+    FLOAT(3, Float.BYTES),
+    DOUBLE(4, Double.BYTES);
+
+    private static final Type[] BY_CODE = values();
+
+    private final int code;
+    private final int bytes;
+
+    Type(int code, int bytes) {
+      this.code = code;
+      this.bytes = bytes;
+    }
+
+    /** Its stored form. */
+    int code() {
+      return code;
+    }
+
+    static Type ofCode(int code) {
+      return BY_CODE[code];
+    }
+
+    public int bytes() {
+      return bytes;
+    }
 
     /** As users write it, which is also its name in Avro. */
     public String label() {
@@ -37,6 +63,15 @@ public record Column(String name, Type type, boolean history) {
                   new BadInput(
                       "the type '" + label + "' is not one of boolean, int, long, float, double"));
     }
+  }
+
+  /** The numbers of some columns, in the order in which a row's {@link ExtraCells} have them. */
+  public static int[] inRowOrder(List<Column> declared) {
+    return IntStream.range(0, declared.size())
+        .boxed()
+        .sorted(Comparator.comparing(number -> !declared.get(number).history()))
+        .mapToInt(Integer::intValue)
+        .toArray();
   }
 
   /** As it is declared, such as {@code reliability:float:history}. */

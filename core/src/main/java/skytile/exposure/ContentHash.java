@@ -8,13 +8,15 @@ import java.security.NoSuchAlgorithmException;
 /**
  * Names an exposure's content, with all NaNs alike: the first 128 bits of the SHA-256 of its time,
  * its band and the SHA-256 of each {@link Stripe} of its rows, and then of each further part that
- * it has: its coverage, and its missing chips. The two levels let all cores hash.
+ * it has: its coverage, its missing chips, and its extras, which go by stripes too. The two levels
+ * let all cores hash.
  */
 public record ContentHash(long high, long low) {
   private static final int ROW_BYTES = 32;
   private static final int ROWS_PER_UPDATE = 256;
   private static final byte COVERAGE = 1;
   private static final byte MISSING_CHIPS = 2;
+  private static final byte EXTRAS = 3;
 
   public static ContentHash of(Exposure exposure) {
     MessageDigest digest = sha256();
@@ -25,6 +27,14 @@ public record ContentHash(long high, long low) {
     }
     if (!exposure.missingChips().isEmpty()) {
       addPart(digest, MISSING_CHIPS, Chips.setOf(exposure.missingChips()).toByteArray());
+    }
+    if (!exposure.extras().isEmpty()) {
+      MessageDigest all = sha256();
+      Stripe.of(exposure.size())
+          .map(it -> hash(exposure.extras(), it))
+          .toList()
+          .forEach(all::update);
+      addPart(digest, EXTRAS, all.digest());
     }
     ByteBuffer hash = ByteBuffer.wrap(digest.digest());
     return new ContentHash(hash.getLong(), hash.getLong());
@@ -53,6 +63,21 @@ public record ContentHash(long high, long low) {
           .putInt(exposure.flags()[row]);
     }
     digest.update(buffer.flip());
+    return digest.digest();
+  }
+
+  /** Each row's length in 2 bytes, and then all their {@link ExtraCells}. */
+  private static byte[] hash(Extras extras, Stripe stripe) {
+    ByteBuffer lengths =
+        ByteBuffer.allocate(Short.BYTES * (stripe.to() - stripe.from()))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    for (int row = stripe.from(); row < stripe.to(); row++) {
+      lengths.putShort((short) extras.length(row));
+    }
+    MessageDigest digest = sha256();
+    digest.update(lengths.flip());
+    int start = extras.start(stripe.from());
+    digest.update(extras.bytes(), start, extras.start(stripe.to()) - start);
     return digest.digest();
   }
 

@@ -29,6 +29,9 @@ public final class Curve {
   public byte[] records;
   public int recordsEnd;
 
+  /** By row, as far as {@link #extrasWanted} says. */
+  public final ExtrasBuffer extras = new ExtrasBuffer();
+
   private long firstAlertExposure;
   private long lastAlertExposure;
 
@@ -47,12 +50,25 @@ public final class Curve {
     this.lastAlertExposure = lastAlertExposure;
     size = 0;
     flagged = 0;
+    extras.clear();
     recordsEnd = keepsRecords ? recordsEnd : 0;
   }
 
   /** Rows from this exposure on must be added with their record and confidence. */
   public long firstAlertExposure() {
     return firstAlertExposure;
+  }
+
+  /** The alerts' rows have all their columns, and those with records the columns of histories. */
+  public ExtrasWanted extrasWanted() {
+    return new ExtrasWanted(firstAlertExposure, keepsRecords);
+  }
+
+  /** Gives a row that was just added what is wanted of its extras. */
+  public void addExtras(int row, Extras from, int fromRow) {
+    if (!from.isEmpty()) {
+      extrasWanted().copy(from, fromRow, exposureId[row], extras, row);
+    }
   }
 
   /** Makes room for so many more rows, and bytes of records. */
@@ -82,6 +98,11 @@ public final class Curve {
     addRecords(curves.bytes(), curves.start(object), curves.ends()[object]);
     System.arraycopy(
         curves.matches().confidences(), curves.firstRow(object), confidence, first, size - first);
+    if (curves.anyExtras().isPresent()) {
+      for (int row = first; row < size; row++) {
+        addExtras(row, curves.extras(), curves.firstRow(object) + row - first);
+      }
+    }
   }
 
   /** Adds records that have no confidence, up to the last alert's exposure. */

@@ -8,11 +8,25 @@ import skytile.world.BadInput;
  *
  * @param chip or {@link RowBatch#UNSTATED_CHIP}
  * @param source or {@link RowBatch#NO_SOURCE}
+ * @param extras of one row
  */
 public record Detection(
-    int chip, int source, double ra, double dec, float flux, float fluxErr, int flags) {
+    int chip,
+    int source,
+    double ra,
+    double dec,
+    float flux,
+    float fluxErr,
+    int flags,
+    Extras extras) {
+  /** One without extras. */
+  public Detection(
+      int chip, int source, double ra, double dec, float flux, float fluxErr, int flags) {
+    this(chip, source, ra, dec, flux, fluxErr, flags, Extras.NONE);
+  }
+
   public Detection onChip(int other) {
-    return new Detection(other, source, ra, dec, flux, fluxErr, flags);
+    return new Detection(other, source, ra, dec, flux, fluxErr, flags, extras);
   }
 
   public static int checkChip(long chip) {

@@ -12,17 +12,17 @@ public record Exposure(
     long id,
     double mjd,
     Band band,
-    int[] keys,
-    double[] ra,
-    double[] dec,
-    float[] flux,
-    float[] fluxErr,
-    int[] flags,
+    DetectionRows rows,
     Coverage coverage,
     List<Integer> missingChips) {
   public static final int MAX_DETECTIONS = 2_000_000;
 
   /** One without coverage. */
+  public Exposure(long id, double mjd, Band band, DetectionRows rows) {
+    this(id, mjd, band, rows, Coverage.NONE, List.of());
+  }
+
+  /** One without coverage or extras. */
   public Exposure(
       long id,
       double mjd,
@@ -33,37 +33,60 @@ public record Exposure(
       float[] flux,
       float[] fluxErr,
       int[] flags) {
-    this(id, mjd, band, keys, ra, dec, flux, fluxErr, flags, Coverage.NONE, List.of());
+    this(id, mjd, band, new DetectionRows(keys, ra, dec, flux, fluxErr, flags, Extras.NONE));
   }
 
   /** Rows of zeros, which the caller fills in before it shares them. */
   public static Exposure blank(long id, double mjd, Band band, int size) {
-    return new Exposure(
-        id,
-        mjd,
-        band,
-        new int[size],
-        new double[size],
-        new double[size],
-        new float[size],
-        new float[size],
-        new int[size]);
+    return new Exposure(id, mjd, band, DetectionRows.blank(size));
   }
 
   public Exposure with(Coverage other) {
-    return new Exposure(id, mjd, band, keys, ra, dec, flux, fluxErr, flags, other, missingChips);
+    return new Exposure(id, mjd, band, rows, other, missingChips);
+  }
+
+  public Exposure with(Extras extras) {
+    return new Exposure(id, mjd, band, rows.with(extras), coverage, missingChips);
   }
 
   public Exposure withMissing(List<Integer> chips) {
-    return new Exposure(id, mjd, band, keys, ra, dec, flux, fluxErr, flags, coverage, chips);
+    return new Exposure(id, mjd, band, rows, coverage, chips);
   }
 
   public int size() {
-    return keys.length;
+    return rows.size();
+  }
+
+  public int[] keys() {
+    return rows.keys();
+  }
+
+  public double[] ra() {
+    return rows.ra();
+  }
+
+  public double[] dec() {
+    return rows.dec();
+  }
+
+  public float[] flux() {
+    return rows.flux();
+  }
+
+  public float[] fluxErr() {
+    return rows.fluxErr();
+  }
+
+  public int[] flags() {
+    return rows.flags();
+  }
+
+  public Extras extras() {
+    return rows.extras();
   }
 
   public long alertId(int row) {
-    return Ids.alertId(id, keys[row]);
+    return Ids.alertId(id, keys()[row]);
   }
 
   /** What ranks detections: |flux| / fluxErr in 64 bits, or 0 where that is not a finite number. */

@@ -39,6 +39,9 @@ public final class ExposureFile {
    */
   private static final String MISSING_CHIPS = "missingChips";
 
+  /** All of a survey's own columns, and likewise only if some row has a value in one. */
+  private static final String EXTRAS = "extras";
+
   private static final long X_BITS = Healpix.cell(Healpix.MAX_ORDER, 0, -1 >>> 3, 0);
 
   private ExposureFile() {}
@@ -55,6 +58,9 @@ public final class ExposureFile {
                 PackedColumn.of(
                     "fluxErr", rows, row -> Float.floatToRawIntBits(exposure.fluxErr()[row])),
                 PackedColumn.of("flags", rows, row -> exposure.flags()[row])));
+    if (!exposure.extras().isEmpty()) {
+      columns.add(PackedColumn.of(EXTRAS, rows, exposure.extras()));
+    }
     if (!exposure.missingChips().isEmpty()) {
       byte[] chips = Chips.setOf(exposure.missingChips()).toByteArray();
       columns.add(new PackedColumn(MISSING_CHIPS, true, List.of(chips)));
@@ -75,7 +81,7 @@ public final class ExposureFile {
         Columns.of(
             file.rows(),
             file.columns(),
-            Set.of("key", "ra", "dec", "flux", "fluxErr", "flags", MISSING_CHIPS));
+            Set.of("key", "ra", "dec", "flux", "fluxErr", "flags", EXTRAS, MISSING_CHIPS));
     Exposure out = Exposure.blank(file.id(), file.mjd(), file.band(), file.rows());
     columns.read("key", (row, value) -> out.keys()[row] = (int) value + row);
     columns.read("ra", (row, value) -> out.ra()[row] = longBitsToDouble(value));
@@ -84,7 +90,9 @@ public final class ExposureFile {
     columns.read("fluxErr", (row, value) -> out.fluxErr()[row] = Float.intBitsToFloat((int) value));
     columns.read("flags", (row, value) -> out.flags()[row] = (int) value);
     BitSet missing = BitSet.valueOf(columns.whole(MISSING_CHIPS));
-    return out.with(Coverage.ofBytes(file.coverage()))
+    PackedColumn extras = columns.byTag().get(EXTRAS);
+    return out.with(extras == null ? Extras.NONE : extras.unpackExtras(file.rows()))
+        .with(Coverage.ofBytes(file.coverage()))
         .withMissing(missing.stream().boxed().toList());
   }
 

@@ -8,9 +8,16 @@ import java.util.Optional;
  *
  * @param ends for each object, the offset in {@code bytes} at which its light curve ends
  * @param rowEnds for each object, the row of {@code matches} at which its light curve ends
+ * @param anyExtras by the same rows, as far as the read {@linkplain ExtrasWanted wanted} them. They
+ *     are no part of the records, whose schema is the same in every survey
  */
 public record LightCurves(
-    long[] objectIds, byte[] bytes, int[] ends, int[] rowEnds, Matches matches)
+    long[] objectIds,
+    byte[] bytes,
+    int[] ends,
+    int[] rowEnds,
+    Matches matches,
+    Optional<Extras> anyExtras)
     implements CurveSource {
   /** Light curves whose detections have no confidence and no shift. */
   public static LightCurves ofRecipe1(long[] objectIds, byte[] bytes, int[] ends) {
@@ -20,7 +27,17 @@ public record LightCurves(
       rows += DetectionCodec.count(bytes, object == 0 ? 0 : ends[object - 1], ends[object]);
       rowEnds[object] = rows;
     }
-    return new LightCurves(objectIds, bytes, ends, rowEnds, Matches.ofRecipe1(rows));
+    return new LightCurves(
+        objectIds, bytes, ends, rowEnds, Matches.ofRecipe1(rows), Optional.empty());
+  }
+
+  public Extras extras() {
+    return anyExtras.orElse(Extras.NONE);
+  }
+
+  /** About what they take of memory. */
+  public int size() {
+    return bytes.length + extras().size();
   }
 
   public int start(int object) {
@@ -41,14 +58,29 @@ public record LightCurves(
     for (int row = 0; row < count; row++) {
       record.next();
     }
+    return part(objectIds, 0, new int[] {record.end()}, 0, new int[] {count});
+  }
+
+  /** The objects from the first index to just before the second, which is higher. */
+  public LightCurves objects(int from, int to) {
+    return part(
+        Arrays.copyOfRange(objectIds, from, to),
+        start(from),
+        Arrays.copyOfRange(ends, from, to),
+        firstRow(from),
+        Arrays.copyOfRange(rowEnds, from, to));
+  }
+
+  /** The ends count from the start of the whole. */
+  private LightCurves part(long[] ids, int start, int[] itsEnds, int firstRow, int[] itsRowEnds) {
+    int endRow = itsRowEnds[ids.length - 1];
     return new LightCurves(
-        objectIds,
-        Arrays.copyOf(bytes, record.end()),
-        new int[] {record.end()},
-        new int[] {count},
-        new Matches(
-            Arrays.copyOf(matches.confidences(), count),
-            Arrays.copyOf(matches.shifts(), Math.min(matches.shifts().length, 2 * count))));
+        ids,
+        Arrays.copyOfRange(bytes, start, itsEnds[ids.length - 1]),
+        Arrays.stream(itsEnds).map(end -> end - start).toArray(),
+        Arrays.stream(itsRowEnds).map(end -> end - firstRow).toArray(),
+        matches.range(firstRow, endRow),
+        extras().range(firstRow, endRow).ifAny());
   }
 
   @Override

@@ -25,6 +25,12 @@ public record Matches(byte[] confidences, int[] shifts) {
     return confidences.length;
   }
 
+  Matches range(int from, int to) {
+    return new Matches(
+        Arrays.copyOfRange(confidences, from, to),
+        shifts.length == 0 ? shifts : Arrays.copyOfRange(shifts, 2 * from, 2 * to));
+  }
+
   /** From 0 to 255. */
   public int confidence(int row) {
     return Byte.toUnsignedInt(confidences[row]);

@@ -1,5 +1,8 @@
 package skytile.exposure;
 
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -38,11 +41,57 @@ record PackedColumn(String tag, boolean needed, List<byte[]> stripes) {
     return Arrays.copyOf(out, at);
   }
 
-  /** Sets every row, from several threads. */
-  void unpack(int rows, Setter setter) {
+  /** Each block of a stripe is its length (4 bytes), and what {@link ExtrasCodec} makes of it. */
+  static PackedColumn of(String tag, int rows, Extras extras) {
+    return new PackedColumn(tag, true, Stripe.of(rows).map(one -> pack(one, extras)).toList());
+  }
+
+  private static byte[] pack(Stripe stripe, Extras extras) {
+    ExtrasCodec codec = new ExtrasCodec();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ByteBuffer length = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    for (int first = stripe.from(); first < stripe.to(); first += BLOCK_ROWS) {
+      byte[] block = codec.pack(extras, first, Math.min(stripe.to(), first + BLOCK_ROWS));
+      out.writeBytes(length.putInt(0, block.length).array());
+      out.writeBytes(block);
+    }
+    return out.toByteArray();
+  }
+
+  Extras unpackExtras(int rows) {
+    checkStripes(rows);
+    List<Extras> parts = Stripe.of(rows).map(this::unpackExtras).toList();
+    ExtrasBuffer all = new ExtrasBuffer(parts.stream().mapToInt(it -> it.bytes().length).sum());
+    for (Stripe stripe : Stripe.of(rows).toList()) {
+      for (int row = stripe.from(); row < stripe.to(); row++) {
+        all.add(row, parts.get(stripe.number()), row - stripe.from());
+      }
+    }
+    return all.build();
+  }
+
+  private Extras unpackExtras(Stripe stripe) {
+    ExtrasCodec codec = new ExtrasCodec();
+    ExtrasBuffer out = new ExtrasBuffer();
+    ByteBuffer in = ByteBuffer.wrap(stripes.get(stripe.number())).order(ByteOrder.LITTLE_ENDIAN);
+    for (int first = stripe.from(); first < stripe.to(); first += BLOCK_ROWS) {
+      int length = in.getInt();
+      int count = Math.min(BLOCK_ROWS, stripe.to() - first);
+      codec.unpack(in.array(), in.position(), length, count, out, first - stripe.from());
+      in.position(in.position() + length);
+    }
+    return out.build();
+  }
+
+  private void checkStripes(int rows) {
     if (Stripe.of(rows).count() != stripes.size()) {
       throw new Wire.Malformed("the column " + tag + " does not have " + rows + " rows");
     }
+  }
+
+  /** Sets every row, from several threads. */
+  void unpack(int rows, Setter setter) {
+    checkStripes(rows);
     Stripe.of(rows).forEach(stripe -> unpack(stripe, stripes.get(stripe.number()), setter));
   }
 

@@ -31,11 +31,11 @@ public final class RowBatch {
   int size;
   short[] chips = {};
   int[] sources = {};
-  double[] ra = {};
-  double[] dec = {};
-  float[] flux = {};
-  float[] fluxErr = {};
-  int[] flags = {};
+
+  /** Their keys are left to {@link Assembly}. */
+  private DetectionRows values = DetectionRows.blank(0);
+
+  private final ExtrasBuffer extras = new ExtrasBuffer();
 
   public RowBatch(String table, int expectedRows) {
     this.table = table;
@@ -48,11 +48,20 @@ public final class RowBatch {
 
   public void add(long row, long line, Detection detection) {
     int at = append(row, line, detection.chip(), detection.source());
-    ra[at] = detection.ra();
-    dec[at] = detection.dec();
-    flux[at] = detection.flux();
-    fluxErr[at] = detection.fluxErr();
-    flags[at] = detection.flags();
+    values.ra()[at] = detection.ra();
+    values.dec()[at] = detection.dec();
+    values.flux()[at] = detection.flux();
+    values.fluxErr()[at] = detection.fluxErr();
+    values.flags()[at] = detection.flags();
+    extras.add(at, detection.extras(), 0);
+  }
+
+  /** Its rows and some blank ones, once all have been added. */
+  DetectionRows finish() {
+    if (!extras.isEmpty()) {
+      values = values.with(extras.build());
+    }
+    return values;
   }
 
   /** A bad row keeps its place in its chip, so that mending it later renumbers no other. */
@@ -106,10 +115,6 @@ public final class RowBatch {
     lines = Arrays.copyOf(lines, capacity);
     chips = Arrays.copyOf(chips, capacity);
     sources = Arrays.copyOf(sources, capacity);
-    ra = Arrays.copyOf(ra, capacity);
-    dec = Arrays.copyOf(dec, capacity);
-    flux = Arrays.copyOf(flux, capacity);
-    fluxErr = Arrays.copyOf(fluxErr, capacity);
-    flags = Arrays.copyOf(flags, capacity);
+    values = values.grownTo(capacity);
   }
 }

@@ -1,5 +1,7 @@
 package skytile.exposure;
 
+import java.util.Optional;
+
 /**
  * One shard's share of one decided exposure, as columns that nobody changes. Its rows are those of
  * its visit: by rising object id and then key.
@@ -7,6 +9,7 @@ package skytile.exposure;
  * @param confidences as in {@link Decision#confidences}, with zeros for recipe 1
  * @param chipShifts for each of its chips that has a {@linkplain Decision#shift shift}: the chip,
  *     and then x, y and z
+ * @param anyExtras absent from what release 3 sends
  */
 public record Slice(
     Visit visit,
@@ -18,7 +21,32 @@ public record Slice(
     float[] fluxErr,
     int[] flags,
     byte[] confidences,
-    int[] chipShifts) {
+    int[] chipShifts,
+    Optional<Extras> anyExtras) {
+  /** Of rows that are in the order of their objects. */
+  public static Slice of(
+      Exposure exposure,
+      long[] objectIds,
+      DetectionRows rows,
+      byte[] confidences,
+      int[] chipShifts) {
+    return new Slice(
+        new Visit(exposure.id(), objectIds, rows.keys()),
+        exposure.mjd(),
+        exposure.band(),
+        rows.ra(),
+        rows.dec(),
+        rows.flux(),
+        rows.fluxErr(),
+        rows.flags(),
+        confidences,
+        chipShifts,
+        rows.extras().ifAny());
+  }
+
+  public Extras extras() {
+    return anyExtras.orElse(Extras.NONE);
+  }
 
   public int size() {
     return visit.size();

@@ -11,8 +11,12 @@ public final class Envelope {
   private Envelope() {}
 
   public static byte[] encode(Record value) {
+    return encode(value, StoredFormat.CURRENT);
+  }
+
+  public static byte[] encode(Record value, byte format) {
     byte[] bytes = Wire.encode(new byte[HEADER_BYTES], value.getClass(), value);
-    bytes[FORMAT_AT] = StoredFormat.CURRENT;
+    bytes[FORMAT_AT] = format;
     return ByteBuffer.wrap(bytes).putInt(checksum(bytes)).array();
   }
 

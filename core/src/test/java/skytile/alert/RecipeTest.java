@@ -631,7 +631,8 @@ class RecipeTest {
         Arrays.copyOf(bytes, end),
         new int[] {end},
         new int[] {curve.size()},
-        new Matches(confidences, new int[0]));
+        new Matches(confidences, new int[0]),
+        Optional.empty());
   }
 
   private GenericRecord decode(byte[] bytes) throws IOException {

@@ -1,10 +1,8 @@
 package skytile.archive;
 
-import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import skytile.exposure.LightCurves;
-import skytile.exposure.Matches;
 import skytile.store.replica.ShardPages;
 import skytile.store.shard.CurvePosition;
 
@@ -42,17 +40,6 @@ final class CurveCursor {
     do {
       object++;
     } while (object < curves.objectIds().length && passes.test(objectId()));
-    int start = curves.start(first);
-    int firstRow = curves.firstRow(first);
-    int endRow = curves.firstRow(object);
-    int[] shifts = curves.matches().shifts();
-    return new LightCurves(
-        Arrays.copyOfRange(curves.objectIds(), first, object),
-        Arrays.copyOfRange(curves.bytes(), start, curves.start(object)),
-        Arrays.stream(curves.ends(), first, object).map(end -> end - start).toArray(),
-        Arrays.stream(curves.rowEnds(), first, object).map(end -> end - firstRow).toArray(),
-        new Matches(
-            Arrays.copyOfRange(curves.matches().confidences(), firstRow, endRow),
-            shifts.length == 0 ? shifts : Arrays.copyOfRange(shifts, 2 * firstRow, 2 * endRow)));
+    return curves.objects(first, object);
   }
 }

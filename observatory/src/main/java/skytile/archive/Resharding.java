@@ -97,7 +97,7 @@ public final class Resharding implements AutoCloseable {
       long limit = open.isEmpty() ? Long.MAX_VALUE : open.element().objectId();
       int shard = charter.shardOf(cursor.objectId());
       LightCurves piece = cursor.takeWhile(id -> id < limit && charter.shardOf(id) == shard);
-      add(shard, piece.bytes().length, writer -> writer.addLightCurves(piece));
+      add(shard, piece.size(), writer -> writer.addLightCurves(piece));
       if (cursor.hasNext()) {
         open.add(cursor);
       }

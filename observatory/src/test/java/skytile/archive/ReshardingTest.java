@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skytile.cluster.Charter;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.exposure.RandomColumns;
 import skytile.exposure.Visit;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
@@ -50,6 +52,7 @@ class ReshardingTest {
     disk.powerCut();
 
     boolean anyShift = false;
+    long extraBytes = 0;
     for (int shard = 0; shard < newShards; shard++) {
       try (ShardStore moved = new SegmentStore(disk).open(shard);
           ShardStore loaded = expected.open(shard)) {
@@ -59,9 +62,13 @@ class ReshardingTest {
         assertSame(moved.lightCurves(ids), loaded.lightCurves(ids));
         assertSame(visits(moved), visits(loaded));
         anyShift |= moved.lightCurves(ids).matches().shifts().length > 0;
+        extraBytes += moved.lightCurves(ids).extras().bytes().length;
       }
     }
     assertThat(anyShift).isTrue();
+    assertThat(extraBytes)
+        .isPositive()
+        .isEqualTo(survey().mapToLong(it -> it.extras().bytes().length).sum());
   }
 
   private static Visit[] visits(ShardStore shard) {
@@ -79,11 +86,12 @@ class ReshardingTest {
 
   private static BackupContents load(Charter charter, Store store, List<RegisterStore> registers) {
     return new Loader(charter, StarGrid.NONE, true, _ -> {})
-        .load(
-            LongStream.rangeClosed(1, 40).mapToObj(ReshardingTest::exposure),
-            target(charter, store),
-            registers,
-            new SegmentStore(new SimulatedDisk(3)));
+        .load(survey(), target(charter, store), registers, new SegmentStore(new SimulatedDisk(3)));
+  }
+
+  private static Stream<Exposure> survey() {
+    RandomColumns columns = new RandomColumns(2);
+    return LongStream.rangeClosed(1, 40).mapToObj(id -> columns.next(exposure(id)));
   }
 
   /** Stars on chip 0, which is sometimes off, and on chip 1 one curve that outgrows a page. */

@@ -13,6 +13,7 @@ import skytile.cluster.Requester;
 import skytile.coverage.LimitScan;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.publish.lookup.CurveBatches.FindCovering;
@@ -112,7 +113,10 @@ public final class TileLookups {
     LongArrayList ids = new LongArrayList();
     for (int rows = LongAlert.PAGE_DETECTIONS; rows == LongAlert.PAGE_DETECTIONS; ) {
       long afterId = ids.isEmpty() ? 0 : Ids.lastOf(ids.getLong(ids.size() - 1));
-      byte[] page = store.detections(read.objectId(), afterId, read.exposureId(), rows).bytes();
+      byte[] page =
+          store
+              .detections(read.objectId(), afterId, read.exposureId(), rows, ExtrasWanted.NONE)
+              .bytes();
       var detection = new DetectionCodec.Reader(page, 0, page.length);
       for (rows = 0; detection.next(); rows++) {
         ids.add(Ids.exposureOf(detection.id()));

@@ -19,6 +19,7 @@ import skytile.cluster.Request;
 import skytile.cluster.Requester;
 import skytile.coverage.LastLimits;
 import skytile.exposure.CurveSource;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.Visit;
 import skytile.exposure.Withdrawals;
@@ -246,6 +247,7 @@ public final class AlertSource {
                     store.readCurves(
                         risingStrictly(rows.objectIds()),
                         last,
+                        new ExtrasWanted(rows.exposureId(0), chunk.history()),
                         onlyIfCached,
                         curves -> new Built(shard, build.apply(curves, coverage.lastLimits()))));
     int longest = rows.longestCurveBytes();

@@ -9,7 +9,6 @@ import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
-import skytile.exposure.Visit;
 import skytile.sky.RadixSort;
 
 /** Cuts a decided exposure into its shards' slices. */
@@ -61,30 +60,20 @@ public final class Slicer {
     long[] ownIds = new long[size];
     Arrays.setAll(ownIds, i -> decision.objectIds()[rows[i]]);
     int[] order = RadixSort.order(ownIds);
-    Slice slice =
-        new Slice(
-            new Visit(exposure.id(), new long[size], new int[size]),
-            exposure.mjd(),
-            exposure.band(),
-            new double[size],
-            new double[size],
-            new float[size],
-            new float[size],
-            new int[size],
-            new byte[size],
-            chipShifts(exposure, decision, rows));
+    long[] objectIds = new long[size];
+    int[] inOrder = new int[size];
+    byte[] confidences = new byte[size];
     for (int i = 0; i < size; i++) {
-      int row = rows[order[i]];
-      slice.visit().objectIds()[i] = ownIds[order[i]];
-      slice.visit().keys()[i] = exposure.keys()[row];
-      slice.ra()[i] = exposure.ra()[row];
-      slice.dec()[i] = exposure.dec()[row];
-      slice.flux()[i] = exposure.flux()[row];
-      slice.fluxErr()[i] = exposure.fluxErr()[row];
-      slice.flags()[i] = exposure.flags()[row];
-      slice.confidences()[i] = decision.confidences().length == 0 ? 0 : decision.confidences()[row];
+      objectIds[i] = ownIds[order[i]];
+      inOrder[i] = rows[order[i]];
+      confidences[i] = decision.confidences().length == 0 ? 0 : decision.confidences()[inOrder[i]];
     }
-    return slice;
+    return Slice.of(
+        exposure,
+        objectIds,
+        exposure.rows().select(inOrder),
+        confidences,
+        chipShifts(exposure, decision, rows));
   }
 
   /** The rows rise, and so do their chips. */

@@ -25,6 +25,7 @@ import skytile.store.shard.CorruptData;
 import skytile.store.shard.CurvePosition;
 import skytile.store.shard.Region;
 import skytile.wire.Envelope;
+import skytile.wire.StoredFormat;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -132,8 +133,15 @@ public final class BackupRoutes {
     return Route.of(
             "POST",
             PATH + path,
-            call -> Response.of("application/octet-stream", Envelope.encode(answer.apply(call))))
+            call -> Response.of("application/octet-stream", encode(answer.apply(call))))
         .needing(Route.Access.ADMIN);
+  }
+
+  /** A mirror or a backup of release 3 would keep a page without its extras, so it must refuse. */
+  static byte[] encode(Record answer) {
+    boolean hasExtras = answer instanceof Curves it && it.page().curves().anyExtras().isPresent();
+    return Envelope.encode(
+        answer, hasExtras ? StoredFormat.NOT_FOR_RELEASE_3 : StoredFormat.CURRENT);
   }
 
   private static int shard(Call call, LedgerClient ledger) {

@@ -8,8 +8,11 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import skytile.exposure.ContentHash;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionRows;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Extras;
+import skytile.exposure.ExtrasBuffer;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 
@@ -18,26 +21,28 @@ import skytile.exposure.LightCurves;
  * register's hashes. One thread at a time may use it.
  */
 final class RebuiltExposures {
-  private static final class Rows {
+  private static final class Found {
     final ExposureRecord registered;
     final Exposure exposure;
+    final ExtrasBuffer extras = new ExtrasBuffer();
     int found;
     boolean hasStranger;
 
-    Rows(ExposureRecord registered) {
+    Found(ExposureRecord registered) {
       this.registered = registered;
       exposure =
           Exposure.blank(
               registered.id(), registered.mjd(), registered.band(), registered.detections());
     }
 
-    void add(DetectionCodec.Reader record) {
+    void add(DetectionCodec.Reader record, Extras all, int row) {
       if (found == exposure.size()
           || record.mjd() != exposure.mjd()
           || record.bandCode() != exposure.band().code()) {
         hasStranger = true;
         return;
       }
+      extras.add(found, all, row);
       exposure.keys()[found] = Ids.keyOf(record.id());
       exposure.ra()[found] = record.ra();
       exposure.dec()[found] = record.dec();
@@ -49,26 +54,34 @@ final class RebuiltExposures {
     boolean isAsRegistered() {
       return !hasStranger
           && found == exposure.size()
-          && ContentHash.of(byKey(exposure)).equals(registered.hash());
+          && ContentHash.of(byKey()).equals(registered.hash());
+    }
+
+    private Exposure byKey() {
+      int[] order = IntStream.range(0, found).toArray();
+      IntArrays.radixSortIndirect(order, exposure.keys(), false);
+      DetectionRows rows = exposure.rows().with(extras.build()).select(order);
+      return new Exposure(exposure.id(), exposure.mjd(), exposure.band(), rows)
+          .withMissing(registered.missingChips());
     }
   }
 
-  private final Map<Long, Rows> byId = new TreeMap<>();
+  private final Map<Long, Found> byId = new TreeMap<>();
 
   /** It leaves out those whose hash includes coverage, which format 1 did not have. */
   RebuiltExposures(List<ExposureRecord> register) {
     register.stream()
         .filter(it -> it.covered().isEmpty())
-        .forEach(it -> byId.put(it.id(), new Rows(it)));
+        .forEach(it -> byId.put(it.id(), new Found(it)));
   }
 
   void add(LightCurves curves) {
     var record =
         new DetectionCodec.Reader(curves.bytes(), 0, curves.start(curves.objectIds().length));
-    while (record.next()) {
-      Rows rows = byId.get(Ids.exposureOf(record.id()));
+    for (int row = 0; record.next(); row++) {
+      Found rows = byId.get(Ids.exposureOf(record.id()));
       if (rows != null) {
-        rows.add(record);
+        rows.add(record, curves.extras(), row);
       }
     }
   }
@@ -82,20 +95,5 @@ final class RebuiltExposures {
             rows ->
                 "exposure %s has other detections in the shards than in the register"
                     .formatted(rows.registered.id()));
-  }
-
-  private static Exposure byKey(Exposure rows) {
-    int[] order = IntStream.range(0, rows.size()).toArray();
-    IntArrays.radixSortIndirect(order, rows.keys(), false);
-    Exposure sorted = Exposure.blank(rows.id(), rows.mjd(), rows.band(), rows.size());
-    for (int row = 0; row < order.length; row++) {
-      sorted.keys()[row] = rows.keys()[order[row]];
-      sorted.ra()[row] = rows.ra()[order[row]];
-      sorted.dec()[row] = rows.dec()[order[row]];
-      sorted.flux()[row] = rows.flux()[order[row]];
-      sorted.fluxErr()[row] = rows.fluxErr()[order[row]];
-      sorted.flags()[row] = rows.flags()[order[row]];
-    }
-    return sorted;
   }
 }

@@ -9,6 +9,7 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.Extras;
 import skytile.exposure.LightCurves;
 import skytile.store.shard.CurvePosition;
 import skytile.store.shard.Region;
@@ -75,10 +76,12 @@ public final class ReplicaComparison {
 
   private static long sum(LightCurves curves) {
     long sum = 0;
+    Extras extras = curves.extras();
     for (int object = 0; object < curves.objectIds().length; object++) {
       DetectionCodec.Reader record = curves.reader(object);
-      while (record.next()) {
+      for (int row = curves.firstRow(object); record.next(); row++) {
         int check = Checksum.of(curves.bytes(), record.start(), record.end() - record.start());
+        check ^= Checksum.of(extras.bytes(), extras.start(row), extras.length(row)); // 0 for none
         sum += HashCommon.murmurHash3(HashCommon.murmurHash3(curves.objectIds()[object]) + check);
       }
     }

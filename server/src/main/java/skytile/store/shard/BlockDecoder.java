@@ -22,18 +22,26 @@ final class BlockDecoder {
   private static final int FOR_ALERTS = FOR_RECORDS | 1 << CONFIDENCE;
 
   private final CurveBlock block = new CurveBlock();
+  private final SideDecoder sides = new SideDecoder();
 
   void add(PackedRun.StoredBlock stored, Curve into) {
     byte[] in = stored.bytes();
     int table = stored.timesOffset();
     boolean hasAlerts = Ids.exposureOf(stored.lastId()) >= into.firstAlertExposure();
     int wanted = hasAlerts ? FOR_ALERTS : into.keepsRecords ? FOR_RECORDS : FOR_SUMMARY;
-    block.unpack(in, stored.offset(), stored.detections(), stored.maskBytes(), wanted);
+    block.unpack(in, stored.offset(), stored.detections(), wanted);
     into.reserve(block.size(), wanted == FOR_SUMMARY ? 0 : stored.recordBytes());
+    int first = into.size;
     boolean goesOn = true;
     for (int row = addPast(in, table, into); goesOn && row < block.size(); row++) {
       block.writeRecord(row, block.id(row, in, table), in, table, into.records, into.recordsEnd);
       goesOn = into.addWritten(block.confidence(row));
+    }
+    SideReads.Asked extras = stored.extras();
+    if (extras != null && sides.unpack(extras, stored.detections(), into.extrasWanted())) {
+      for (int row = first; row < into.size; row++) {
+        sides.copy(row - first, into.exposureId[row], into.extras, row);
+      }
     }
   }
 

@@ -36,7 +36,7 @@ final class CopyWriter implements Store.Replacement {
 
   @Override
   public void addLightCurves(LightCurves page) {
-    room.requireForCopy(page.recordBytes(), mends);
+    room.requireForCopy(page.size(), mends);
     writer.addLightCurves(page, OffsetSums.of(page));
   }
 

@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
 import skytile.exposure.Matches;
@@ -17,7 +18,7 @@ import skytile.wire.BitPacking;
  * index. One block is used over and over, by one thread.
  *
  * <pre>
- * a bit for each of the run's columns, set unless all its values are zero
+ * a bit for each column, set unless all its values are zero
  * for each column whose bit is set:
  *   its least value, in the column's number of bytes              (little-endian)
  *   unless there is only one detection:
@@ -26,9 +27,9 @@ import skytile.wire.BitPacking;
  */
 final class CurveBlock {
   /**
-   * A column, as a run's footer lists it. New ones are added at the end.
+   * A column, as a run's footer lists it.
    *
-   * @param needed whether a reader that does not know the tag must refuse the run
+   * @param needed whether release 3 must refuse the run, if it does not know the tag
    */
   record Column(String tag, int bytes, boolean needed) {}
 
@@ -45,6 +46,10 @@ final class CurveBlock {
           new Column("confidence", 1, true),
           new Column("eastShift", 4, true),
           new Column("northShift", 4, true));
+
+  /** Those of a run with extras, which lie in {@link Side}s and not in the blocks. */
+  static final List<Column> WITH_EXTRAS =
+      Stream.concat(COLUMNS.stream(), Stream.of(new Column("extras", 0, true))).toList();
 
   private static final int[] BYTES = COLUMNS.stream().mapToInt(Column::bytes).toArray();
   private static final int MASK_BYTES = Math.ceilDiv(BYTES.length, Byte.SIZE);
@@ -65,21 +70,14 @@ final class CurveBlock {
   private long[][] columns = new long[BYTES.length][0];
   private int size;
 
-  /** The length of the bit mask in a run with these columns, if this release can read them. */
-  static int maskBytes(List<Column> stored, String file) {
-    for (int at = 0; at < Math.max(stored.size(), COLUMNS.size()); at++) {
-      boolean readable =
-          at < COLUMNS.size()
-              ? at < stored.size() && stored.get(at).equals(COLUMNS.get(at))
-              : !stored.get(at).needed();
-      if (!readable) {
-        // Not CorruptData, which would have good data replaced.
-        throw new IllegalStateException(
-            "%s has the columns %s, which this release cannot read: run a newer release"
-                .formatted(file, stored.stream().map(Column::tag).toList()));
-      }
+  /** Refuses a run with any unknown column, since a merge or a copy of it would lose that. */
+  static void checkKnown(List<Column> stored, String file) {
+    if (!stored.equals(COLUMNS) && !stored.equals(WITH_EXTRAS)) {
+      // Not CorruptData, which would have good data replaced.
+      throw new IllegalStateException(
+          "%s has the columns %s, which this release cannot read: run a newer release"
+              .formatted(file, stored.stream().map(Column::tag).toList()));
     }
-    return Math.ceilDiv(stored.size(), Byte.SIZE);
   }
 
   static int maxBytes(int detections) {
@@ -159,11 +157,7 @@ final class CurveBlock {
   /** The same for a merge's input, in place of this empty one. Only its times are packed anew. */
   int repack(InputBlock stored, TimeTable times, byte[] out) {
     long mask = BitPacking.wordAt(stored.bytes(), stored.offset()) & ~(-1L << (8 * MASK_BYTES));
-    if (stored.maskBytes() != MASK_BYTES || mask >>> BYTES.length != 0) {
-      unpack(stored, times); // a later release's columns are left out
-      return pack(out);
-    }
-    int rest = unpack(stored.bytes(), stored.offset(), stored.detections(), MASK_BYTES, 1 << TIME);
+    int rest = unpack(stored.bytes(), stored.offset(), stored.detections(), 1 << TIME);
     stored.times().move(columns[TIME], size, times);
     int at = write(TIME + 1, (int) mask & ~(1 << TIME), out);
     int length = stored.offset() + stored.length() - rest;
@@ -203,23 +197,23 @@ final class CurveBlock {
 
   /** Unpacks a merge's input, whose times move to the given table. */
   void unpack(InputBlock input, TimeTable times) {
-    unpack(input.bytes(), input.offset(), input.detections(), input.maskBytes());
+    unpack(input.bytes(), input.offset(), input.detections());
     input.times().move(columns[TIME], size, times);
   }
 
-  void unpack(byte[] in, int offset, int detections, int maskBytes) {
-    unpack(in, offset, detections, maskBytes, (1 << BYTES.length) - 1);
+  void unpack(byte[] in, int offset, int detections) {
+    unpack(in, offset, detections, (1 << BYTES.length) - 1);
   }
 
   /**
    * Unpacks the columns whose bits are set in {@code wanted}, and leaves the others stale. Gives
    * the offset after the last of them.
    */
-  int unpack(byte[] in, int offset, int detections, int maskBytes, int wanted) {
+  int unpack(byte[] in, int offset, int detections, int wanted) {
     makeRoom(detections);
     size = detections;
     long mask = BitPacking.wordAt(in, offset);
-    int at = offset + maskBytes;
+    int at = offset + MASK_BYTES;
     for (int column = 0; wanted >>> column != 0; column++) {
       long least = 0;
       int width = 0;

@@ -3,7 +3,11 @@ package skytile.store.shard;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.ExtrasBuffer;
+import skytile.exposure.ExtrasWanted;
+import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Matches;
 
@@ -16,12 +20,16 @@ final class CurveBuffer {
   private final byte[] confidences;
   private final long throughId;
   private final CurveBlock block = new CurveBlock();
+  private final ExtrasWanted wanted;
+  private final ExtrasBuffer extras = new ExtrasBuffer();
+  private @Nullable SideDecoder sides;
   private int[] shifts = {};
   private long afterId;
   private int end;
   private int rows;
 
-  CurveBuffer(int recordBytes, long throughId) {
+  CurveBuffer(int recordBytes, long throughId, ExtrasWanted wanted) {
+    this.wanted = wanted;
     this.throughId = throughId;
     bytes = new byte[recordBytes];
     confidences = new byte[recordBytes / DetectionCodec.MIN_BYTES];
@@ -61,14 +69,20 @@ final class CurveBuffer {
     if (id > afterId && id <= throughId) {
       end = held.slice.writeRecord(row, bytes, end);
       confidences[rows] = held.slice.confidences()[row];
+      wanted.copy(held.slice.extras(), row, Ids.exposureOf(id), extras, rows);
       int[] own = held.places().shifts();
       setShift(rows++, own[2 * row], own[2 * row + 1]);
     }
   }
 
-  /** Adds a packed block, whose {@link TimeTable} is in the same array. */
-  void addBlock(byte[] packed, int offset, int detections, int maskBytes, int timesOffset) {
-    block.unpack(packed, offset, detections, maskBytes);
+  void addBlock(PackedRun.StoredBlock stored) {
+    byte[] packed = stored.bytes();
+    int timesOffset = stored.timesOffset();
+    int detections = stored.detections();
+    block.unpack(packed, stored.offset(), detections);
+    if (stored.extras() != null) {
+      addExtras(stored.extras(), packed, timesOffset);
+    }
     int at = end;
     int row = rows;
     for (int i = 0; i < detections; i++) {
@@ -81,6 +95,20 @@ final class CurveBuffer {
     }
     end = at;
     rows = row;
+  }
+
+  /** For the rows that the block at hand is about to add. */
+  private void addExtras(SideReads.Asked asked, byte[] packed, int timesOffset) {
+    if (sides == null) {
+      sides = new SideDecoder();
+    }
+    sides.unpack(asked, block.size(), wanted);
+    for (int i = 0, row = rows; i < block.size(); i++) {
+      long id = block.id(i, packed, timesOffset);
+      if (id > afterId && id <= throughId) {
+        sides.copy(i, Ids.exposureOf(id), extras, row++);
+      }
+    }
   }
 
   private void setShift(int row, int east, int north) {
@@ -101,6 +129,7 @@ final class CurveBuffer {
         rowEnds.toIntArray(),
         new Matches(
             Arrays.copyOf(confidences, rows),
-            Arrays.copyOf(shifts, Math.min(shifts.length, 2 * rows))));
+            Arrays.copyOf(shifts, Math.min(shifts.length, 2 * rows))),
+        extras.build().ifAny());
   }
 }

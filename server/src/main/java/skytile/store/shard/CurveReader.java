@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import skytile.exposure.Curve;
 import skytile.exposure.CurveSource;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.PagedCurve;
@@ -28,16 +29,23 @@ final class CurveReader {
   private final long floorId;
   private final long throughId;
   private final long maxBytes;
+  private final ExtrasWanted extras;
   private final List<Taken> taken = new ArrayList<>();
   private final List<Layer.Piece> pieces = new ArrayList<>();
   private long bytes;
+  private long extraBytes;
 
   /**
    * Prepares to read from a region.
    *
    * @param maxBytes when the read is full, and when a single curve is cut short
    */
-  CurveReader(List<? extends Layer> layers, Region region, SeekHints wanted, long maxBytes) {
+  CurveReader(
+      List<? extends Layer> layers,
+      Region region,
+      SeekHints wanted,
+      ExtrasWanted extras,
+      long maxBytes) {
     // A stream makes a reader for every tile, and pipelines here were a twentieth of its cost.
     List<Layer> some = new ArrayList<>(layers);
     some.removeIf(it -> !it.meets(region));
@@ -49,6 +57,7 @@ final class CurveReader {
     }
     floorId = region.after() == 0 ? 0 : Ids.lastOf(region.after());
     throughId = Ids.lastOf(region.through());
+    this.extras = extras;
     this.maxBytes = maxBytes;
   }
 
@@ -79,13 +88,22 @@ final class CurveReader {
    * after in another read.
    */
   long take(long objectId, long after) {
+    return take(objectId, after, true);
+  }
+
+  /** Takes as many as the limit has room for as records, whatever their extras weigh. */
+  void takeRecords(long objectId, long after) {
+    take(objectId, after, false);
+  }
+
+  private long take(long objectId, long after, boolean countsExtras) {
     long afterId = Math.max(after, floorId);
-    long resumeAfter = takePieces(objectId, afterId);
+    long resumeAfter = takePieces(objectId, afterId, countsExtras);
     taken.add(new Taken(objectId, afterId, pieces.size(), resumeAfter == WHOLE));
     return resumeAfter;
   }
 
-  private long takePieces(long objectId, long afterId) {
+  private long takePieces(long objectId, long afterId, boolean countsExtras) {
     long lastId = Layer.UNKNOWN_ID;
     // Until a piece is known to end past the id, the next one may start before it.
     boolean isPast = afterId == 0;
@@ -99,11 +117,14 @@ final class CurveReader {
         long itsLastId = cursor.lastId();
         if (itsLastId > afterId) {
           int length = cursor.recordBytes();
+          Layer.Piece piece = cursor.piece(extras);
+          int itsExtras = piece.extraBytes();
           lastId = itsLastId;
+          extraBytes += itsExtras;
           bytes += length;
-          wantedBytes += isPast ? length : 0;
+          wantedBytes += isPast ? length + (countsExtras ? itsExtras : 0) : 0;
           isPast |= lastId != Layer.UNKNOWN_ID;
-          pieces.add(cursor.piece());
+          pieces.add(piece);
         }
         found = itsLastId < throughId && (isPast ? cursor.nextPiece() : cursor.skipTo(afterId));
       }
@@ -122,13 +143,13 @@ final class CurveReader {
   }
 
   boolean isFull() {
-    return bytes >= maxBytes;
+    return bytes + extraBytes >= maxBytes;
   }
 
-  /** Reads and checks the pieces that were taken, and gives their length as records. */
+  /** Reads and checks the pieces that were taken, and gives their length unpacked. */
   long fetch() {
     batches().forEach(ReadBatch::read);
-    return bytes;
+    return bytes + extraBytes;
   }
 
   void fetchUncached() {
@@ -145,7 +166,7 @@ final class CurveReader {
   private List<ReadBatch> batches() {
     List<ReadBatch> batches = new ArrayList<>(cursors.length);
     for (Layer.Cursor cursor : cursors) {
-      cursor.batch().ifPresent(batches::add);
+      batches.addAll(cursor.batches());
     }
     return batches;
   }
@@ -190,7 +211,8 @@ final class CurveReader {
 
   /** Fetches the pieces, and puts them together. */
   LightCurves read(boolean withEmptyCurves) {
-    CurveBuffer buffer = new CurveBuffer(Math.toIntExact(fetch()), throughId);
+    fetch();
+    CurveBuffer buffer = new CurveBuffer(Math.toIntExact(bytes), throughId, extras);
     int piece = 0;
     for (Taken object : taken) {
       buffer.startObject(object.afterId());

@@ -1,8 +1,9 @@
 package skytile.store.shard;
 
-import java.util.Optional;
+import java.util.List;
 import java.util.function.Predicate;
 import skytile.exposure.Curve;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Visit;
 
 /**
@@ -56,15 +57,20 @@ sealed interface Layer permits MemoryLayer, Run {
     long lastId();
 
     /** Asks for the piece, which can be used once the {@link #batch} is read. */
-    Piece piece();
+    Piece piece(ExtrasWanted extras);
 
-    /** The read that the pieces need, once the last has been asked for. None in memory. */
-    default Optional<ReadBatch> batch() {
-      return Optional.empty();
+    /** The reads that the pieces need, once the last has been asked for. None in memory. */
+    default List<ReadBatch> batches() {
+      return List.of();
     }
   }
 
   interface Piece {
+    /** The length of the extras that were asked for with it, unpacked, or somewhat more. */
+    default int extraBytes() {
+      return 0;
+    }
+
     void appendTo(CurveBuffer buffer);
 
     /** Adds all of the piece. */

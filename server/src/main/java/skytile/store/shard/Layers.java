@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.sky.Ranges;
@@ -96,7 +97,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   private void moveFounded(LongArrayList objects, long through, LongArrayList founded) {
     long[] ids = objects.toLongArray();
     objects.clear();
-    CurveReader firstPieces = reader(ids, through, 1);
+    CurveReader firstPieces = reader(ids, through, ExtrasWanted.NONE, 1);
     Arrays.stream(ids).forEach(id -> firstPieces.take(id, CurveReader.WHOLE));
     founded.addElements(founded.size(), firstPieces.read(false).objectIds());
   }
@@ -139,7 +140,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     long[] ids = Arrays.stream(area.find(inRanges)).mapToLong(at -> inRanges[at]).toArray();
     long afterId = CurveReader.WHOLE;
     for (int next = 0; next < ids.length && sums.objects() <= limit; ) {
-      CurveReader reader = reader(ids, through, PAGE_BYTES);
+      CurveReader reader = reader(ids, through, ExtrasWanted.NONE, PAGE_BYTES);
       while (next < ids.length && !reader.isFull()) {
         afterId = reader.take(ids[next], afterId);
         next += afterId == CurveReader.WHOLE ? 1 : 0;
@@ -149,14 +150,15 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     return sums.finish();
   }
 
-  private CurveReader reader(long[] ids, long through, long maxBytes) {
+  private CurveReader reader(long[] ids, long through, ExtrasWanted extras, long maxBytes) {
     long from = ids.length == 0 ? 0 : ids[0];
     long to = ids.length == 0 ? 0 : ids[ids.length - 1] + 1;
-    return new CurveReader(layers, new Region(from, to, 0, through), SeekHints.keys(ids), maxBytes);
+    return new CurveReader(
+        layers, new Region(from, to, 0, through), SeekHints.keys(ids), extras, maxBytes);
   }
 
   int[] lightCurveBytes(long[] objectIds, long through) {
-    CurveReader reader = reader(objectIds, through, Long.MAX_VALUE);
+    CurveReader reader = reader(objectIds, through, ExtrasWanted.NONE, Long.MAX_VALUE);
     int[] lengths = new int[objectIds.length];
     Arrays.setAll(
         lengths, object -> Math.clamp(reader.measure(objectIds[object]), 0, Integer.MAX_VALUE));
@@ -164,19 +166,20 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   }
 
   LightCurves lightCurves(long[] objectIds, long through) {
-    return find(objectIds, through, Long.MAX_VALUE).read(true);
+    return find(objectIds, through, ExtrasWanted.ALL, Long.MAX_VALUE).read(true);
   }
 
-  LightCurves detections(long objectId, long afterId, long through, int count) {
+  LightCurves detections(
+      long objectId, long afterId, long through, int count, ExtrasWanted extras) {
     long bytes = (long) count * DetectionCodec.MAX_BYTES;
-    CurveReader reader = reader(new long[] {objectId}, through, bytes);
-    reader.take(objectId, afterId);
+    CurveReader reader = reader(new long[] {objectId}, through, extras, bytes);
+    reader.takeRecords(objectId, afterId);
     return reader.read(true).firstRows(count);
   }
 
   /** Finds the pieces of light curves, and cuts each short once it has about so many bytes. */
-  CurveReader find(long[] objectIds, long through, long curveBytes) {
-    CurveReader reader = reader(objectIds, through, curveBytes);
+  CurveReader find(long[] objectIds, long through, ExtrasWanted extras, long curveBytes) {
+    CurveReader reader = reader(objectIds, through, extras, curveBytes);
     for (int object = 0; object < objectIds.length; object++) {
       Invariants.check(
           object == 0 || objectIds[object - 1] < objectIds[object], "object ids rise strictly");
@@ -188,7 +191,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   /** Of a curve that fills a page by itself, only the start is read. */
   long readAhead(long[] ranges, long fromObjectId) {
     long[] ids = anchors(Ranges.from(ranges, fromObjectId), Long.MAX_VALUE, READ_AHEAD_OBJECTS);
-    CurveReader reader = reader(ids, Long.MAX_VALUE, PAGE_BYTES);
+    CurveReader reader = reader(ids, Long.MAX_VALUE, ExtrasWanted.OF_HISTORIES, PAGE_BYTES);
     int taken = 0;
     while (taken < ids.length && !reader.isFull()) {
       reader.take(ids[taken++], 0);
@@ -207,7 +210,8 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     }
     SeekHints wanted = objects == 1 ? SeekHints.UNKNOWN : SeekHints.ALL;
     CurveReader reader =
-        new CurveReader(layers, region.withKeys(from.objectId(), stop), wanted, maxBytes);
+        new CurveReader(
+            layers, region.withKeys(from.objectId(), stop), wanted, ExtrasWanted.ALL, maxBytes);
     CurvePosition at = from;
     for (int count = 0; count < objects && at.objectId() < stop && !reader.isFull(); count++) {
       long id = reader.nextObject(at.objectId());

@@ -3,6 +3,7 @@ package skytile.store.shard;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import skytile.wire.BitPacking;
 
 /**
@@ -12,6 +13,7 @@ import skytile.wire.BitPacking;
  * <pre>
  * position of the first value 8, entries 4, the time table's length 4 and CRC-32C 4 (little-endian)
  * a {@link BitPacking} block for each {@link Field}
+ * only if it has extras, for each {@link Side}: its {@link SideIndex}'s position 8, length 4, CRC-32C 4
  * </pre>
  */
 @SuppressWarnings("EnumOrdinal") // the fields are stored in the order of their constants
@@ -39,6 +41,9 @@ final class Leaf implements SortedKeys {
   private final int timesChecksum;
   private final BitPacking.View[] fields = new BitPacking.View[FIELDS];
 
+  /** What follows the fields. */
+  private final ByteBuffer sides;
+
   /** Unpacked, since seeks look at most of them, and padded by a stride. */
   private final long[] keys;
 
@@ -51,6 +56,7 @@ final class Leaf implements SortedKeys {
     for (int field = 0, at = HEADER_BYTES; field < FIELDS; at = fields[field++].end(size)) {
       fields[field] = BitPacking.View.at(bytes, at);
     }
+    sides = header.position(fields[FIELDS - 1].end(size));
     keys = column(Field.KEY, size + STRIDE);
     Arrays.fill(keys, size, size + STRIDE, Long.MAX_VALUE);
   }
@@ -116,6 +122,29 @@ final class Leaf implements SortedKeys {
 
   int timesChecksum() {
     return timesChecksum;
+  }
+
+  boolean hasExtras() {
+    return sides.hasRemaining();
+  }
+
+  SideIndex.Place side(Side side) {
+    int at = sides.position() + side.at * SideIndex.Place.BYTES;
+    return hasExtras()
+        ? new SideIndex.Place(sides.getLong(at), sides.getInt(at + 8), sides.getInt(at + 12))
+        : SideIndex.Place.NONE;
+  }
+
+  /** Finishes a leaf whose position counted from the given one. */
+  static byte[] placed(byte[] leaf, long from, SideIndex.Place history, SideIndex.Place others) {
+    List<SideIndex.Place> places =
+        history.isEmpty() && others.isEmpty() ? List.of() : List.of(history, others);
+    ByteBuffer out =
+        ByteBuffer.allocate(leaf.length + places.size() * SideIndex.Place.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(leaf);
+    places.forEach(it -> out.putLong(it.position()).putInt(it.length()).putInt(it.checksum()));
+    return out.putLong(0, from + out.getLong(0)).array();
   }
 
   static final class Builder {

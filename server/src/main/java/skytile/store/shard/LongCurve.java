@@ -1,6 +1,7 @@
 package skytile.store.shard;
 
 import java.util.function.Supplier;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.PagedCurve;
 import skytile.world.BoundedCache;
@@ -10,7 +11,8 @@ import skytile.world.BoundedCache;
  *
  * @param kept its shard's. What a shard holds up to an exposure never changes
  */
-record LongCurve(Layers layers, long objectId, BoundedCache<Record, Object> kept)
+record LongCurve(
+    Layers layers, long objectId, ExtrasWanted extras, BoundedCache<Record, Object> kept)
     implements PagedCurve {
   private static final int VALUE_BYTES = 512;
 
@@ -20,7 +22,7 @@ record LongCurve(Layers layers, long objectId, BoundedCache<Record, Object> kept
 
   @Override
   public LightCurves page(long afterId, long throughExposure, int detections) {
-    return layers.detections(objectId, afterId, throughExposure, detections);
+    return layers.detections(objectId, afterId, throughExposure, detections, extras);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.Curve;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
@@ -28,6 +29,7 @@ final class MemoryLayer implements Layer {
 
   private final List<HeldSlice> slices;
   private final Region region;
+  private final long extraBytes;
 
   /** Each entry's object, never falling. An object's entries are by rising detection id. */
   private final long[] ids;
@@ -39,6 +41,7 @@ final class MemoryLayer implements Layer {
     this.slices = slices;
     this.ids = ids;
     this.rows = rows;
+    extraBytes = slices.stream().mapToLong(held -> held.slice.extras().size()).sum();
     region = Region.ofExposures(visit(0).exposureId() - 1, visit(slices.size() - 1).exposureId());
   }
 
@@ -103,7 +106,8 @@ final class MemoryLayer implements Layer {
   long memoryBytes() {
     return (long) BYTES_A_DETECTION * ids.length
         + (long) BYTES_AN_INDEX_ENTRY * rows.length
-        + (long) BYTES_A_SLICE * slices.size();
+        + (long) BYTES_A_SLICE * slices.size()
+        + extraBytes;
   }
 
   @Override
@@ -184,7 +188,7 @@ final class MemoryLayer implements Layer {
       }
 
       @Override
-      public Piece piece() {
+      public Piece piece(ExtrasWanted extras) {
         return new Entries(at);
       }
     };
@@ -196,6 +200,17 @@ final class MemoryLayer implements Layer {
 
     Entries(int first) {
       this.first = first;
+    }
+
+    @Override
+    public int extraBytes() {
+      int bytes = 0;
+      if (extraBytes > 0) {
+        for (int entry = first, end = endOfObject(first); entry < end; entry++) {
+          bytes += held(entry).slice.extras().length(row(entry));
+        }
+      }
+      return bytes;
     }
 
     @Override
@@ -213,6 +228,9 @@ final class MemoryLayer implements Layer {
         curve.reserve(1, slice.recordBytes(row(entry)));
         slice.writeRecord(row(entry), curve.records, curve.recordsEnd);
         goesOn = curve.addWritten(slice.confidences()[row(entry)]);
+        if (goesOn) {
+          curve.addExtras(curve.size - 1, slice.extras(), row(entry));
+        }
       }
     }
   }

@@ -1,6 +1,7 @@
 package skytile.store.shard;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skytile.store.shard.Leaf.Field;
 
@@ -11,25 +12,26 @@ final class PackedInput implements MergeInput {
       byte[] bytes,
       int offset,
       int length,
-      int maskBytes,
       TimeTable.Stored times,
       int detections,
       int recordBytes,
-      long lastId) {}
-
-  private static final int READ_BYTES = 1 << 20;
+      long lastId,
+      PackedSide history,
+      PackedSide others) {}
 
   private final PackedRun run;
   private final TableCursor<Leaf> index;
   private boolean hasEntry;
-  private byte[] window = {};
-  private long windowPosition;
+  private final ReadWindow window;
+  private final List<SideInput> sides;
 
   /** That of the present leaf, once it has been read. */
   private TimeTable.@Nullable Stored times;
 
   PackedInput(PackedRun run) {
     this.run = run;
+    window = new ReadWindow(run.file);
+    sides = Side.BOTH.stream().map(SideInput::new).toList();
     index = run.index(SeekHints.ALL);
     hasEntry = index.seek(0);
   }
@@ -48,23 +50,26 @@ final class PackedInput implements MergeInput {
     int length = (int) (leaf.position(entry + 1) - position);
     if (key >= Region.VISITS) {
       int offset = checked(position, length, leaf.checksum(entry));
-      writer.addVisit(key - Region.VISITS, Arrays.copyOfRange(window, offset, offset + length));
+      writer.addVisit(
+          key - Region.VISITS, Arrays.copyOfRange(window.bytes(), offset, offset + length));
     } else {
       if (times == null) {
         times = readTimes(leaf, position);
+        sides.forEach(side -> side.enter(leaf));
       }
       int offset = checked(position, length, leaf.checksum(entry));
       writer.addBlock(
           key,
           new InputBlock(
-              window,
+              window.bytes(),
               offset,
               length,
-              run.maskBytes(),
               times,
               (int) leaf.get(Field.DETECTIONS, entry),
               (int) leaf.get(Field.RECORD_BYTES, entry),
-              leaf.get(Field.LAST_ID, entry)),
+              leaf.get(Field.LAST_ID, entry),
+              sides.get(Side.HISTORY.at).read(entry),
+              sides.get(Side.OTHERS.at).read(entry)),
           leaf.get(Field.EAST_SUM, entry),
           leaf.get(Field.NORTH_SUM, entry));
     }
@@ -79,30 +84,47 @@ final class PackedInput implements MergeInput {
   /** The table follows its leaf's blocks, so those from this position on are read with it. */
   private TimeTable.Stored readTimes(Leaf leaf, long from) {
     long position = leaf.position(leaf.size());
-    load(from, position + leaf.timesLength());
+    window.load(from, position + leaf.timesLength(), run.bytes());
     int offset = checked(position, leaf.timesLength(), leaf.timesChecksum());
-    return new TimeTable.Stored(Arrays.copyOfRange(window, offset, offset + leaf.timesLength()));
+    return new TimeTable.Stored(
+        Arrays.copyOfRange(window.bytes(), offset, offset + leaf.timesLength()));
   }
 
   /** Gives the offset of a value in the window. */
   private int checked(long position, int length, int checksum) {
-    load(position, position + length);
-    int offset = (int) (position - windowPosition);
-    run.file.check(window, offset, length, checksum, position);
-    return offset;
-  }
-
-  /** Each window is a new array, since the writer may still hold a block of the last. */
-  private void load(long from, long to) {
-    if (from < windowPosition || to > windowPosition + window.length) {
-      long end = Math.max(to, Math.min(run.bytes(), from + READ_BYTES));
-      window = run.file.read(from, Math.toIntExact(end - from));
-      windowPosition = from;
-    }
+    return window.checked(position, length, checksum, run.bytes());
   }
 
   @Override
   public void pause() {
-    window = new byte[0];
+    window.drop();
+    sides.forEach(side -> side.window.drop());
+  }
+
+  /** One side of the present leaf. */
+  private final class SideInput {
+    private final Side side;
+    private final ReadWindow window = new ReadWindow(run.file);
+    private @Nullable SideIndex blocks;
+    private long end;
+
+    SideInput(Side side) {
+      this.side = side;
+    }
+
+    void enter(Leaf leaf) {
+      SideIndex.Place place = leaf.side(side);
+      blocks = place.isEmpty() ? null : new SideIndex(run.file, place, leaf.size());
+      end = place.position();
+    }
+
+    PackedSide read(int entry) {
+      if (blocks == null || blocks.length(entry) == 0) {
+        return PackedSide.NONE;
+      }
+      int length = blocks.length(entry);
+      int offset = window.checked(blocks.position(entry), length, blocks.checksum(entry), end);
+      return new PackedSide(window.bytes(), offset, length, blocks.unpackedBytes(entry));
+    }
   }
 }

@@ -1,10 +1,12 @@
 package skytile.store.shard;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Curve;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Visit;
 import skytile.store.shard.Leaf.Field;
 import skytile.wire.Wire;
@@ -20,7 +22,7 @@ final class PackedRun extends Run {
   record Footer(
       int rootBytes, int rootChecksum, List<CurveBlock.Column> columns, Optional<SkyCells> sky) {}
 
-  private record Top(Block root, int maskBytes, SkyCells sky) {}
+  private record Top(Block root, SkyCells sky) {}
 
   private volatile @Nullable Top top;
 
@@ -33,10 +35,10 @@ final class PackedRun extends Run {
     Top known = top;
     if (known == null) {
       Footer footer = Wire.decode(Footer.class, footer(file, label()));
-      int maskBytes = CurveBlock.maskBytes(footer.columns(), file.name());
+      CurveBlock.checkKnown(footer.columns(), file.name());
       long position = bytes() - label().footerBytes() - footer.rootBytes();
       Block root = new Block(file.readChecked(position, footer.rootBytes(), footer.rootChecksum()));
-      known = new Top(root, maskBytes, footer.sky().orElse(SkyCells.UNKNOWN));
+      known = new Top(root, footer.sky().orElse(SkyCells.UNKNOWN));
       top = known;
     }
     return known;
@@ -55,10 +57,6 @@ final class PackedRun extends Run {
   @Override
   public MergeInput mergeInput() {
     return new PackedInput(this);
-  }
-
-  int maskBytes() {
-    return top().maskBytes();
   }
 
   TableCursor<Leaf> index(SeekHints wanted) {
@@ -95,7 +93,12 @@ final class PackedRun extends Run {
 
   /** A packed {@link CurveBlock}, which lies in the same array as its {@link TimeTable}. */
   record StoredBlock(
-      Times times, int inBatch, int detections, int recordBytes, long lastId, int maskBytes)
+      Times times,
+      int inBatch,
+      int detections,
+      int recordBytes,
+      long lastId,
+      SideReads.@Nullable Asked extras)
       implements Piece {
     byte[] bytes() {
       return times.batch.bytes();
@@ -110,8 +113,15 @@ final class PackedRun extends Run {
     }
 
     @Override
+    public int extraBytes() {
+      return extras == null
+          ? 0
+          : extras.history().unpackedBytes() + extras.others().unpackedBytes();
+    }
+
+    @Override
     public void appendTo(CurveBuffer buffer) {
-      buffer.addBlock(bytes(), offset(), detections, maskBytes, timesOffset());
+      buffer.addBlock(this);
     }
 
     @Override
@@ -123,7 +133,7 @@ final class PackedRun extends Run {
   private final class Blocks implements Cursor {
     private final TableCursor<Leaf> table;
     private final ReadBatch batch = new ReadBatch(file);
-    private final int maskBytes = maskBytes();
+    private @Nullable SideReads sides;
     private @Nullable Times pending;
 
     Blocks(TableCursor<Leaf> table) {
@@ -171,7 +181,7 @@ final class PackedRun extends Run {
 
     @Override
     @SuppressWarnings("ReferenceEquality")
-    public Piece piece() {
+    public Piece piece(ExtrasWanted extras) {
       Leaf leaf = table.leaf();
       int entry = table.entry();
       if (pending == null || pending.leaf != leaf) {
@@ -182,7 +192,15 @@ final class PackedRun extends Run {
       int length = (int) (leaf.position(entry + 1) - position);
       int offset = batch.add(position, length, leaf.checksum(entry));
       int detections = (int) get(Field.DETECTIONS);
-      return new StoredBlock(pending, offset, detections, recordBytes(), lastId(), maskBytes);
+      SideReads.Asked asked = leaf.hasExtras() ? sides().ask(leaf, entry, extras) : null;
+      return new StoredBlock(pending, offset, detections, recordBytes(), lastId(), asked);
+    }
+
+    private SideReads sides() {
+      if (sides == null) {
+        sides = new SideReads(file);
+      }
+      return sides;
     }
 
     private void addTimes() {
@@ -194,10 +212,15 @@ final class PackedRun extends Run {
     }
 
     @Override
-    public Optional<ReadBatch> batch() {
+    public List<ReadBatch> batches() {
       addTimes();
       pending = null;
-      return Optional.of(batch);
+      if (sides == null) {
+        return List.of(batch);
+      }
+      List<ReadBatch> all = new ArrayList<>(List.of(batch));
+      all.addAll(sides.batches());
+      return all;
     }
   }
 }

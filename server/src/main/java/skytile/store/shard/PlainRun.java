@@ -2,10 +2,10 @@ package skytile.store.shard;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import skytile.exposure.Curve;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Visit;
 
 /**
@@ -85,15 +85,15 @@ final class PlainRun extends Run {
       }
 
       @Override
-      public Piece piece() {
+      public Piece piece(ExtrasWanted extras) {
         PlainPiece piece = parts().get(part);
         int start = batch.add(piece.position(), piece.length(), piece.checksum());
         return new Records(batch, start, start + piece.length());
       }
 
       @Override
-      public Optional<ReadBatch> batch() {
-        return Optional.of(batch);
+      public List<ReadBatch> batches() {
+        return List.of(batch);
       }
     };
   }

@@ -29,22 +29,22 @@ final class RunOutput implements AutoCloseable {
   }
 
   void write(byte[] bytes) {
-    write(bytes, bytes.length);
+    write(bytes, 0, bytes.length);
   }
 
-  void write(byte[] bytes, int length) {
+  void write(byte[] bytes, int offset, int length) {
     if (length > BUFFER_BYTES - buffered) {
       drain();
     }
     position += length;
     if (length > BUFFER_BYTES) {
-      append(bytes, length);
+      append(bytes, offset, length);
       return;
     }
     if (buffered + length > buffer.length) {
       buffer = Arrays.copyOf(buffer, Math.min(BUFFER_BYTES, 4 * (buffered + length)));
     }
-    System.arraycopy(bytes, 0, buffer, buffered, length);
+    System.arraycopy(bytes, offset, buffer, buffered, length);
     buffered += length;
   }
 
@@ -55,14 +55,14 @@ final class RunOutput implements AutoCloseable {
   }
 
   private void drain() {
-    append(buffer, buffered);
+    append(buffer, 0, buffered);
     buffered = 0;
   }
 
-  private void append(byte[] bytes, int length) {
+  private void append(byte[] bytes, int offset, int length) {
     Invariants.check(!broken, "a run is given up after a failed write");
     broken = true;
-    output.append(bytes, 0, length);
+    output.append(bytes, offset, length);
     if (position - syncedPosition >= SYNC_BYTES) {
       output.sync();
       syncedPosition = position;

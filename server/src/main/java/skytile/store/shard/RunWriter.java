@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.Extras;
+import skytile.exposure.ExtrasBuffer;
+import skytile.exposure.ExtrasCodec;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
@@ -17,15 +20,20 @@ import skytile.world.Disk;
 import skytile.world.Invariants;
 
 /**
- * Writes a {@link PackedRun} from start to end. It holds one block, one directory's leaves, and the
- * directories. After a failure it can only be closed.
+ * Writes a {@link PackedRun} from start to end. It holds one block, what its {@link RunBody} holds,
+ * one directory's leaves, and the directories. After a failure it can only be closed.
  */
 final class RunWriter implements AutoCloseable {
   private final long number;
   private final Tuning tuning;
   private final RunOutput output;
+  private final RunBody body;
   private final CurveBlock block = new CurveBlock();
   private final CurveBlock incoming = new CurveBlock();
+  private final ExtrasBuffer historySide = new ExtrasBuffer();
+  private final ExtrasBuffer othersSide = new ExtrasBuffer();
+  private final ExtrasCodec codec = new ExtrasCodec();
+  private boolean hasExtras;
   private TimeTable times = new TimeTable();
   private final Leaf.Builder leaf;
   private final Tier leaves = new Tier();
@@ -39,6 +47,7 @@ final class RunWriter implements AutoCloseable {
   private int detections;
 
   private long key = -1;
+  private long lastKeyOfLeaf;
   private long lastId;
   private int recordBytes;
   private long eastSum;
@@ -48,12 +57,13 @@ final class RunWriter implements AutoCloseable {
     this.number = number;
     this.tuning = tuning;
     output = new RunOutput(file);
+    body = new RunBody(output, tuning.heldBytes(), leaves::add);
     leaf = new Leaf.Builder(tuning.leafEntries());
     output.write(Run.header(PackedRun.FORMAT));
   }
 
   long position() {
-    return output.position();
+    return output.position() + body.heldBytes();
   }
 
   /** Adds detections to the last light curve, or starts the next, and adds to its sums. */
@@ -64,6 +74,7 @@ final class RunWriter implements AutoCloseable {
       startRow(record.id(), record.end() - record.start());
       int time = times.indexOf(Ids.exposureOf(record.id()), record.mjd(), record.bandCode());
       block.add(record, time, page.matches(), row);
+      addExtras(page.extras(), row);
     }
   }
 
@@ -75,6 +86,16 @@ final class RunWriter implements AutoCloseable {
     startRow(slice.detectionId(row), slice.recordBytes(row));
     block.add(
         held, times.indexOf(slice.visit().exposureId(), slice.mjd(), slice.band().code()), row);
+    addExtras(slice.extras(), row);
+  }
+
+  /** Of the row that was just added. */
+  private void addExtras(Extras from, int row) {
+    if (!from.isEmpty()) {
+      int split = from.historyEnd(row);
+      historySide.add(detections - 1, from.bytes(), from.start(row), split);
+      othersSide.add(detections - 1, from.bytes(), split, from.end(row));
+    }
   }
 
   private void startRow(long id, int itsRecordBytes) {
@@ -101,6 +122,7 @@ final class RunWriter implements AutoCloseable {
     } else {
       incoming.unpack(next, times);
       block.addAll(incoming);
+      unpackSides(next, detections);
     }
     detections += next.detections();
     recordBytes += next.recordBytes();
@@ -119,8 +141,14 @@ final class RunWriter implements AutoCloseable {
   private void unpackStored() {
     if (stored != null) {
       block.unpack(stored, times);
+      unpackSides(stored, 0);
       stored = null;
     }
+  }
+
+  private void unpackSides(InputBlock input, int firstRow) {
+    input.history().unpack(input.detections(), codec, historySide, firstRow);
+    input.others().unpack(input.detections(), codec, othersSide, firstRow);
   }
 
   /** Adds a visit, as {@link VisitCodec} encodes it. */
@@ -135,6 +163,7 @@ final class RunWriter implements AutoCloseable {
     endBlock(false);
     if (key < Region.VISITS && next >= Region.VISITS) {
       endLeaf();
+      body.hold(false);
     }
     key = next;
     lastId = 0;
@@ -148,7 +177,17 @@ final class RunWriter implements AutoCloseable {
     if (packed.length < CurveBlock.maxBytes(detections)) {
       packed = new byte[CurveBlock.maxBytes(2 * detections)];
     }
+    PackedSide history =
+        stored == null ? PackedSide.take(historySide, detections, codec) : stored.history();
+    PackedSide others =
+        stored == null ? PackedSide.take(othersSide, detections, codec) : stored.others();
+    if (!hasExtras && !(history.isEmpty() && others.isEmpty())) {
+      startExtras();
+    }
     addEntry(packed, stored == null ? block.pack(packed) : block.repack(stored, times, packed));
+    if (hasExtras) {
+      body.addSides(history, others);
+    }
     leaf.set(Field.CONTINUES, continues ? 1 : 0);
     leaf.set(Field.DETECTIONS, detections);
     leaf.set(Field.RECORD_BYTES, recordBytes);
@@ -163,13 +202,24 @@ final class RunWriter implements AutoCloseable {
     endFullLeaf();
   }
 
+  /** They start a new leaf, which keeps the table that the present block's times are in. */
+  private void startExtras() {
+    TimeTable inUse = times;
+    endLeaf();
+    times = inUse;
+    body.hold(true);
+    hasExtras = true;
+  }
+
   private void addEntry(byte[] value, int length) {
-    output.write(value, length);
+    body.addValue(value, length);
+    lastKeyOfLeaf = key;
     leaf.add(key, length, Checksum.of(value, 0, length));
   }
 
   private void endFullLeaf() {
     if (leaf.size() == tuning.leafEntries()
+        || body.isLeafFull()
         || times.size() + tuning.blockDetections() > TimeTable.MAX_SIZE) {
       endLeaf();
     }
@@ -179,12 +229,17 @@ final class RunWriter implements AutoCloseable {
     if (leaf.size() == 0) {
       return;
     }
-    byte[] table = times.bytes();
+    body.endLeaf(lastKeyOfLeaf, leaf, times.bytes());
     times = new TimeTable();
-    leaves.add(leaf.take(position(), table.length, Checksum.of(table, 0, table.length)));
-    output.write(table);
-    if (leaves.blocks.size() == tuning.directoryEntries()) {
-      directories.add(leaves.writeOut());
+    if (leaves.blocks.size() + body.waitingLeaves() == tuning.directoryEntries()) {
+      endDirectory();
+    }
+  }
+
+  private void endDirectory() {
+    body.release();
+    if (!leaves.blocks.isEmpty()) {
+      directories.add(lastKeyOfLeaf, leaves.writeOut());
     }
   }
 
@@ -192,9 +247,7 @@ final class RunWriter implements AutoCloseable {
   Run.Label finish(Region region) {
     endBlock(false);
     endLeaf();
-    if (!leaves.blocks.isEmpty()) {
-      directories.add(leaves.writeOut());
-    }
+    endDirectory();
     byte[] root = directories.writeOut();
     output.write(root);
     byte[] footer =
@@ -203,7 +256,7 @@ final class RunWriter implements AutoCloseable {
             new PackedRun.Footer(
                 root.length,
                 Checksum.of(root, 0, root.length),
-                CurveBlock.COLUMNS,
+                hasExtras ? CurveBlock.WITH_EXTRAS : CurveBlock.COLUMNS,
                 Optional.of(SkyCells.of(cells))));
     output.write(footer);
     output.finish();
@@ -221,16 +274,15 @@ final class RunWriter implements AutoCloseable {
     final List<byte[]> blocks = new ArrayList<>();
     private final Block.Builder parent = new Block.Builder();
 
-    /** Adds a node that ends at the current key. */
-    void add(byte[] node) {
+    void add(long lastKey, byte[] node) {
       blocks.add(node);
-      parent.add(key, node.length, Checksum.of(node, 0, node.length));
+      parent.add(lastKey, node.length, Checksum.of(node, 0, node.length));
     }
 
     byte[] writeOut() {
       blocks.forEach(output::write);
       blocks.clear();
-      return parent.take(position());
+      return parent.take(output.position());
     }
   }
 }

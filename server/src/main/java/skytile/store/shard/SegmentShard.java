@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.CurveSource;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
@@ -335,18 +336,23 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public <T> Optional<T> readCurves(
-      long[] objectIds, long through, boolean onlyIfCached, Function<CurveSource, T> use) {
+      long[] objectIds,
+      long through,
+      ExtrasWanted extras,
+      boolean onlyIfCached,
+      Function<CurveSource, T> use) {
     try (Layers layers = snapshot()) {
-      return Optional.of(layers.find(objectIds, through, HELD_CURVE_BYTES))
+      return Optional.of(layers.find(objectIds, through, extras, HELD_CURVE_BYTES))
           .filter(reader -> !onlyIfCached || reader.isCached())
-          .map(reader -> reader.lend(id -> new LongCurve(layers, id, summaries), use));
+          .map(reader -> reader.lend(id -> new LongCurve(layers, id, extras, summaries), use));
     }
   }
 
   @Override
-  public LightCurves detections(long objectId, long afterId, long through, int count) {
+  public LightCurves detections(
+      long objectId, long afterId, long through, int count, ExtrasWanted extras) {
     try (Layers layers = snapshot()) {
-      return layers.detections(objectId, afterId, through, count);
+      return layers.detections(objectId, afterId, through, count, extras);
     }
   }
 

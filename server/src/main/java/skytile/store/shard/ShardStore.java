@@ -6,6 +6,7 @@ import java.util.function.Function;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.CurveSource;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
@@ -108,7 +109,7 @@ public interface ShardStore extends AutoCloseable {
   }
 
   /**
-   * At least the length of each object's light curve up to an exposure, without reading it. It is
+   * At least the length of each object's Avro records up to an exposure, without reading it. It is
    * exact if the shard has nothing later, and an int can hold it. Ids rise strictly.
    */
   int[] lightCurveBytes(long[] objectIds, long through);
@@ -128,15 +129,24 @@ public interface ShardStore extends AutoCloseable {
   }
 
   /** So many of one object's detections past an id, or as many as there are up to an exposure. */
-  LightCurves detections(long objectId, long afterId, long through, int count);
+  LightCurves detections(long objectId, long afterId, long through, int count, ExtrasWanted extras);
+
+  default LightCurves detections(long objectId, long afterId, long through, int count) {
+    return detections(objectId, afterId, through, count, ExtrasWanted.ALL);
+  }
 
   /**
    * Lends light curves to a function, which unpacks them one by one, and long ones in pages.
    *
+   * @param extras at least what each {@code Curve} that they are added to will want
    * @param onlyIfCached to give nothing if they would have to come from the disk, going by a sample
    */
   <T> Optional<T> readCurves(
-      long[] objectIds, long through, boolean onlyIfCached, Function<CurveSource, T> use);
+      long[] objectIds,
+      long through,
+      ExtrasWanted extras,
+      boolean onlyIfCached,
+      Function<CurveSource, T> use);
 
   /**
    * Brings a few megabytes of the light curves in the ranges into the page cache, from an id on.
@@ -145,7 +155,7 @@ public interface ShardStore extends AutoCloseable {
   long readAhead(long[] ranges, long fromObjectId);
 
   /**
-   * Some light curves, none of them empty.
+   * Some light curves with all their extras, none of them empty.
    *
    * @param next where to go on from, which is {@link CurvePosition#END} after the region's last
    */

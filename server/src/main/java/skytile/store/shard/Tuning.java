@@ -18,4 +18,9 @@ record Tuning(
     long runBytes,
     int maxDepth) {
   static final Tuning DEFAULT = new Tuning(256, 128, 8 << 20, 512, 256 << 20, 5);
+
+  /** How much of a run with extras is held back, to be written in one stretch: 1 MiB. */
+  int heldBytes() {
+    return leafEntries << 12;
+  }
 }

@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.coverage.LastLimits;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
@@ -36,6 +37,7 @@ public final class AlertBench {
           .readCurves(
               objectIds,
               Long.MAX_VALUE,
+              ExtrasWanted.ALL,
               false,
               curves ->
                   recipe.build(

@@ -23,6 +23,7 @@ import skytile.exposure.Band;
 import skytile.exposure.CurveSource;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
@@ -77,7 +78,8 @@ class LongCurveTest {
         Function<CurveSource, Alerts> build =
             it -> of.build(objects, wanted, it, TELLTALE, Withdrawals.NONE, withHistory);
         Alerts expected = build.apply(whole);
-        Alerts paged = store.readCurves(OBJECT, EXPOSURES, false, build).orElseThrow();
+        Alerts paged =
+            store.readCurves(OBJECT, EXPOSURES, ExtrasWanted.ALL, false, build).orElseThrow();
         AlertColumns columns =
             AlertColumns.decode(Recipe.of(recipe).schema(), paged.heads(), wanted.length);
         for (int row = 0; row < wanted.length; row++) {
@@ -120,7 +122,8 @@ class LongCurveTest {
       Function<CurveSource, Alerts> build =
           it -> Recipe.of(2).build(objects, wanted, it, TELLTALE, Withdrawals.NONE, stride > 1);
       Alerts expected = build.apply(whole);
-      Alerts paged = store.readCurves(OBJECT, twins.length, false, build).orElseThrow();
+      Alerts paged =
+          store.readCurves(OBJECT, twins.length, ExtrasWanted.ALL, false, build).orElseThrow();
       assertThat(Arrays.mismatch(paged.heads(), expected.heads())).isEqualTo(-1);
       assertThat(paged.longHistories()).isEqualTo(expected.longHistories());
     }
@@ -150,6 +153,7 @@ class LongCurveTest {
       store.readCurves(
           OBJECT,
           100,
+          ExtrasWanted.ALL,
           false,
           it -> Recipe.of(2).build(OBJECT, alert, it, LastLimits.NONE, Withdrawals.NONE, true));
       bytesRead[twin] += disk.readBytes();

@@ -7,10 +7,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -22,14 +26,20 @@ import skytile.association.SearchArea;
 import skytile.cluster.Charter;
 import skytile.coverage.LastLimits;
 import skytile.exposure.Band;
+import skytile.exposure.Curve;
 import skytile.exposure.CurveSource;
 import skytile.exposure.Decision;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
+import skytile.exposure.Extras;
+import skytile.exposure.ExtrasBuffer;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Matches;
+import skytile.exposure.PagedCurve;
+import skytile.exposure.RandomColumns;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
 import skytile.exposure.Withdrawals;
@@ -54,12 +64,20 @@ final class ModelShard {
   private final int objects;
   private final List<Slice> slices = new ArrayList<>();
   private final List<Slice> ahead = new ArrayList<>();
+  private final Map<Long, Exposure> exposures = new HashMap<>();
+  private UnaryOperator<Exposure> addExtras = UnaryOperator.identity();
   private long position;
   private long end;
 
   ModelShard(SplittableRandom random, int objects) {
     this.random = random;
     this.objects = objects;
+  }
+
+  /** Its slices get a survey's own columns, of which more are declared as it goes on. */
+  ModelShard with(RandomColumns columns) {
+    addExtras = columns::next;
+    return this;
   }
 
   long position() {
@@ -104,7 +122,8 @@ final class ModelShard {
       int[] shifts = random.ints(3L * random.nextInt(2) * 200, -999_999, 999_999).toArray();
       decision = new Decision(ids, confidences, shifts);
     }
-    slices.add(Slicer.cut(ONE_SHARD, rows, decision).getFirst().orElseThrow());
+    exposures.put(position, addExtras.apply(rows));
+    slices.add(Slicer.cut(ONE_SHARD, exposures.get(position), decision).getFirst().orElseThrow());
     decisions.put(position, decision);
     sums.put(position, KnownObjects.addedBy(rows, decision));
     return slices.getLast();
@@ -112,17 +131,7 @@ final class ModelShard {
 
   /** Of rows that are already in a slice's order. */
   static Slice slice(Exposure rows, long[] objectIds, byte[] confidences) {
-    return new Slice(
-        new Visit(rows.id(), objectIds, rows.keys()),
-        rows.mjd(),
-        rows.band(),
-        rows.ra(),
-        rows.dec(),
-        rows.flux(),
-        rows.fluxErr(),
-        rows.flags(),
-        confidences,
-        new int[0]);
+    return Slice.of(rows, objectIds, rows.rows(), confidences, new int[0]);
   }
 
   static byte[] record(Slice slice, int row) {
@@ -202,6 +211,7 @@ final class ModelShard {
     ByteArrayOutputStream all = new ByteArrayOutputStream();
     ByteArrayOutputStream confidences = new ByteArrayOutputStream();
     IntArrayList shifts = new IntArrayList();
+    ExtrasBuffer extras = new ExtrasBuffer();
     int[] ends = new int[ids.length];
     int[] rowEnds = new int[ids.length];
     for (int object = 0; object < ids.length; object++) {
@@ -209,6 +219,9 @@ final class ModelShard {
         Visit visit = at.slice.visit();
         AnchorPlane plane = AnchorPlane.at(Healpix.centreVector(ids[object]));
         Vector shift = decisions.get(visit.exposureId()).shift(Ids.chipOf(visit.keys()[at.row]));
+        Exposure sent = exposures.get(visit.exposureId());
+        int sentRow = Arrays.binarySearch(sent.keys(), visit.keys()[at.row]);
+        extras.add(confidences.size(), sent.extras(), sentRow);
         all.writeBytes(record(at.slice, at.row));
         confidences.write(at.slice.confidences()[at.row]);
         shifts.add((int) AnchorPlane.along(plane.east(), shift));
@@ -218,7 +231,7 @@ final class ModelShard {
       rowEnds[object] = confidences.size();
     }
     Matches matches = new Matches(confidences.toByteArray(), shifts.toIntArray());
-    return new LightCurves(ids, all.toByteArray(), ends, rowEnds, matches);
+    return new LightCurves(ids, all.toByteArray(), ends, rowEnds, matches, extras.build().ifAny());
   }
 
   /** Holds everything that the store has against the model. */
@@ -260,6 +273,7 @@ final class ModelShard {
     assertThat(Arrays.mismatch(actual.bytes(), expected.bytes())).isEqualTo(-1);
     assertThat(actual.matches().confidences()).isEqualTo(expected.matches().confidences());
     assertThat(actual.matches().shifts()).isEqualTo(expected.matches().shifts());
+    assertThat(actual.extras()).isEqualTo(expected.extras());
     int[] lengths = store.lightCurveBytes(ids, through);
     for (int object = 0; object < ids.length; object++) {
       int exact = expected.ends()[object] - expected.start(object);
@@ -292,9 +306,40 @@ final class ModelShard {
                 Withdrawals.NONE,
                 last % 3 > 0);
     Alerts expected = build.apply(lightCurves(ids, 0, last));
-    Alerts actual = store.readCurves(ids, last, false, build).orElseThrow();
+    ExtrasWanted wanted = new ExtrasWanted(first, last % 3 > 0);
+    Alerts actual = store.readCurves(ids, last, wanted, false, build).orElseThrow();
+    checkExtras(store, ids, last, wanted);
     for (int row = 0; row < alertIds.size(); row++) {
       assertThat(Arrays.mismatch(actual.bytes(row), expected.bytes(row))).isEqualTo(-1);
+    }
+  }
+
+  /** The builder of alerts gets all columns of their rows, and of histories what those have. */
+  private void checkExtras(ShardStore store, long[] ids, long last, ExtrasWanted wanted) {
+    LightCurves all = lightCurves(ids, 0, last);
+    Extras sent = all.extras();
+    Curve curve = new Curve(wanted.ofHistories(), 0);
+    Function<CurveSource, Boolean> check =
+        curves -> {
+          for (int object = 0; object < ids.length; object++) {
+            curve.startObject(wanted.wholeFrom(), last);
+            Optional<PagedCurve> paged = curves.read(object, curve);
+            paged.ifPresent(it -> curve.add(it.page(0, last, Integer.MAX_VALUE), 0));
+            ExtrasBuffer expected = new ExtrasBuffer();
+            for (int row = 0, at = all.firstRow(object); row < curve.size; row++, at++) {
+              int end =
+                  curve.exposureId[row] >= wanted.wholeFrom()
+                      ? sent.end(at)
+                      : wanted.ofHistories() ? sent.historyEnd(at) : sent.start(at);
+              expected.add(row, sent.bytes(), sent.start(at), end);
+            }
+            assertThat(curve.size).isEqualTo(all.rowEnds()[object] - all.firstRow(object));
+            assertThat(curve.extras.build()).isEqualTo(expected.build());
+          }
+          return true;
+        };
+    if (!sent.isEmpty()) {
+      assertThat(store.readCurves(ids, last, wanted, false, check)).isPresent();
     }
   }
 
@@ -338,7 +383,7 @@ final class ModelShard {
     for (var at = CurvePosition.at(region.fromKey()); !at.equals(CurvePosition.END); ) {
       ShardStore.Page page = store.page(region, at, 1 + random.nextInt(objects));
       actual.addAll(detections(page.curves()));
-      longest = Math.max(longest, page.curves().bytes().length);
+      longest = Math.max(longest, page.curves().size());
       at = page.next();
     }
     long[] ids = Arrays.stream(allIds()).filter(region::holds).toArray();
@@ -353,7 +398,10 @@ final class ModelShard {
         long checksum = Checksum.of(curves.bytes(), record.start(), record.end() - record.start());
         long confidence = curves.matches().confidence(rows.size());
         long east = curves.matches().eastShift(rows.size());
-        rows.add(List.of(curves.objectIds()[object], record.id(), checksum, confidence, east));
+        Extras extras = curves.extras();
+        long own =
+            Checksum.of(extras.bytes(), extras.start(rows.size()), extras.length(rows.size()));
+        rows.add(List.of(curves.objectIds()[object], record.id(), checksum, confidence, east, own));
       }
     }
     return rows;

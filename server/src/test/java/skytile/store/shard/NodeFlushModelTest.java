@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skytile.exposure.RandomColumns;
 import skytile.world.SimulatedDisk;
 
 /**
@@ -21,6 +22,19 @@ class NodeFlushModelTest {
     for (long seed = 0; seed < Long.getLong("store.seeds", 300); seed++) {
       try {
         new Life(seed).live();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  @Test
+  void aSurveysOwnColumnsSurviveTheSameLivesWhileMoreAreDeclared() {
+    for (long seed = 1000; seed < 1030; seed++) {
+      try {
+        Life life = new Life(seed);
+        life.all.forEach(held -> held.model.with(new RandomColumns(life.random.nextLong())));
+        life.live();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }

@@ -9,9 +9,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.ExtraCells;
+import skytile.exposure.RandomColumns;
 import skytile.exposure.Slice;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
+import skytile.wire.Wire;
 import skytile.world.SimulatedDisk;
 
 /** Copying one run, the missing exposures, or a whole shard, from a replica with other files. */
@@ -39,7 +44,8 @@ class StoreCopyTest {
           public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves request) {
             ShardPages.CurvePage page = ShardPages.curves(peer, request);
             copiedDetections += page.curves().matches().size();
-            return CompletableFuture.completedFuture(page);
+            byte[] sent = Wire.encode(ShardPages.CurvePage.class, page);
+            return CompletableFuture.completedFuture(Wire.decode(ShardPages.CurvePage.class, sent));
           }
 
           @Override
@@ -107,6 +113,47 @@ class StoreCopyTest {
     }
     disk.powerCut();
     model.checkAll(new SegmentStore(disk).open(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aSurveysOwnColumnsSurviveAMoveAGapAndARepair(long seed) {
+    model.with(new RandomColumns(seed).declare(2));
+    for (int visit = 0; visit < 6; visit++) {
+      append(100);
+      peer.flush();
+    }
+    try (ShardStore shard = copy(new SegmentStore(disk, SMALL).replace(0))) {
+      model.checkAll(shard);
+      for (int visit = 0; visit < 6; visit++) {
+        append(50);
+      }
+      copy(shard.patch(Region.ofExposures(shard.applied(), model.position())));
+      model.checkAll(shard);
+
+      disk.flipBit(runs(disk).getFirst(), 8 * 12);
+      assertThatThrownBy(() -> shard.scrub(1 << 24)).isInstanceOf(CorruptData.class);
+      copy(shard.patch(shard.damage().orElseThrow()));
+      while (shard.merge()) {
+        model.checkSome(shard);
+      }
+      model.checkAll(shard);
+    }
+  }
+
+  @Test
+  void aCurveWhoseExtrasFillManyPagesIsCopiedInParts() {
+    model = new ModelShard(new SplittableRandom(1), 1).with(new RandomColumns(1).declare(128));
+    for (int visit = 0; visit < 8; visit++) {
+      append(4000);
+      peer.flush();
+    }
+    ShardStore shard = copy(new SegmentStore(disk).replace(0));
+    model.checkAll(shard);
+    assertThat(shard.lightCurves(new long[] {0}).size()).isGreaterThan(2 * Layers.PAGE_BYTES);
+    assertThat(model.checkPages(shard, Region.ofExposures(0, model.position())))
+        .isLessThan(
+            Layers.PAGE_BYTES + 2 * Tuning.DEFAULT.blockDetections() * ExtraCells.MAX_ROW_BYTES);
   }
 
   /** No try is long enough for the whole shard, and the power fails after each. */

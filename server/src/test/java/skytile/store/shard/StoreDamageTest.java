@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skytile.exposure.Extras;
+import skytile.exposure.RandomColumns;
 import skytile.exposure.Slice;
 import skytile.wire.Checksum;
 import skytile.world.SimulatedDisk;
@@ -40,6 +43,26 @@ class StoreDamageTest {
   @Test
   void aFlippedBitInAnyByteIsNeverReturnedOrMergedAndTheScrubFindsIt() {
     for (String name : good.list()) {
+      for (int at = 0; at < good.read(name).orElseThrow().length; at++) {
+        long bit = 8L * at + at % 8;
+        checkNoticed(disk -> disk.flipBit(name, bit));
+      }
+    }
+  }
+
+  @Test
+  void theSameHoldsForEveryByteOfARunWithExtras() {
+    List<String> earlier = good.list();
+    model.with(new RandomColumns(3).declare(4));
+    try (ShardStore shard = open(good)) {
+      shard.append(List.of(model.next(9), model.next(9), model.next(3)), model.lineage());
+      shard.flush();
+      Extras extras = shard.lightCurves(model.allIds()).extras();
+      assertThat(IntStream.range(0, extras.ends().length))
+          .anyMatch(row -> extras.historyEnd(row) > extras.start(row))
+          .anyMatch(row -> extras.historyEnd(row) < extras.end(row));
+    }
+    for (String name : good.list().stream().filter(it -> !earlier.contains(it)).toList()) {
       for (int at = 0; at < good.read(name).orElseThrow().length; at++) {
         long bit = 8L * at + at % 8;
         checkNoticed(disk -> disk.flipBit(name, bit));

@@ -62,12 +62,11 @@ class StoreFormatsTest {
   }
 
   @Test
-  void anUnknownColumnIsRefusedOnlyIfItIsNeeded() {
+  void aRunWithAnUnknownColumnIsRefusedSinceAMergeWouldLoseIt() {
     List<CurveBlock.Column> columns = new ArrayList<>(CurveBlock.COLUMNS);
-    columns.add(new CurveBlock.Column("realBogus", 4, false));
-    assertThat(CurveBlock.maskBytes(columns, "a run")).isEqualTo(2);
-    columns.add(new CurveBlock.Column("retracted", 1, true));
-    assertThatThrownBy(() -> CurveBlock.maskBytes(columns, "a run"))
+    CurveBlock.checkKnown(columns, "a run");
+    columns.add(new CurveBlock.Column("retracted", 1, false));
+    assertThatThrownBy(() -> CurveBlock.checkKnown(columns, "a run"))
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("retracted");
   }

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import skytile.exposure.RandomColumns;
 import skytile.exposure.Slice;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
@@ -20,6 +21,19 @@ class StoreModelTest {
     for (long seed = 0; seed < Long.getLong("store.seeds", 300); seed++) {
       try {
         new Life(seed).live();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  @Test
+  void aSurveysOwnColumnsSurviveTheSameLivesWhileMoreAreDeclared() {
+    for (long seed = 1000; seed < 1000 + Long.getLong("store.seeds", 300) / 4; seed++) {
+      try {
+        Life life = new Life(seed);
+        life.model.with(new RandomColumns(seed));
+        life.live();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }

@@ -1,0 +1,93 @@
+package skytile.exposure;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * All that a telescope says of some detections of one exposure: the core columns, and the extras.
+ * Batches, exposures and slices hold such rows, and only {@link #gather} moves them from one to the
+ * next. Nobody changes them once they are shared.
+ *
+ * @param keys as {@link Ids#key} makes them
+ */
+public record DetectionRows(
+    int[] keys,
+    double[] ra,
+    double[] dec,
+    float[] flux,
+    float[] fluxErr,
+    int[] flags,
+    Extras extras) {
+  /** What one takes in the core columns. */
+  public static final int CORE_BYTES = 32;
+
+  /** Rows of zeros and nulls, which the caller fills in. */
+  public static DetectionRows blank(int size) {
+    return new DetectionRows(
+        new int[size],
+        new double[size],
+        new double[size],
+        new float[size],
+        new float[size],
+        new int[size],
+        Extras.NONE);
+  }
+
+  public int size() {
+    return keys.length;
+  }
+
+  public DetectionRows with(Extras other) {
+    return new DetectionRows(keys, ra, dec, flux, fluxErr, flags, other);
+  }
+
+  /** With blank rows added, while it is being filled. */
+  DetectionRows grownTo(int size) {
+    return new DetectionRows(
+        Arrays.copyOf(keys, size),
+        Arrays.copyOf(ra, size),
+        Arrays.copyOf(dec, size),
+        Arrays.copyOf(flux, size),
+        Arrays.copyOf(fluxErr, size),
+        Arrays.copyOf(flags, size),
+        extras);
+  }
+
+  /** The rows with these indices, in their order. */
+  public DetectionRows select(int[] order) {
+    return gather(new DetectionRows[] {this}, order.length, _ -> 0, row -> order[row]);
+  }
+
+  /** So many rows. The functions say from which source each is taken, and at which index. */
+  static DetectionRows gather(
+      DetectionRows[] sources, int size, IntUnaryOperator from, IntUnaryOperator at) {
+    DetectionRows out = blank(size);
+    Stripe.of(size).forEach(stripe -> out.fill(stripe, sources, from, at));
+    if (Arrays.stream(sources).allMatch(source -> source.extras.isEmpty())) {
+      return out;
+    }
+    int bytes = 0;
+    for (int row = 0; row < size; row++) {
+      bytes = Math.addExact(bytes, sources[from.applyAsInt(row)].extras.length(at.applyAsInt(row)));
+    }
+    ExtrasBuffer extras = new ExtrasBuffer(bytes);
+    for (int row = 0; row < size; row++) {
+      extras.add(row, sources[from.applyAsInt(row)].extras, at.applyAsInt(row));
+    }
+    return out.with(extras.build());
+  }
+
+  private void fill(
+      Stripe stripe, DetectionRows[] sources, IntUnaryOperator from, IntUnaryOperator at) {
+    for (int row = stripe.from(); row < stripe.to(); row++) {
+      DetectionRows source = sources[from.applyAsInt(row)];
+      int index = at.applyAsInt(row);
+      keys[row] = source.keys[index];
+      ra[row] = source.ra[index];
+      dec[row] = source.dec[index];
+      flux[row] = source.flux[index];
+      fluxErr[row] = source.fluxErr[index];
+      flags[row] = source.flags[index];
+    }
+  }
+}
