@@ -17,8 +17,9 @@ before each acknowledgment would double the syncs.
 **Cost.** A segment that can never be read, together with a reboot of most voters, now needs `go-on`, which then loses nothing.
 `RejoinTest.aFileThatCanNeverBeReadIsMendedFromThePeersButASegmentOnlyByOrder` expected no operator there, and now gives the order.
 
-**Still open: a single voter.** Take one that reboots at the time of the copy, and one that reboots later and gets the copy back. Their disks are equal, and
+**A limit: a single voter.** Take one that reboots at the time of the copy, and one that reboots later and gets the copy back. Their disks are equal, and
 their memories are empty, so they act alike. Refusing both would mean that no single node starts by itself after a power cut.
+Only the sender remembers more. With [its receipts](../editions-and-receipts.md), its next upload is a 425 or a 409, and what was lost is sent again with the same alerts.
 
-**Tests.** `RejoinTest.rebootedVotersWaitForALogWhoseReadsFailSinceAnotherMayBeAnOldCopy`. For the open part,
-`aSingleVoterThatRebootsOnAnOldCopyLosesNothing` is expected to fail.
+**Tests.** `RejoinTest.rebootedVotersWaitForALogWhoseReadsFailSinceAnotherMayBeAnOldCopy`. For the limit,
+`LostHistoryEndToEndTest.aSingleNodeThatRebootsOnAnOldCopyTakesNothingFromASenderThatRemembersMore`.

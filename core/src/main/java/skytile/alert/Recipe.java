@@ -15,8 +15,6 @@ import skytile.world.Unavailable;
  * names its recipe in the log, so the bytes that a released recipe gives must never change.
  */
 public final class Recipe {
-  public static final int CURRENT = 2;
-
   /** The latest that this release can build. */
   public static final int NEWEST = 3;
 

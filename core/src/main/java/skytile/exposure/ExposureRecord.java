@@ -8,8 +8,8 @@ import java.util.OptionalInt;
 /**
  * What the register keeps of an exposure, for ever.
  *
- * @param recipe the version of the alert schema and scores that its alerts are built with. The
- *     decision fixes it, and until then it is a forecast.
+ * @param recipe the version of the alert schema and scores that its alerts are built with. It is
+ *     fixed with its premises. Without them the decision fixes it, and until then it is a forecast.
  * @param decision once it is decided, from recipe 2 on
  * @param waitSeconds from acknowledgment to publication, if known. It is set at publication, and no
  *     alert or digest depends on it.
@@ -30,7 +30,8 @@ public record ExposureRecord(
     OptionalDouble waitSeconds,
     Optional<Footprint> covered,
     OptionalInt newObjects,
-    List<Integer> missingChips) {
+    List<Integer> missingChips,
+    Optional<Premises> premises) {
   public ExposureRecord(
       long id,
       double mjd,
@@ -51,7 +52,35 @@ public record ExposureRecord(
         OptionalDouble.empty(),
         Optional.empty(),
         OptionalInt.empty(),
-        List.of());
+        List.of(),
+        Optional.empty());
+  }
+
+  /** Those that take effect with it. */
+  public List<Rider> riders() {
+    return premises.map(Premises::riders).orElse(List.of());
+  }
+
+  /** As in {@link Premises#losses}. */
+  public int lossesBefore() {
+    return premises.map(Premises::losses).orElse(0);
+  }
+
+  public ExposureRecord under(int fixedRecipe, Premises fixed) {
+    return new ExposureRecord(
+        id,
+        mjd,
+        band,
+        detections,
+        hash,
+        footprint,
+        fixedRecipe,
+        decision,
+        waitSeconds,
+        covered,
+        newObjects,
+        missingChips,
+        Optional.of(fixed));
   }
 
   public ExposureRecord decided(int fixedRecipe, DecisionHash decided, OptionalInt founded) {
@@ -67,7 +96,8 @@ public record ExposureRecord(
         waitSeconds,
         covered,
         founded,
-        missingChips);
+        missingChips,
+        premises);
   }
 
   public ExposureRecord withWait(OptionalDouble seconds) {
@@ -83,7 +113,8 @@ public record ExposureRecord(
         seconds,
         covered,
         newObjects,
-        missingChips);
+        missingChips,
+        premises);
   }
 
   public static ExposureRecord of(Exposure exposure, int recipe) {
@@ -99,6 +130,7 @@ public record ExposureRecord(
         OptionalDouble.empty(),
         Footprint.of(exposure.coverage()),
         OptionalInt.empty(),
-        exposure.missingChips());
+        exposure.missingChips(),
+        Optional.empty());
   }
 }

@@ -1,8 +1,12 @@
 package skytile.exposure;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
+
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.Optional;
 import skytile.world.BadInput;
 
 /**
@@ -13,7 +17,7 @@ import skytile.world.BadInput;
  * <p>Each link is the first 128 bits of a SHA-256, over big-endian fields. The first link hashes
  * the match radius in arcsec, as a double. Each exposure's link hashes the link before it (16
  * bytes), the exposure's id (8), its content hash (16) and its recipe (4), and from recipe 2 on its
- * {@link DecisionHash} (16).
+ * {@link DecisionHash} (16). Each of its {@link Rider}s adds its label in ASCII, and a zero byte.
  */
 public record HistoryDigest(long high, long low) {
   /** The digest of a survey that has no exposure yet. */
@@ -32,16 +36,27 @@ public record HistoryDigest(long high, long low) {
 
   /** The digest once this exposure has been decided too. */
   public HistoryDigest then(ExposureRecord next) {
+    return then(next, next.decision());
+  }
+
+  /** The same link without the decision, for the chain of {@link Premises#past}. */
+  HistoryDigest thenUndecided(ExposureRecord next) {
+    return then(next, Optional.empty());
+  }
+
+  private HistoryDigest then(ExposureRecord next, Optional<DecisionHash> decision) {
+    byte[] riders =
+        next.riders().stream().map(it -> it.label() + '\0').collect(joining()).getBytes(US_ASCII);
     ByteBuffer fields =
-        ByteBuffer.allocate(7 * Long.BYTES + Integer.BYTES)
+        ByteBuffer.allocate(7 * Long.BYTES + Integer.BYTES + riders.length)
             .putLong(high)
             .putLong(low)
             .putLong(next.id())
             .putLong(next.hash().high())
             .putLong(next.hash().low())
             .putInt(next.recipe());
-    next.decision().ifPresent(decided -> fields.putLong(decided.sum()).putLong(decided.shifts()));
-    return link(fields);
+    decision.ifPresent(decided -> fields.putLong(decided.sum()).putLong(decided.shifts()));
+    return link(fields.put(riders));
   }
 
   private static HistoryDigest link(ByteBuffer fields) {

@@ -70,7 +70,8 @@ public final class LimitsBenchmark {
               OptionalDouble.empty(),
               Optional.of(cone),
               OptionalInt.empty(),
-              List.of()));
+              List.of(),
+              Optional.empty()));
     }
   }
 

@@ -59,7 +59,7 @@ final class Checker {
     LongStream.rangeClosed(numbered.firstOfWorkload(), lastId)
         .boxed()
         .gather(Gatherers.mapConcurrent(4, numbered::exposure))
-        .forEachOrdered(past -> verifier.savedAsHistory(sent(past), Recipe.CURRENT));
+        .forEachOrdered(past -> verifier.savedAsHistory(sent(past), Recipe.NEWEST));
     return verifier;
   }
 

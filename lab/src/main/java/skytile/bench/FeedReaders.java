@@ -29,6 +29,7 @@ import skytile.mirror.feed.FeedReader;
 import skytile.node.RealWorld;
 import skytile.publish.feed.FeedNews;
 import skytile.save.access.QuorumContact;
+import skytile.save.ledger.Outlook;
 import skytile.serve.feed.HttpUpstream;
 import skytile.serve.feed.PresentHistory;
 import skytile.sky.Pointing;
@@ -189,6 +190,9 @@ final class FeedReaders implements AutoCloseable {
 
     @Override
     public void hear(QuorumContact word) {}
+
+    @Override
+    public void expect(int nextRecipe, Optional<Outlook> outlook) {}
 
     @Override
     public void trouble(String why) {}

@@ -181,12 +181,12 @@ public final class FarNight {
       for (int slot = 0; slot < count(); slot++) {
         long id = night.lastOfPast() + 1 + slot;
         if (slot % every == 0) {
-          verifier.saved(sent(night.exposure(id)), Recipe.CURRENT);
+          verifier.saved(sent(night.exposure(id)), Recipe.NEWEST);
           new Replay(client, verifier, 0).read(id, _ -> {});
           verifier.forget(id);
           System.out.println(id + " broken: " + verifier.findings().broken());
         } else {
-          verifier.savedAsHistory(sent(night.exposure(id)), Recipe.CURRENT);
+          verifier.savedAsHistory(sent(night.exposure(id)), Recipe.NEWEST);
         }
       }
     }

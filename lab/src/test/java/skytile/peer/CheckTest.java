@@ -64,7 +64,7 @@ class CheckTest {
     long[] objects = {objectId};
     LightCurves curves = LightCurves.ofRecipe1(objects, curve, new int[] {curve.length});
     Alerts alerts =
-        Recipe.of(Recipe.CURRENT)
+        Recipe.of(Recipe.NEWEST)
             .build(
                 objects,
                 new long[] {THIRD.alertId(0)},

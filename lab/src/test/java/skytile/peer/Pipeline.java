@@ -93,7 +93,7 @@ final class Pipeline {
     LightCurves all = LightCurves.ofRecipe1(objects, curves.array(), ends);
     producers.send(
         alertObjects,
-        Recipe.of(Recipe.CURRENT)
+        Recipe.of(Recipe.NEWEST)
             .build(alertObjects, alertIds, all, LastLimits.NONE, Withdrawals.NONE, true));
   }
 

@@ -86,7 +86,7 @@ final class Producers implements AutoCloseable {
     byte[][] values = new byte[alerts.size()][];
     for (int row = 0; row < alerts.size(); row++) {
       ByteBuffer value = ByteBuffer.allocate(FRAMING_BYTES + alerts.length(row));
-      alerts.write(row, value.put((byte) 0).putInt(Recipe.CURRENT));
+      alerts.write(row, value.put((byte) 0).putInt(Recipe.NEWEST));
       keys[row] = ByteBuffer.allocate(Long.BYTES).putLong(objectIds[row]).array();
       values[row] = value.array();
       long cell = Healpix.parent(objectIds[row], PARTITION_ORDER);
@@ -97,7 +97,7 @@ final class Producers implements AutoCloseable {
       return;
     }
     AlertColumns columns =
-        AlertColumns.decode(Recipe.of(Recipe.CURRENT).schema(), alerts.heads(), alerts.size());
+        AlertColumns.decode(Recipe.of(Recipe.NEWEST).schema(), alerts.heads(), alerts.size());
     for (int topic = 1; topic < topics.size(); topic++) {
       int[] rows = filters.get(topic - 1).passing(columns).stream().toArray();
       for (int row : rows) {

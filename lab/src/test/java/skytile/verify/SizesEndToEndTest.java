@@ -60,7 +60,7 @@ class SizesEndToEndTest {
 
   private void saveAndCheck(Client client, Exposure e) throws InterruptedException {
     assertThat(client.save(Uploads.avro(e), PATIENCE)).isInstanceOf(Outcome.Saved.class);
-    verifier.saved(ForVerifier.sent(e), Recipe.CURRENT);
+    verifier.saved(ForVerifier.sent(e), Recipe.NEWEST);
     Verifier.Subscriber subscriber = verifier.subscriber("exposure " + e.id(), false);
     try (AlertStream stream =
         client.alerts(Subscription.range(e.id(), e.id()).givingUpAfter(PATIENCE))) {

@@ -113,17 +113,17 @@ public final class Loader {
 
   private ExposureRecord gridRecord(int id) {
     Exposure all = grid.exposure(id, charter, _ -> true);
-    return decided(ExposureRecord.of(all, Recipe.CURRENT), all, grid.decision(all));
+    return decided(ExposureRecord.of(all, Recipe.NEWEST), all, grid.decision(all));
   }
 
   private Prepared prepare(Exposure exposure) {
     return new Prepared(
-        ExposureRecord.of(exposure, Recipe.CURRENT),
+        ExposureRecord.of(exposure, Recipe.NEWEST),
         Association.prepare(exposure, charter.matchRadiusArcsec()));
   }
 
   private static ExposureRecord decided(ExposureRecord saved, Exposure rows, Decision decision) {
-    return saved.decided(Recipe.CURRENT, DecisionHash.of(rows, decision), decision.newObjects());
+    return saved.decided(saved.recipe(), DecisionHash.of(rows, decision), decision.newObjects());
   }
 
   /** The scratch store lacks the grid, so the grid itself answers for the shards that go there. */

@@ -130,8 +130,7 @@ public final class Preload implements AutoCloseable {
     return new SegmentStore(new FolderDisk(anchors()));
   }
 
-  /** The nodes' new shards, for small files that go with them. */
-  public List<Disk> disks() {
+  private List<Disk> disks() {
     return folders.stream().<Disk>map(folder -> new FolderDisk(folder.loading())).toList();
   }
 

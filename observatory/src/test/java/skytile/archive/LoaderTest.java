@@ -122,6 +122,8 @@ class LoaderTest {
             .map(DecidedExposure::exposure)
             .toList();
     assertThat(other.contents())
+        .usingRecursiveComparison()
+        .ignoringFields("register.premises") // a node that was spared the grid cannot know its past
         .isEqualTo(BackupContents.empty(CHARTER).sparing(2, fromLastOfGrid));
   }
 

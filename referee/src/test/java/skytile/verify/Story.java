@@ -47,7 +47,7 @@ final class Story {
   static final int EXPOSURES = 18;
 
   private static final Schema DETECTION =
-      Recipe.of(Recipe.CURRENT).schema().avro().getField("detection").schema();
+      Recipe.of(Recipe.NEWEST).schema().avro().getField("detection").schema();
   private static final Schema OF_RECIPE_1 = schema(1);
   private static final Schema OF_RECIPE_2 = schema(2);
 

@@ -15,4 +15,9 @@ public final class FeatureLevel {
   public static final int OWN = EDITIONS;
 
   private FeatureLevel() {}
+
+  /** The recipe of a new exposure. A replay of the log asks too, so no answer may ever change. */
+  public static int recipeAt(int level) {
+    return level >= EDITIONS ? 3 : 2;
+  }
 }

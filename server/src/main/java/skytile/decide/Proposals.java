@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
@@ -22,9 +21,8 @@ import skytile.world.World;
 /** Asks the tiles which objects they propose for a batch of exposures, and applies the rule. */
 final class Proposals {
   /** The recipe that the decisions follow. */
-  static final int RECIPE = Recipe.CURRENT;
-
   private final World world;
+
   private final ReplicaCalls replicas;
   private final int memoryMib;
 

@@ -20,6 +20,7 @@ import skytile.exposure.ExposureFile;
 import skytile.limit.MemoryShare;
 import skytile.save.files.FileName;
 import skytile.save.ledger.Command;
+import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
@@ -322,7 +323,7 @@ public final class Resolver {
                     batch.after(),
                     batch.through(),
                     batch.cuts(),
-                    Proposals.RECIPE,
+                    EarlierRelease.LAST_RECIPE,
                     Optional.of(stored),
                     sizes,
                     hashes,

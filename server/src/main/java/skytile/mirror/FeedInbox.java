@@ -1,6 +1,7 @@
 package skytile.mirror;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import skytile.cluster.Charter;
@@ -10,6 +11,7 @@ import skytile.mirror.feed.FeedListener;
 import skytile.publish.feed.FeedNews;
 import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -54,6 +56,11 @@ record FeedInbox(
           },
           _ -> {}); // the next word is checked again
     }
+  }
+
+  @Override
+  public void expect(int nextRecipe, Optional<Outlook> outlook) {
+    register.hear(nextRecipe, outlook);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import skytile.alert.Recipe;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Timeouts;
@@ -20,6 +21,8 @@ import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Loss;
+import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RegisterView;
 import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.Watermarks;
@@ -265,6 +268,27 @@ final class MirrorLedger implements LedgerClient {
   @Override
   public CompletableFuture<List<ExposureRecord>> latestPublished(int limit) {
     return read(rows -> rows.records(RowQuery.latest(freshness.published(), limit)));
+  }
+
+  @Override
+  public CompletableFuture<Outlook> outlook() {
+    return read(_ -> completedFuture(register.outlook()));
+  }
+
+  /** The first exposure after a loss may overtake the news of that loss. */
+  @Override
+  public CompletableFuture<List<Loss>> losses(int count) {
+    return read(_ ->
+            register
+                .watch()
+                .until(() -> register.outlook().losses().size() >= count, WAIT_FOR_EXPOSURE))
+        .thenCompose(_ -> LedgerClient.super.losses(count));
+  }
+
+  /** An upstream of a later release may name one that this mirror will stop at. */
+  @Override
+  public int nextRecipe() {
+    return Math.min(Recipe.NEWEST, register.outlook().edition().recipe());
   }
 
   @Override

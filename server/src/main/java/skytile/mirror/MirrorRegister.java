@@ -19,6 +19,7 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.RegisterRow;
 import skytile.publish.feed.FeedNews;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RegisterView;
 import skytile.save.register.RegisterKeeper;
 import skytile.save.register.RegisterSource;
@@ -43,6 +44,7 @@ final class MirrorRegister {
   private final DiskWrites writes;
   private final RegisterKeeper keeper;
   private final LostTail lostTail;
+  private final MirrorOutlook outlook;
   private final Predicate<Charter> fitsData;
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile Optional<ClusterMap> map = Optional.empty();
@@ -55,6 +57,7 @@ final class MirrorRegister {
     this.writes = writes;
     load(storage.register());
     lostTail = new LostTail(storage);
+    outlook = new MirrorOutlook(disk, writes);
     keeper = new RegisterKeeper(world, storage.register(), upstream);
     Optional<Charter> stored = Notes.read(disk, CHARTER, Charter.class);
     fitsData = stored.isPresent() ? _ -> true : CharterEvidence.read(storage);
@@ -82,6 +85,15 @@ final class MirrorRegister {
 
   Lineage end() {
     return store().end();
+  }
+
+  Outlook outlook() {
+    return outlook.asOf(end().exposureId());
+  }
+
+  void hear(int nextRecipe, Optional<Outlook> theirs) {
+    outlook.hear(nextRecipe, theirs, end().exposureId());
+    watch().signal();
   }
 
   LostTail lostTail() {
@@ -196,7 +208,7 @@ final class MirrorRegister {
 
   private static void requireKnownRecipe(ExposureRecord exposure) {
     BadInput.require(
-        exposure.recipe() >= 1 && exposure.recipe() <= Recipe.CURRENT,
+        exposure.recipe() >= 1 && exposure.recipe() <= Recipe.NEWEST,
         ("exposure %s has alert recipe %s, which this release does not know. Nothing was deleted."
                 + " Upgrade this mirror, and start it again.")
             .formatted(exposure.id(), exposure.recipe()));
@@ -222,6 +234,7 @@ final class MirrorRegister {
               lostTail.note();
               store().appendSynced(rows);
             })
+        .thenRun(() -> outlook.took(rows))
         .thenRun(keeper::noteAppended)
         .thenRun(this::settleLostTail);
   }

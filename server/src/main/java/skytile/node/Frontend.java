@@ -91,7 +91,7 @@ final class Frontend {
             own,
             BackupRoutes.routes(ledger, replicas),
             new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(),
-            new RegistryRoutes(topics).routes(),
+            new RegistryRoutes(topics, ledger::nextRecipe).routes(),
             reads.apply(new StreamRoutes(follower.streams(), subscribers).routes()),
             reads.apply(PublicApi.reading(ledger, lookups, publisher)))
         .flatMap(List::stream)

@@ -25,14 +25,13 @@ import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.publish.kafka.KafkaSettings;
 import skytile.save.access.ClusterLedger;
-import skytile.save.access.ClusterStatus;
 import skytile.save.raft.RatisLog;
 import skytile.save.register.RegisterStore;
+import skytile.serve.api.LastLostRoute;
 import skytile.serve.api.MemberRoutes;
 import skytile.serve.api.PointingRoute;
 import skytile.serve.api.PublicApi;
 import skytile.serve.api.RejoinRoute;
-import skytile.serve.api.RestoreNote;
 import skytile.serve.backup.LoadCheck;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
@@ -80,30 +79,19 @@ final class Node {
             new FolderDisk(data.exposures()),
             _ -> log,
             Wiring.services(settings, shards));
-    RestoreNote restored =
-        new RestoreNote(
-            services.peers(),
-            shards,
-            world.queries(),
-            () -> services.ledger().status().thenApply(ClusterStatus::nodes));
     services.start(LoadCheck.start(world, services.ledger(), shards));
     frontend =
         new Frontend(
             world, services.follower(), metrics, data, kafka, settings.get(Setting.WARM_UP));
     new NodeMetrics(metrics, settings, world.loop(), services);
     world.loop().execute(this::checkCharter);
-    restored.copyWhenOffered(world.loop(), () -> services.ledger().map().map(ClusterMap::members));
     world
         .loop()
         .every(
             Timeouts.HEARTBEAT,
             () -> services.ledger().map().map(ClusterMap::members).ifPresent(log::hearOf));
     new HttpServer(
-        settings.listenAt(self.port()),
-        https,
-        settings.tokens(),
-        routes(restored),
-        HttpLimits.DEFAULT);
+        settings.listenAt(self.port()), https, settings.tokens(), routes(), HttpLimits.DEFAULT);
     LOG.info("node {} listens on {}, for {}", self.id(), settings.listenHost(), settings.url());
     if (!Settings.isLoopback(settings.listenHost())) {
       KernelSettings.warnIfMissing();
@@ -121,12 +109,11 @@ final class Node {
         .join();
   }
 
-  private List<Route> routes(RestoreNote restored) {
+  private List<Route> routes() {
     ClusterLedger ledger = services.ledger();
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
-    own.add(
-        PublicApi.ingest(
-            ledger, services.heartbeat()::leastMemoryMib, restored, services.heartbeat()::goOns));
+    own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
+    own.add(LastLostRoute.of(ledger));
     own.add(PointingRoute.of(services.pointings()::announce));
     own.add(
         RejoinRoute.of(

@@ -27,11 +27,13 @@ import skytile.save.access.HistoryCheck;
 import skytile.save.access.LoggedExposures;
 import skytile.save.access.RegisterFollower;
 import skytile.save.access.RegisterService;
+import skytile.save.access.RestoreNote;
 import skytile.save.files.FileReads;
 import skytile.save.files.FileSettings;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.LedgerStateMachine;
+import skytile.save.ledger.OutlookService;
 import skytile.save.ledger.PayloadWrites;
 import skytile.save.ledger.SaveRequests;
 import skytile.save.ledger.StoredHistory;
@@ -117,6 +119,7 @@ public final class Services {
     StoredHistory history = store.history();
     ledger = new ClusterLedger(world, peers, heartbeat, writes, config.files().inlineBytes());
     replicas = new ReplicaCalls(world.loop(), peers, heartbeat::map);
+    RestoreNote.deny(peers);
     new RegisterService(world, stateMachine, peers, registers);
     RegisterSource rows = RegisterSource.from(replicas);
     RegisterKeeper registerKeeper = new RegisterKeeper(world, register, rows);
@@ -131,8 +134,16 @@ public final class Services {
     resolver =
         new Resolver(world, stateMachine, replicas, fieldIndex, payloads, config.memoryMib());
     files.onArrival(resolver::foresee);
+    OutlookService outlook = new OutlookService(world.loop(), stateMachine, peers, log);
     new SaveRequests(
-        world.loop(), stateMachine, peers, clock, payloads, config.maxBacklog(), resolver::foresee);
+        world.loop(),
+        stateMachine,
+        peers,
+        clock,
+        payloads,
+        outlook,
+        config.maxBacklog(),
+        resolver::foresee);
     LoggedExposures logged = new LoggedExposures(world, stateMachine, log);
     files.onArrival(logged::foresee);
     follower =

@@ -77,7 +77,8 @@ public final class Wiring {
                 .map(
                     it ->
                         new Controller.Founding(
-                            new Command.Found(firstMap(settings), it.base()), it.register()))
+                            new Command.Found(firstMap(settings), it.base(), it.outlook()),
+                            it.register()))
                 .orElseGet(() -> new Controller.Founding(firstMap(settings))),
         settings.replication(),
         settings.get(Setting.MAX_BACKLOG_EXPOSURES),

@@ -38,7 +38,6 @@ class PromiseMetricsTest {
   }
 
   private static ExposureRecord exposure(int size, OptionalDouble wait) {
-    return ExposureRecord.of(Exposure.blank(1, 61_000, Band.R, size), Recipe.CURRENT)
-        .withWait(wait);
+    return ExposureRecord.of(Exposure.blank(1, 61_000, Band.R, size), Recipe.NEWEST).withWait(wait);
   }
 }

@@ -111,7 +111,7 @@ class BehindTest {
     for (long id = 1; id <= count; id++) {
       var exposure = Telescope.oneMebibyte(id);
       assertThat(drill.ask(node -> node.ledger().save(exposure, exposure.id() - 1, false)))
-          .isEqualTo(new Admission.Saved());
+          .isInstanceOf(Admission.Saved.class);
     }
   }
 }

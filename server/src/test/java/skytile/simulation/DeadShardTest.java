@@ -118,7 +118,7 @@ class DeadShardTest {
       drill.rest(10);
       Exposure allSky = Drill.allSky(2);
       assertThat(drill.ask(node -> node.ledger().save(allSky, 1, false)))
-          .isEqualTo(new Admission.Saved());
+          .isInstanceOf(Admission.Saved.class);
       drill.rest(80);
       List<Integer> asked = new ArrayList<>();
       drill.site.links.onCall =

@@ -74,7 +74,7 @@ final class Drill implements AutoCloseable {
   }
 
   void save(long id) {
-    assertThat(send(id)).isEqualTo(new Admission.Saved());
+    assertThat(send(id)).isInstanceOf(Admission.Saved.class);
   }
 
   boolean publishesWithin(long id, int seconds) {

@@ -83,7 +83,7 @@ class ExposureFilesTest {
 
     for (long id = 1; id <= 8; id++) {
       long start = site.timeline.now();
-      assertThat(save(Telescope.oneMebibyte(id))).isEqualTo(new Admission.Saved());
+      assertThat(save(Telescope.oneMebibyte(id))).isInstanceOf(Admission.Saved.class);
       assertThat(site.timeline.now() - start).isLessThan(SECOND / 2);
       rest(1);
     }
@@ -137,10 +137,12 @@ class ExposureFilesTest {
   @Test
   void aReceiptFromBeforeAWipeDoesNotCount() {
     Exposure rows = small(1);
-    ExposureRecord record = ExposureRecord.of(rows, Recipe.CURRENT);
+    ExposureRecord record = ExposureRecord.of(rows, Recipe.NEWEST);
     byte[] bytes = ExposureFile.encode(rows);
     List<Receipt> voters =
-        ((SaveRequests.Clearance) askLeader(new SaveRequests.CheckSave(record, 0, false))).voters();
+        ((SaveRequests.Clearance)
+                askLeader(new SaveRequests.CheckSave(record, 0, false, Optional.empty())))
+            .voters();
     Stored stored =
         Stored.inFile(
             FileName.of(FileName.Kind.ROWS, 1, bytes),
@@ -149,7 +151,7 @@ class ExposureFilesTest {
     restart(second, second.exposures::wipe);
     rest(5);
 
-    assertThat(askLeader(new SaveRequests.SaveExposure(record, 0, false, stored)))
+    assertThat(askLeader(new SaveRequests.SaveExposure(record, 0, false, stored, Optional.empty())))
         .isEqualTo(Optional.empty());
     assertThat(status().watermarks().lastSaved()).isZero();
   }
@@ -247,14 +249,14 @@ class ExposureFilesTest {
     }
     site.timeline.runUntil(() -> answers.size() == 30, Duration.ofSeconds(4));
 
-    assertThat(answers).hasSize(30).containsOnly(new Admission.Saved());
+    assertThat(answers).hasSize(30).hasOnlyElementsOfType(Admission.Saved.class);
   }
 
   @Test
   void aLostFileStopsPublishingUntilItIsSentAgain() {
     loseTheRowsOfExposure2();
 
-    assertThat(save(small(2))).isEqualTo(new Admission.AlreadySaved());
+    assertThat(save(small(2))).isInstanceOf(Admission.AlreadySaved.class);
     rest(5);
 
     assertThat(status().watermarks().lastPublished()).isEqualTo(3);
@@ -273,7 +275,7 @@ class ExposureFilesTest {
     restartAll(() -> {});
     assertThat(status().watermarks()).isEqualTo(new Watermarks(1, 1, 1, 0));
     for (long id = 2; id <= 5; id++) {
-      assertThat(save(Telescope.oneMebibyte(id))).isEqualTo(new Admission.Saved());
+      assertThat(save(Telescope.oneMebibyte(id))).isInstanceOf(Admission.Saved.class);
     }
     rest(20);
 
@@ -427,7 +429,7 @@ class ExposureFilesTest {
   void aFileThatAFailedWriteLeftBehindIsDeletedToo() {
     third.exposures.failAfter(5); // up to the renaming
     for (long id = 1; id <= 3; id++) {
-      assertThat(save(Telescope.oneMebibyte(id))).isEqualTo(new Admission.Saved());
+      assertThat(save(Telescope.oneMebibyte(id))).isInstanceOf(Admission.Saved.class);
       rest(10);
     }
     assertThat(names(leader)).noneMatch(name -> name.startsWith("rows-1-"));
@@ -479,7 +481,7 @@ class ExposureFilesTest {
     rest(5);
 
     assertThat(status().watermarks()).isEqualTo(new Watermarks(1, 1, 1, 0));
-    assertThat(save(rows)).isEqualTo(new Admission.AlreadySaved());
+    assertThat(save(rows)).isInstanceOf(Admission.AlreadySaved.class);
     LongStream.rangeClosed(2, 40)
         .forEach(
             id -> {
@@ -551,7 +553,7 @@ class ExposureFilesTest {
   }
 
   private void saveSmall(long id) {
-    assertThat(save(small(id))).isEqualTo(new Admission.Saved());
+    assertThat(save(small(id))).isInstanceOf(Admission.Saved.class);
   }
 
   private Object save(Exposure exposure) {

@@ -53,6 +53,8 @@ class FeedFloodTest {
                     case "decided" -> decided;
                     case "map" -> Optional.of(site.first);
                     case "lastWord" -> Optional.empty();
+                    case "nextRecipe" -> Recipe.NEWEST;
+                    case "outlook" -> new CompletableFuture<>();
                     case "exposures" -> {
                       waitsReadFrom.add(arguments[0]);
                       yield new CompletableFuture<>();
@@ -98,7 +100,7 @@ class FeedFloodTest {
 
   private static DecidedExposure entry(long id) {
     return new DecidedExposure(
-        ExposureRecord.of(Exposure.blank(id, 61_000, Band.R, 0), Recipe.CURRENT),
+        ExposureRecord.of(Exposure.blank(id, 61_000, Band.R, 0), Recipe.NEWEST),
         new HistoryDigest(0, id));
   }
 

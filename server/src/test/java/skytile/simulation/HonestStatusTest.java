@@ -148,7 +148,7 @@ class HonestStatusTest {
 
   private void save(long id) {
     Admission answer = ask(node -> node.ledger().save(Telescope.oneMebibyte(id), id - 1, false));
-    assertThat(answer).isEqualTo(new Admission.Saved());
+    assertThat(answer).isInstanceOf(Admission.Saved.class);
   }
 
   private ClusterStatus status() {

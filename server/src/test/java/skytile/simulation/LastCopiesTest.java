@@ -59,7 +59,7 @@ class LastCopiesTest {
       drill.rest(1);
       // The simulation's reserve is smaller than a file. The nodes measure again only later.
       drill.site.machines.forEach(it -> it.exposures.heal());
-      assertThat(drill.send(1)).isEqualTo(new Admission.AlreadySaved());
+      assertThat(drill.send(1)).isInstanceOf(Admission.AlreadySaved.class);
       assertThat(drill.site.machines)
           .filteredOn(it -> !rowsOf(it, 1).isEmpty())
           .hasSizeGreaterThan(1);

@@ -123,7 +123,7 @@ final class Listener {
             .got(
                 List.of(
                     new StreamEvent.Alert(
-                        alertId, Recipe.of(Recipe.CURRENT).schema().avro(), bytes)))
+                        alertId, Recipe.of(Recipe.NEWEST).schema().avro(), bytes)))
             .getFirst();
     lastAlert = alertId;
     if (site.timeline.random.nextInt(40) == 0) {

@@ -123,7 +123,7 @@ public class LostEntriesTest {
     List<Admission> answers = new ArrayList<>();
     site.insist(node -> node.ledger().save(first, 0, false), answers::add);
     site.timeline.runUntil(() -> !answers.isEmpty(), time);
-    return answers.contains(new Admission.Saved());
+    return answers.stream().anyMatch(Admission.Saved.class::isInstance);
   }
 
   /** The request lies waiting when the survivor wakes, ahead of any word from the leader. */

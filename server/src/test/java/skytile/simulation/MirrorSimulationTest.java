@@ -459,7 +459,7 @@ class MirrorSimulationTest {
 
     assertThatThrownBy(() -> site.timeline.rest(PROMISE))
         .isInstanceOf(BadInput.class)
-        .hasMessageContainingAll("recipe " + (Recipe.CURRENT + 1), "Upgrade this mirror");
+        .hasMessageContainingAll("recipe " + (Recipe.NEWEST + 1), "Upgrade this mirror");
     assertThat(mirror.mirror().ledger().lastWatermarks().lastDecided()).isZero();
   }
 
@@ -473,13 +473,15 @@ class MirrorSimulationTest {
         decided,
         news.waits(),
         news.pointings(),
-        news.connections());
+        news.connections(),
+        news.nextRecipe(),
+        news.outlook());
   }
 
   private static DecidedExposure withNextRecipe(DecidedExposure decided) {
     ExposureRecord row = decided.exposure();
     return new DecidedExposure(
-        row.decided(Recipe.CURRENT + 1, row.decision().orElseThrow(), row.newObjects()),
+        row.decided(Recipe.NEWEST + 1, row.decision().orElseThrow(), row.newObjects()),
         decided.digest());
   }
 
@@ -544,7 +546,7 @@ class MirrorSimulationTest {
     long lastId = telescope.exposures.getLast().id();
     Verifier verifier = new Verifier(site.first.charter().matchRadiusArcsec());
     telescope.exposures.forEach(
-        exposure -> verifier.saved(ForVerifier.sent(exposure), Recipe.CURRENT));
+        exposure -> verifier.saved(ForVerifier.sent(exposure), Recipe.NEWEST));
     Map<Long, byte[]> firstBytes = new HashMap<>();
     List<SimulatedMirror> mirrors = chain(site);
     List<Listener> listeners = new ArrayList<>();

@@ -21,7 +21,7 @@ class MisplacedShardsTest {
       for (int id = 1; id <= 2; id++) {
         long next = id;
         assertThat(drill.ask(node -> node.ledger().save(Drill.allSky(next), next - 1, false)))
-            .isEqualTo(new Admission.Saved());
+            .isInstanceOf(Admission.Saved.class);
         drill.rest(60);
       }
       List<Machine> nodes = drill.site.machines.subList(0, 6);

@@ -68,7 +68,7 @@ class RegisterTest {
   private void save(int first, int last) {
     for (long id : LongStream.rangeClosed(first, last).toArray()) {
       Admission answer = ask(it -> it.ledger().save(exposure(id), id - 1, false));
-      assertThat(answer).isEqualTo(new Admission.Saved());
+      assertThat(answer).isInstanceOf(Admission.Saved.class);
       rest(1);
     }
     rest(30);
@@ -117,7 +117,7 @@ class RegisterTest {
     Admission same = ask(it -> it.ledger().save(exposure(2), 1, false));
     Admission other = ask(it -> it.ledger().save(exposure(2).with(Coverage.NONE), 1, false));
 
-    assertThat(same).isEqualTo(new Admission.AlreadySaved());
+    assertThat(same).isInstanceOf(Admission.AlreadySaved.class);
     assertThat(other).asString().contains("already saved, with other content");
   }
 
@@ -237,7 +237,9 @@ class RegisterTest {
             Optional.empty(),
             List.of(),
             List.of(),
-            0);
+            0,
+            List.of(),
+            Optional.empty());
     site.machines.forEach(it -> it.life.kill());
     site.log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));

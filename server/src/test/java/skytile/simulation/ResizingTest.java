@@ -73,7 +73,7 @@ class ResizingTest {
       configure(drill, new Replication(3, 1, false));
       Exposure allSky = Drill.allSky(1);
       assertThat(drill.ask(node -> node.ledger().save(allSky, 0, false)))
-          .isEqualTo(new Admission.Saved());
+          .isInstanceOf(Admission.Saved.class);
       drill.site.machines.get(1).exposures.fillUp(2 * drill.site.files.reserveBytes());
       drill.rest(60);
       grow(drill, 3);
@@ -93,7 +93,7 @@ class ResizingTest {
       for (long id = 1; id <= 4; id++) {
         Exposure allSky = Drill.allSky(id);
         assertThat(drill.ask(node -> node.ledger().save(allSky, allSky.id() - 1, false)))
-            .isEqualTo(new Admission.Saved());
+            .isInstanceOf(Admission.Saved.class);
         drill.rest(30);
         if (id == 1) {
           dead.life.kill();
@@ -132,7 +132,7 @@ class ResizingTest {
         new Drill(
             4, 0, 10, it -> it.deadAfter.toMinutes() < 1 && it.tiles.flushPeriod().toSeconds() < 4);
     assertThat(drill.ask(node -> node.ledger().save(Drill.allSky(1), 0, false)))
-        .isEqualTo(new Admission.Saved());
+        .isInstanceOf(Admission.Saved.class);
     drill.rest(60);
     drill.followers.getLast().life.kill();
     drill.save(2);
@@ -306,7 +306,7 @@ class ResizingTest {
         new FileSettings(0, files.slackBytes(), 1 << 20, files.scrubBytesPerSecond());
     configure(drill, drill.site.replication);
     assertThat(drill.ask(node -> node.ledger().save(Drill.allSky(1), 0, false)))
-        .isEqualTo(new Admission.Saved());
+        .isInstanceOf(Admission.Saved.class);
     drill.rest(30);
     drill.site.machines.forEach(it -> it.exposures.fillUp(3 << 19));
     drill.rest(10);

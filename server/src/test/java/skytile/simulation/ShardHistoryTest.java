@@ -350,7 +350,8 @@ class ShardHistoryTest {
   private void save(long id, int rows, float flux) {
     List<Admission> answers = send(id, rows, flux);
     rest(20);
-    assertThat(answers).containsAnyOf(new Admission.Saved(), new Admission.AlreadySaved());
+    assertThat(answers)
+        .anyMatch(it -> it instanceof Admission.Saved || it instanceof Admission.AlreadySaved);
   }
 
   private List<Admission> send(long id, int rows, float flux) {

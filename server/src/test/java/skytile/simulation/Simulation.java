@@ -64,7 +64,7 @@ final class Simulation {
     lastId = telescope.exposures.getLast().id();
     verifier = new Verifier(site.first.charter().matchRadiusArcsec());
     for (Exposure e : telescope.exposures) {
-      verifier.saved(ForVerifier.sent(e), Recipe.CURRENT);
+      verifier.saved(ForVerifier.sent(e), Recipe.NEWEST);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -90,6 +91,16 @@ final class Site {
 
   /** With at least so many machines, founders or not, and shards. */
   Site(Timeline timeline, int leastMachines, int leastShards) {
+    this(timeline, leastMachines, leastShards, UnaryOperator.identity());
+  }
+
+  /** With a change to the map that it is founded with. */
+  Site(Timeline timeline, UnaryOperator<ClusterMap> founding) {
+    this(timeline, 0, 0, founding);
+  }
+
+  private Site(
+      Timeline timeline, int leastMachines, int leastShards, UnaryOperator<ClusterMap> founding) {
     this.timeline = timeline;
     SplittableRandom random = timeline.random;
     int founders = List.of(1, 3, 3, 3, 4, 5, 5, 6).get(random.nextInt(8));
@@ -109,8 +120,10 @@ final class Site {
             Math.max(leastShards, random.nextInt(1, 13)),
             Math.min(3, founders));
     first =
-        Placement.found(
-            charter, IntStream.range(0, founders).mapToObj(id -> machines.get(id).member).toList());
+        founding.apply(
+            Placement.found(
+                charter,
+                IntStream.range(0, founders).mapToObj(id -> machines.get(id).member).toList()));
     replication = Replication.of(charter.replicas());
     links = new Links(timeline, machines.size());
     log = new ModelLog(timeline, links, first.voters());

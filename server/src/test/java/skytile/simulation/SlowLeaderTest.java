@@ -34,7 +34,7 @@ class SlowLeaderTest {
                 () -> other.services.ledger().lastWatermarks().lastPublished() == 1,
                 Duration.ofSeconds(20)))
         .isTrue();
-    assertThat(answer).containsExactly(new Admission.Saved());
+    assertThat(answer).singleElement().isInstanceOf(Admission.Saved.class);
     site.close();
   }
 }

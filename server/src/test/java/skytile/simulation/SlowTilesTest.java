@@ -67,7 +67,7 @@ class SlowTilesTest {
         answers::add,
         _ -> {});
     site.timeline.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(8));
-    assertThat(answers).containsExactly(new Admission.Saved());
+    assertThat(answers).singleElement().isInstanceOf(Admission.Saved.class);
     double seconds = (double) (site.timeline.now() - sent) / Timeline.SECOND;
     site.timeline.rest(Duration.ofMillis(500));
     return seconds;

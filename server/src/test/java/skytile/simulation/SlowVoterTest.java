@@ -185,7 +185,7 @@ class SlowVoterTest {
     Arrays.setAll(exposure.keys(), row -> row);
     Arrays.setAll(exposure.ra(), row -> row * 10.0);
     assertThat(this.<Admission>ask(node -> node.ledger().save(exposure, id - 1, false)))
-        .isEqualTo(new Admission.Saved());
+        .isInstanceOf(Admission.Saved.class);
   }
 
   private <T> T ask(Function<Services, CompletableFuture<T>> request) {

@@ -42,11 +42,11 @@ class StuckReadsTest {
     CompletableFuture<?> listing =
         peers.call(
             peers.self(),
-            new ListAlerts(List.of(0), 1, 1, Recipe.CURRENT, ListScope.ALL, true, List.of()));
+            new ListAlerts(List.of(0), 1, 1, Recipe.NEWEST, ListScope.ALL, true, List.of()));
     site.timeline.rest(Duration.ofSeconds(5));
 
     assertThat(listing).isNotDone();
-    assertThat(answers).hasSize(3).containsOnly(new Admission.Saved());
+    assertThat(answers).hasSize(3).hasOnlyElementsOfType(Admission.Saved.class);
     assertThat(stuck.services.shards().reports()).isNotEmpty().allMatch(it -> it.applied() == 3);
   }
 }

@@ -61,7 +61,9 @@ class StuckVotersTest {
             Optional.empty(),
             List.of(),
             List.of(),
-            0);
+            0,
+            List.of(),
+            Optional.empty());
     site.machines.forEach(it -> it.life.kill());
     site.log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));
@@ -73,7 +75,7 @@ class StuckVotersTest {
     String outcome = ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY));
     assertThat(outcome).startsWith("exposure 1 and");
     Admission resent = ask(node -> node.ledger().save(ROWS, 0, false));
-    assertThat(resent).isEqualTo(new Admission.Saved());
+    assertThat(resent).isInstanceOf(Admission.Saved.class);
 
     assertThat(ask(node -> node.ledger().status()).watermarks())
         .isEqualTo(new Watermarks(1, 1, 1, 0));

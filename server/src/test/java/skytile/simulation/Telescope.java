@@ -144,6 +144,7 @@ final class Telescope {
           switch (admission) {
             case Admission.Saved _, Admission.AlreadySaved _ -> acknowledge(index);
             case Admission.Conflict conflict -> throw new AssertionError(conflict.reason());
+            case Admission.OtherColumns other -> throw new AssertionError(other);
             case Admission.TooEarly early -> {
               assertThat(early.lastSaved())
                   .as("nothing acknowledged is lost")

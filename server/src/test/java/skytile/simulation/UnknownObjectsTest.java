@@ -22,7 +22,7 @@ class UnknownObjectsTest {
         Exposure sky = Drill.allSky(id);
         Arrays.setAll(sky.dec(), row -> sky.dec()[row] + sky.id() / 100.0);
         assertThat(drill.ask(node -> node.ledger().save(sky, sky.id() - 1, false)))
-            .isEqualTo(new Admission.Saved());
+            .isInstanceOf(Admission.Saved.class);
       }
       // In memory, and then on disk.
       for (int seconds : List.of(2, 300)) {

@@ -3,7 +3,6 @@ package skytile.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,6 +13,7 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import skytile.alert.Recipe;
 import skytile.archive.Backup;
 import skytile.archive.ParquetExport;
 import skytile.archive.Preload;
@@ -22,7 +22,8 @@ import skytile.client.Client;
 import skytile.cluster.Charter;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
-import skytile.serve.api.EarlierRelease;
+import skytile.save.ledger.EarlierRelease;
+import skytile.save.ledger.Loss;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
@@ -68,6 +69,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
   @Command(name = "restore", description = "Put a backup into a cluster before its first start.")
   static final class Restore extends BackupCommands {
     @Mixin private NewNodesOptions options = new NewNodesOptions();
+    @Mixin private LastLostOption lastLost = new LastLostOption();
 
     @Override
     String run() throws IOException {
@@ -83,12 +85,12 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
               "this backup needs a new cluster with %s=%s, since its objects were decided so"
                   .formatted(Setting.MATCH_RADIUS_ARCSEC.key(), radiusArcsec));
         }
-        Optional<EarlierRelease> earlier =
-            contents.base().flatMap(it -> EarlierRelease.of(it.last().exposure(), Instant.now()));
-        earlier.ifPresent(release -> err().println(release.warning()));
+        contents
+            .base()
+            .filter(it -> EarlierRelease.decided(it.last().exposure(), Recipe.NEWEST))
+            .ifPresent(_ -> err().println(EarlierRelease.WARNING));
         try (Preload preload = Preload.begin(nodes)) {
           preload.requireNoOther(contents);
-          earlier.ifPresent(release -> preload.disks().forEach(release::write));
           snapshot.copyRegister(preload.registers());
           if (contents.fits(charter)) {
             preload.targets().forEach(node -> snapshot.copy(node.shards(), node.store()));
@@ -102,7 +104,8 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
                     charter.tileOrder());
             Resharding.copy(snapshot, charter, preload.targets());
           }
-          preload.commit(contents.withCharter(charter));
+          Loss loss = Loss.at(System.currentTimeMillis(), lastLost.id());
+          preload.commit(contents.withCharter(charter).after(loss));
         }
         return "Restored " + contents.describe() + ". " + options.nextStep();
       }

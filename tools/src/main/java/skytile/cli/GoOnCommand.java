@@ -47,6 +47,8 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
       description = "The ids of the silent nodes that are given up. Each must be named.")
   private List<Integer> without = List.of();
 
+  @Mixin private LastLostOption lastLost = new LastLostOption();
+
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
@@ -61,6 +63,7 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
               + RESENT
               + " To accept that, add --accept-loss, and name each silent voter with --without");
     }
+    long lastLostId = lastLost.id();
     err().println(RESENT);
     try (Client admin = cluster.admin()) {
       String query = without.isEmpty() ? "" : "?without=" + new GivenUp(without).asList();
@@ -74,7 +77,21 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
       String outcome = reply.succeeded().json().path("outcome").asText();
       JsonNode status = awaitWorking(admin, outcome);
       out().println(outcome + "; the last saved exposure is " + status.path("lastSaved"));
+      if (lastLostId > 0) {
+        stateLastLost(admin, lastLostId);
+      }
       return 0;
+    }
+  }
+
+  /** It also covers the exposures that have been saved since the order. */
+  private static void stateLastLost(Client admin, long id) throws InterruptedException {
+    String target = "/v1/admin/last-lost/" + id;
+    Reply reply = admin.post(target, STATUS_PATIENCE);
+    if (reply.status() != 200) {
+      throw new Unavailable(
+          "the order is carried out, but --last-lost is not recorded: %s. To state it later, POST to %s"
+              .formatted(reply, target));
     }
   }
 

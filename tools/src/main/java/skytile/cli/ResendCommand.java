@@ -18,7 +18,7 @@ import skytile.client.Upload;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
-import skytile.serve.api.EarlierRelease;
+import skytile.save.ledger.EarlierRelease;
 import skytile.telescope.Uploads;
 import skytile.wire.Wire;
 import skytile.world.BadInput;

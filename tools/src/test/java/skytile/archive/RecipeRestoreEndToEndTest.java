@@ -36,8 +36,12 @@ import skytile.exposure.ExposureFile;
 import skytile.exposure.Heading;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
+import skytile.save.ledger.Outlook;
+import skytile.serve.backup.BackupContents;
 import skytile.table.UploadFormat;
 import skytile.table.UploadReader;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
 import skytile.world.Folders;
 
 /**
@@ -80,7 +84,7 @@ class RecipeRestoreEndToEndTest {
       Ending fresh = fourth(client);
       assertThat(fresh.alert.alertId()).isEqualTo(old.alert.alertId());
       assertThat(List.of(old.alert.schema(), fresh.alert.schema()))
-          .containsExactly(Recipe.of(1).schema().avro(), Recipe.of(2).schema().avro());
+          .containsExactly(Recipe.of(1).schema().avro(), Recipe.of(3).schema().avro());
       String resume = "/v1/alerts?until=4&after=" + old.alert.alertId() + "&digest=";
       assertThat(client.get(resume + fresh.digest, "*/*", PATIENCE).status()).isEqualTo(200);
       assertThat(client.get(resume + old.digest, "*/*", PATIENCE).status()).isEqualTo(409);
@@ -107,7 +111,10 @@ class RecipeRestoreEndToEndTest {
     }
   }
 
-  /** Without the restore's note, the folders are those of a cluster that was upgraded in place. */
+  /**
+   * Without the loss that the restore records, the folders are those of a cluster that was upgraded
+   * in place.
+   */
   @Test
   void soItIsAfterAGoOn() throws Exception {
     Path dir = folder.resolve("upgraded");
@@ -115,7 +122,8 @@ class RecipeRestoreEndToEndTest {
         Client client = cluster.client()) {
       succeeds("restore", unzip("backup-format-1"), "--dir", dir);
       for (int node = 0; node < 3; node++) {
-        Files.delete(cluster.dataDir(node).resolve("shards/earlier-release"));
+        Disk shards = new FolderDisk(cluster.dataDir(node).resolve("shards"));
+        BackupContents.read(shards).orElseThrow().with(Outlook.EARLIER).write(shards);
       }
       cluster.local().start();
       cluster.kill(0);

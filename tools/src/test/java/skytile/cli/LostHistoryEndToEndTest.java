@@ -29,7 +29,6 @@ import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
-import skytile.world.KnownBug;
 
 /** Tiles that hold exposures which the log has lost, as real processes. */
 class LostHistoryEndToEndTest {
@@ -59,6 +58,36 @@ class LostHistoryEndToEndTest {
       Files.move(aside.resolve("newer"), log);
       cluster.reboot(0);
       cluster.restart(0);
+      assertThat(positions(cluster, 0, 2)).containsExactly(20.0);
+    }
+  }
+
+  /**
+   * Nothing on its machine differs from a reboot at the time of the copy. Only the sender knows.
+   */
+  @Test
+  void aSingleNodeThatRebootsOnAnOldCopyTakesNothingFromASenderThatRemembersMore()
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, 1, SETTINGS);
+        Client client = cluster.client()) {
+      save(cluster, 0, 1, 10);
+      cluster.kill(0);
+      Folders.copy(cluster.dataDir(0), aside.resolve("older"));
+      cluster.restart(0);
+      String receipt = save(cluster, 0, 2, 20);
+      cluster.reboot(0);
+      PathUtils.deleteDirectory(cluster.dataDir(0));
+      Files.move(aside.resolve("older"), cluster.dataDir(0));
+      cluster.restart(0);
+      assertThat(positions(cluster, 0, 1)).containsExactly(10.0);
+
+      Upload next = upload(3, 30).with("previousReceipt", receipt);
+      assertThat(client.save(next, PATIENCE)).isEqualTo(new Outcome.TooEarly(1));
+      assertThat(client.save(upload(2, 21).with("receipt", receipt), PATIENCE))
+          .isInstanceOf(Outcome.Refused.class);
+      assertThat(client.save(upload(2, 20).with("receipt", receipt), PATIENCE))
+          .isInstanceOf(Outcome.Saved.class);
+      assertThat(client.save(next, PATIENCE)).isInstanceOf(Outcome.Saved.class);
       assertThat(positions(cluster, 0, 2)).containsExactly(20.0);
     }
   }
@@ -102,9 +131,7 @@ class LostHistoryEndToEndTest {
     }
   }
 
-  /** One that has read the new exposure 2 sends the same request, and must be answered. */
   @Test
-  @KnownBug(value = "lost-exposures-still-streamed", fails = "expected: 409 but was: 200")
   void aReaderOfWhatWasGivenUpIsToldSoThoughItSendsNoDigest() throws Exception {
     try (TestCluster cluster = TestCluster.start(dir, 3, SETTINGS)) {
       save(cluster, 2, 1, 10);
@@ -115,12 +142,21 @@ class LostHistoryEndToEndTest {
       cluster.reboot(1);
       cluster.restart(1);
       cluster.restart(2);
-      CommandRun.of("go-on --accept-loss --without 0", dir).succeeds();
+      CommandRun.of("go-on --accept-loss --without 0 --last-lost 3", dir).succeeds();
       save(cluster, 2, 2, 30);
 
       try (Client client = new Client(cluster.endpoints().only(2))) {
         String resumed = "/v1/alerts?until=2&after=" + Ids.alertId(2, 0);
         assertThat(client.get(resumed, "application/x-ndjson", PATIENCE).status()).isEqualTo(409);
+
+        for (long id = 3; id <= 4; id++) {
+          byte[] table = "ra,dec,flux,fluxErr\n40,0,100,10\n".getBytes(UTF_8);
+          Upload takenLater = new Upload(id, 99_000, "r", Upload.CSV, table).with("jump", true);
+          assertThat(client.save(takenLater, PATIENCE)).isInstanceOf(Outcome.Saved.class);
+          assertThat(positions(cluster, 2, id)).containsExactly(40.0);
+          resumed = "/v1/alerts?until=" + id + "&after=" + Ids.alertId(id, 0);
+          assertThat(client.get(resumed, "*/*", PATIENCE).status()).isEqualTo(id == 3 ? 409 : 200);
+        }
       }
     }
   }
@@ -158,14 +194,19 @@ class LostHistoryEndToEndTest {
     }
   }
 
-  /** Saves an exposure of one star, and waits for its alert. */
-  private static void save(TestCluster cluster, int node, long id, double ra) throws Exception {
+  private static Upload upload(long id, double ra) {
     byte[] table = ("ra,dec,flux,fluxErr\n" + ra + ",0,100,10\n").getBytes(UTF_8);
+    return new Upload(id, 61_000 + id, "r", Upload.CSV, table);
+  }
+
+  /** Saves an exposure of one star, waits for its alert, and gives its receipt. */
+  private static String save(TestCluster cluster, int node, long id, double ra) throws Exception {
     try (Client client = new Client(cluster.endpoints().only(node))) {
-      Upload upload = new Upload(id, 61_000 + id, "r", Upload.CSV, table);
-      assertThat(client.save(upload, PATIENCE)).isInstanceOf(Outcome.Saved.class);
+      Outcome outcome = client.save(upload(id, ra), PATIENCE);
+      assertThat(outcome).isInstanceOf(Outcome.Saved.class);
+      assertThat(positions(cluster, node, id)).containsExactly(ra);
+      return ((Outcome.Saved) outcome).answer().get("receipt").textValue();
     }
-    assertThat(positions(cluster, node, id)).containsExactly(ra);
   }
 
   private static List<Object> positions(TestCluster cluster, int node, long id) throws Exception {

@@ -46,7 +46,7 @@ import skytile.publish.stream.ArrowStream;
 import skytile.publish.stream.AvroContainer;
 import skytile.publish.stream.JsonLines;
 
-/** Readers cross from the stored survey of {@link StoredFolderTest} into exposures of recipe 2. */
+/** Readers cross from the stored survey of {@link StoredFolderTest} into exposures of recipe 3. */
 @Timeout(120)
 class RecipeChangeEndToEndTest {
   private static final long FIRST = 300;
@@ -108,7 +108,7 @@ class RecipeChangeEndToEndTest {
     assertThat(old).allMatch(alert -> alert.schema().equals(Recipe.of(1).schema().avro()));
     assertThat(fresh).hasSizeGreaterThan(10);
     for (Alert alert : fresh) {
-      assertThat(alert.schema()).isEqualTo(Recipe.of(2).schema().avro());
+      assertThat(alert.schema()).isEqualTo(Recipe.of(3).schema().avro());
       assertThat((int) alert.decode().get("nHistory")).isPositive();
       assertThat((float) alert.decode().get("matchConfidence")).isBetween(0.4f, 1f);
     }
@@ -187,16 +187,17 @@ class RecipeChangeEndToEndTest {
   @Test
   void kafkaFramesEachAlertWithItsOwnSchemaAndTheTwoAreCompatible() throws Exception {
     Map<Integer, Schema> schemas = new HashMap<>();
-    for (int id : List.of(1, 2)) {
+    int newest = Recipe.of(3).schema().id();
+    for (int id : List.of(1, newest)) {
       String text = client.json("/schemas/ids/" + id).get("schema").asText();
       schemas.put(id, new Schema.Parser().parse(text));
     }
     assertThat(client.json("/subjects/alerts-value/versions/latest").get("id").asInt())
-        .isEqualTo(2);
-    for (int reader : List.of(1, 2)) {
+        .isEqualTo(newest);
+    for (int reader : List.of(1, newest)) {
       assertThat(
               SchemaCompatibility.checkReaderWriterCompatibility(
-                      schemas.get(reader), schemas.get(3 - reader))
+                      schemas.get(reader), schemas.get(reader == 1 ? newest : 1))
                   .getType())
           .isEqualTo(SchemaCompatibility.SchemaCompatibilityType.COMPATIBLE);
     }

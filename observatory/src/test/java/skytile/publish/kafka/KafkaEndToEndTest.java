@@ -122,7 +122,7 @@ class KafkaEndToEndTest {
     JsonNode latest = get("/subjects/alerts-value/versions/latest?format=x").json();
     JsonNode byId = get("/schemas/ids/" + latest.get("id") + "?subject=alerts-value").json();
     assertThat(new Schema.Parser().parse(byId.get("schema").asText()))
-        .isEqualTo(Recipe.of(Recipe.CURRENT).schema().avro());
+        .isEqualTo(Recipe.of(Recipe.NEWEST).schema().avro());
     assertThat(latest.get("schema")).isEqualTo(byId.get("schema"));
     assertThat(get("/subjects").json().toString()).isEqualTo("[\"alerts-value\",\"faint-value\"]");
     Map.of(

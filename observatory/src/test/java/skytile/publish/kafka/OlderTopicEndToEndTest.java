@@ -34,7 +34,7 @@ class OlderTopicEndToEndTest {
       byte[] ours =
           ByteBuffer.allocate(TopicSubscriber.FRAME_BYTES + alert.remaining())
               .put((byte) 0)
-              .putInt(Recipe.CURRENT)
+              .putInt(Recipe.of(Recipe.NEWEST).schema().id())
               .put(alert)
               .array();
       byte[] theirs = ours.clone();

@@ -24,7 +24,8 @@ import skytile.client.Subscription;
 
 /** A stock consumer of one topic, from its start. */
 public final class TopicReader implements AutoCloseable {
-  private static final byte[] FRAME = {0, 0, 0, 0, Recipe.CURRENT};
+  private static final byte[] FRAME =
+      ByteBuffer.allocate(5).putInt(1, Recipe.of(Recipe.NEWEST).schema().id()).array();
 
   private final KafkaConsumer<Long, byte[]> consumer;
   private final Map<Long, List<ByteBuffer>> byObject = new TreeMap<>();

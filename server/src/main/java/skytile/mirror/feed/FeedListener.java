@@ -1,12 +1,14 @@
 package skytile.mirror.feed;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.publish.feed.FeedNews;
 import skytile.save.access.QuorumContact;
+import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 
 /**
@@ -26,6 +28,9 @@ public interface FeedListener {
 
   /** Takes an upstream's word from a quorum, which is at most as old as it says. */
   void hear(QuorumContact word);
+
+  /** Takes the recipe of the next new exposure, and the outlook if the upstream sent one. */
+  void expect(int nextRecipe, Optional<Outlook> outlook);
 
   /** Hears what is wrong with an upstream. Others may be well. */
   void trouble(String why);

@@ -5,6 +5,7 @@ import java.util.Optional;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
 import skytile.save.access.QuorumContact;
+import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 import skytile.wire.Tag;
 
@@ -19,6 +20,8 @@ import skytile.wire.Tag;
  * @param decided the next exposures past the one that the poll named
  * @param pointings of the last few seconds, so a mirror may hear one several times
  * @param connections how many data connections a mirror may keep to this sender
+ * @param nextRecipe that of the next new exposure; 0 from release 3
+ * @param outlook up to a few seconds old. It is left out while it is being read
  */
 public record FeedNews(
     Charter charter,
@@ -29,7 +32,9 @@ public record FeedNews(
     List<DecidedExposure> decided,
     Waits waits,
     List<Pointing> pointings,
-    int connections) {
+    int connections,
+    int nextRecipe,
+    Optional<Outlook> outlook) {
   /** The most that {@link #connections} can be. */
   public static final int MAX_CONNECTIONS = 32;
 

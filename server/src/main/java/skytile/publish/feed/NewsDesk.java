@@ -11,12 +11,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.ClusterMap;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.save.access.DecidedExposures;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -30,7 +32,7 @@ final class NewsDesk {
 
   private static final int MAX_POINTINGS = 3;
 
-  /** All mirrors that ask within this time share one read of the waits. */
+  /** All mirrors that ask within this time share one read of the waits, and of the outlook. */
   private static final Duration WAITS_LAST = Duration.ofSeconds(1);
 
   /** An exposure that has no wait by the time that this many follow it will never have one. */
@@ -43,6 +45,7 @@ final class NewsDesk {
   private final LedgerClient ledger;
   private final Deque<Announced> pointings = new ArrayDeque<>();
   private final Map<Long, CompletableFuture<FeedNews.Waits>> waits = new HashMap<>();
+  private Optional<CompletableFuture<Optional<Outlook>>> outlook = Optional.empty();
 
   NewsDesk(Scheduler loop, LedgerClient ledger) {
     this.loop = loop;
@@ -63,6 +66,7 @@ final class NewsDesk {
     }
     long askedNanos = loop.nanoTime();
     CompletableFuture<FeedNews.Waits> later = waitsAfter(poll.waitsAfter());
+    CompletableFuture<Optional<Outlook>> told = outlook();
     CompletableFuture<List<DecidedExposure>> next =
         poll.atOnce() ? completedFuture(List.of()) : ledger.awaitDecided(poll.after() + 1);
     return next.thenApplyAsync(
@@ -82,9 +86,22 @@ final class NewsDesk {
               decided,
               later.getNow(FeedNews.Waits.NONE), // a decision never waits for them
               pointings.stream().map(Announced::pointing).toList(),
-              connections);
+              connections,
+              ledger.nextRecipe(),
+              told.getNow(Optional.empty()));
         },
         loop);
+  }
+
+  private CompletableFuture<Optional<Outlook>> outlook() {
+    if (outlook.isEmpty()) {
+      outlook =
+          Optional.of(
+              ledger.outlook().thenApply(Optional::of).exceptionally(_ -> Optional.empty()));
+      Futures.whenDone(
+          outlook.get(), () -> loop.schedule(WAITS_LAST, () -> outlook = Optional.empty()));
+    }
+    return outlook.orElseThrow();
   }
 
   private CompletableFuture<FeedNews.Waits> waitsAfter(long after) {

@@ -52,7 +52,7 @@ final class ProgressTracker {
 
   /** That of the exposures that are still to be saved. */
   AlertSchema liveSchema() {
-    return Recipe.of(Recipe.CURRENT).schema();
+    return Recipe.of(range.liveRecipe()).schema();
   }
 
   ProgressMark mark(boolean isLast) {

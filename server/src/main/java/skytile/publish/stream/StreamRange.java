@@ -20,6 +20,7 @@ import skytile.world.BadInput;
  * @param after the alert that the stream resumes after
  * @param digest of the history before the first alert
  * @param recipe of the first exposure, as far as that is known
+ * @param liveRecipe of the next new exposure, when the stream was opened
  * @param lastPublished when the stream was opened
  */
 public record StreamRange(
@@ -30,6 +31,7 @@ public record StreamRange(
     long until,
     double untilMjd,
     int recipe,
+    int liveRecipe,
     long lastPublished) {
 
   /** An alert's place in the stream's order. */
@@ -141,7 +143,8 @@ public record StreamRange(
                       digest,
                       last,
                       bounds.untilMjd(),
-                      found.isEmpty() ? Recipe.CURRENT : found.getFirst().recipe(),
+                      found.isEmpty() ? ledger.nextRecipe() : found.getFirst().recipe(),
+                      ledger.nextRecipe(),
                       watermarks.lastPublished()));
         });
   }

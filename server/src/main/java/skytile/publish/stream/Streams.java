@@ -70,6 +70,11 @@ public final class Streams implements AutoCloseable {
    * behind, or past a limit.
    */
   public CompletableFuture<OpenStream> open(Selection selection, Holder client) {
+    return ResumeDigest.requireIfInDoubt(selection.bounds(), ledger)
+        .thenCompose(_ -> openTrusted(selection, client));
+  }
+
+  private CompletableFuture<OpenStream> openTrusted(Selection selection, Holder client) {
     List<Long> patch = selection.filter().map(ListScope::patchOf).orElse(List.of());
     return StreamRange.resolve(selection.bounds(), ledger, owners)
         .thenCompose(
@@ -82,9 +87,11 @@ public final class Streams implements AutoCloseable {
                         }));
   }
 
-  /** The same for the node's own use, which no client can evict. */
+  /**
+   * The same for the node's own use, which no client can evict, and which checks its own history.
+   */
   public CompletableFuture<OpenStream> open(Selection selection) {
-    return open(selection, Holder.NODE);
+    return openTrusted(selection, Holder.NODE);
   }
 
   private CompletableFuture<List<Long>> exposuresAhead(StreamRange start) {

@@ -1,5 +1,7 @@
 package skytile.save.access;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,15 +11,20 @@ import skytile.cluster.FeatureLevel;
 import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
+import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
+import skytile.exposure.Rider;
 import skytile.save.access.NodeReport.Timeliness;
 import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Outlook;
+import skytile.save.ledger.OutlookService;
 import skytile.save.ledger.Payload;
+import skytile.save.ledger.Terms;
 import skytile.save.ledger.Watermarks;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -40,15 +47,26 @@ public final class ClusterLedger implements LedgerClient {
     this.peers = peers;
     this.heartbeat = heartbeat;
     this.leader = new LeaderCalls(world.loop(), peers, heartbeat);
-    this.saves = new Saves(world, leader, writes, inlineBytes);
+    this.saves = new Saves(world, leader, writes, new UploadReceipts(loop, this), inlineBytes);
     this.decided =
         new DecidedExposures(
             world.loop(),
             after -> leader.call(new LeaderRequests.AwaitDecided(after), Timeouts.ANSWER));
   }
 
-  /** After a failure, the exposure may or may not be saved. */
   public CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump) {
+    return save(exposure, previous, jump, Terms.NONE);
+  }
+
+  /**
+   * An exposure that is saved comes with its receipt. After a failure, it may or may not be saved.
+   */
+  public CompletableFuture<Admission> save(
+      Exposure exposure, long previous, boolean jump, Terms terms) {
+    Optional<String> mixUp = terms.mixUp(exposure.id(), previous);
+    if (mixUp.isPresent()) {
+      return completedFuture(new Admission.Conflict(mixUp.get()));
+    }
     long id = exposure.id();
     if (!exposure.missingChips().isEmpty() && !has(FeatureLevel.EDITIONS)) {
       return Futures.unavailable(
@@ -56,7 +74,7 @@ public final class ClusterLedger implements LedgerClient {
               + " have it. Send the exposure again once the upgrade is finished");
     }
     return saves
-        .save(exposure, previous, jump)
+        .save(exposure, previous, jump, terms, has(FeatureLevel.EDITIONS))
         .thenApply(
             answer -> {
               if (answer instanceof Admission.Saved) {
@@ -64,6 +82,49 @@ public final class ClusterLedger implements LedgerClient {
               }
               return answer;
             });
+  }
+
+  /** Logs a rider, which takes effect with the next exposure that is saved as new. */
+  public CompletableFuture<Outlook> add(Rider rider) {
+    return order(new OutlookService.AddRider(rider));
+  }
+
+  /** Logs the operator's word that the last loss took the exposures up to this one. */
+  public CompletableFuture<Outlook> stateLastLost(long exposureId) {
+    return order(new OutlookService.StateLastLost(exposureId));
+  }
+
+  private CompletableFuture<Outlook> order(Request<Outlook> request) {
+    return knowsEditions()
+        .thenCompose(
+            does ->
+                does
+                    ? leader.call(request, Timeouts.SLOW)
+                    : Futures.unavailable(
+                        "this needs release 4 on every node; give the order again once all have"
+                            + " it"));
+  }
+
+  @Override
+  public CompletableFuture<Outlook> outlook() {
+    return knowsEditions()
+        .thenCompose(
+            does ->
+                does
+                    ? leader.call(new OutlookService.GetOutlook(), Timeouts.ANSWER)
+                    : completedFuture(Outlook.EARLIER));
+  }
+
+  /** This node's map may be older than the leader's. */
+  private CompletableFuture<Boolean> knowsEditions() {
+    return has(FeatureLevel.EDITIONS)
+        ? completedFuture(true)
+        : freshMap().thenApply(map -> map.has(FeatureLevel.EDITIONS));
+  }
+
+  @Override
+  public int nextRecipe() {
+    return FeatureLevel.recipeAt(map().map(ClusterMap::featureLevel).orElse(FeatureLevel.OWN));
   }
 
   private boolean has(int level) {

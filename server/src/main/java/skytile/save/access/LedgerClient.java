@@ -10,7 +10,10 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Loss;
+import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Watermarks;
+import skytile.world.Unavailable;
 
 /**
  * The ledger as its readers see it: a cluster's own, or a mirror's copy. Any thread may call.
@@ -110,6 +113,27 @@ public interface LedgerClient {
 
   /** The last published exposures, oldest first. A quorum read. */
   CompletableFuture<List<ExposureRecord>> latestPublished(int limit);
+
+  /** The outlook, after a quorum read. */
+  CompletableFuture<Outlook> outlook();
+
+  /**
+   * The survey's first losses, as an exposure's premises count them. It fails as {@link
+   * Unavailable} where they are not known yet.
+   */
+  default CompletableFuture<List<Loss>> losses(int count) {
+    return outlook()
+        .thenApply(
+            outlook -> {
+              if (outlook.losses().size() < count) {
+                throw new Unavailable("what the survey has lost is not known here yet");
+              }
+              return outlook.losses().subList(0, count);
+            });
+  }
+
+  /** The recipe of the next new exposure, as last heard. */
+  int nextRecipe();
 
   /** The map, after a quorum read. */
   CompletableFuture<ClusterMap> freshMap();

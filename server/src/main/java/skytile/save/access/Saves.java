@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import skytile.alert.Recipe;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
@@ -14,8 +13,10 @@ import skytile.save.files.FileName;
 import skytile.save.files.QuorumWrites;
 import skytile.save.files.Receipt;
 import skytile.save.ledger.Admission;
+import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.SaveRequests;
 import skytile.save.ledger.Stored;
+import skytile.save.ledger.Terms;
 import skytile.world.Futures;
 import skytile.world.World;
 
@@ -38,28 +39,51 @@ final class Saves {
   private final World world;
   private final LeaderCalls leader;
   private final QuorumWrites writes;
+  private final UploadReceipts uploadReceipts;
   private final int inlineBytes;
 
-  Saves(World world, LeaderCalls leader, QuorumWrites writes, int inlineBytes) {
+  Saves(
+      World world,
+      LeaderCalls leader,
+      QuorumWrites writes,
+      UploadReceipts uploadReceipts,
+      int inlineBytes) {
+    this.uploadReceipts = uploadReceipts;
     this.world = world;
     this.leader = leader;
     this.writes = writes;
     this.inlineBytes = inlineBytes;
   }
 
-  CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump) {
+  /**
+   * After a failure, the exposure may or may not be saved.
+   *
+   * @param isCheckedByLedger whether the feature level has the ledger check the terms
+   */
+  CompletableFuture<Admission> save(
+      Exposure exposure, long previous, boolean jump, Terms terms, boolean isCheckedByLedger) {
     return CompletableFuture.supplyAsync(
-            () -> ExposureRecord.of(exposure, Recipe.CURRENT), world.workers())
+            () -> ExposureRecord.of(exposure, EarlierRelease.LAST_RECIPE), world.workers())
         .thenCombine(
             CompletableFuture.supplyAsync(() -> pack(exposure), world.workers()),
             (record, file) ->
                 new Upload(
-                    new SaveRequests.CheckSave(record, previous, jump), file.name(), file.bytes()))
+                    new SaveRequests.CheckSave(record, previous, jump, Optional.of(terms)),
+                    file.name(),
+                    file.bytes()))
         .thenCompose(
             upload ->
-                upload.bytes().length <= inlineBytes
-                    ? log(upload, Stored.inline(upload.bytes()), MAX_TRIES)
-                    : saveAsFile(upload, MAX_TRIES));
+                isCheckedByLedger
+                    ? save(upload)
+                    : uploadReceipts.checkFirst(
+                        upload.check().exposure(), previous, terms, () -> save(upload)))
+        .thenCompose(answer -> uploadReceipts.complete(exposure.id(), terms, answer));
+  }
+
+  private CompletableFuture<Admission> save(Upload upload) {
+    return upload.bytes().length <= inlineBytes
+        ? log(upload, Stored.inline(upload.bytes()), MAX_TRIES)
+        : saveAsFile(upload, MAX_TRIES);
   }
 
   private static Packed pack(Exposure exposure) {
@@ -112,7 +136,8 @@ final class Saves {
     SaveRequests.CheckSave save = upload.check();
     return leader
         .call(
-            new SaveRequests.SaveExposure(save.exposure(), save.previous(), save.jump(), rows),
+            new SaveRequests.SaveExposure(
+                save.exposure(), save.previous(), save.jump(), rows, save.terms()),
             Timeouts.SLOW,
             Saves::isNotNow)
         .thenCompose(

@@ -1,12 +1,25 @@
 package skytile.save.ledger;
 
+import java.util.List;
+import java.util.Optional;
+import skytile.exposure.Column;
+import skytile.exposure.UploadReceipt;
+
 /** The answer to an exposure that asks to be saved. */
 public sealed interface Admission {
-  /** It is on the disks of a majority. */
-  record Saved() implements Admission {}
+  /**
+   * It is on the disks of a majority.
+   *
+   * @param receipt the leader has none for an exposure without premises, and the node that took the
+   *     upload adds it
+   */
+  record Saved(Optional<UploadReceipt> receipt) implements Admission {}
 
   /** The same content was saved under this id before. */
-  record AlreadySaved() implements Admission {}
+  record AlreadySaved(Optional<UploadReceipt> receipt) implements Admission {}
+
+  /** It must be read again, under these columns. */
+  record OtherColumns(List<Column> columns) implements Admission {}
 
   /** It cannot be saved as it was sent. */
   record Conflict(String reason) implements Admission {}

@@ -8,6 +8,7 @@ import skytile.exposure.DecisionHash;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.exposure.Jumps;
+import skytile.exposure.Rider;
 import skytile.save.files.Receipt;
 import skytile.wire.Tag;
 
@@ -21,8 +22,14 @@ public sealed interface Command {
    *
    * @param base where the register that was loaded onto the nodes ends. If format 1 loaded them,
    *     the payload has its {@link Register.Rows} instead
+   * @param restored the backup's, with the loss that a restore is
    */
-  record Found(ClusterMap map, Optional<Register.Base> base) implements Command {}
+  record Found(ClusterMap map, Optional<Register.Base> base, Optional<Outlook> restored)
+      implements Command {
+    public Found(ClusterMap map, Optional<Register.Base> base) {
+      this(map, base, Optional.empty());
+    }
+  }
 
   /**
    * Replaces the map whose version is one lower, to change its members or its feature level. Format
@@ -51,6 +58,7 @@ public sealed interface Command {
    *     must be admitted in a replay just as it was at first.
    * @param appendedAt for timing its wait. Admission never reads it.
    * @param rows its {@link ExposureFile}. Empty in format 1, where the chunks hold the rows
+   * @param terms below the feature level of editions they are passed over, as release 3 does
    */
   record Save(
       ExposureRecord exposure,
@@ -59,10 +67,24 @@ public sealed interface Command {
       int maxBacklog,
       boolean limitsLeaps,
       Optional<Timestamp> appendedAt,
-      Optional<Stored> rows)
+      Optional<Stored> rows,
+      Optional<Terms> terms)
       implements Command {
     public Save(ExposureRecord exposure, long previous, boolean jump, int maxBacklog) {
-      this(exposure, previous, jump, maxBacklog, true, Optional.empty(), Optional.empty());
+      this(exposure, previous, jump, maxBacklog, Optional.empty());
+    }
+
+    public Save(
+        ExposureRecord exposure,
+        long previous,
+        boolean jump,
+        int maxBacklog,
+        Optional<Terms> terms) {
+      this(exposure, previous, jump, maxBacklog, true, Optional.empty(), Optional.empty(), terms);
+    }
+
+    Terms given() {
+      return terms.orElse(Terms.NONE);
     }
 
     public Save with(Stored stored, Timestamp time) {
@@ -73,7 +95,8 @@ public sealed interface Command {
           maxBacklog,
           limitsLeaps,
           Optional.of(time),
-          Optional.of(stored));
+          Optional.of(stored),
+          terms);
     }
 
     /**
@@ -117,7 +140,7 @@ public sealed interface Command {
    * Records the decisions of the exposures past {@code after}, up to {@code through}, all or none.
    *
    * @param cuts the ledger's count of them when the work began
-   * @param recipe which the exposures keep for ever. In format 1 the upload fixed it
+   * @param recipe which those without premises keep for ever. In format 1 the upload fixed it
    * @param decisions their {@link ExposureFile}s, one after another. Empty in format 1, where the
    *     chunks hold one little-endian object id for each detection
    * @param sizes the bytes of each exposure's decision
@@ -166,4 +189,21 @@ public sealed interface Command {
    * @param lastKept the exposures past this one, if there are any, are forgotten
    */
   record Cut(int cuts, @Tag("mark") long deleteWatermark, long lastKept) implements Command {}
+
+  /**
+   * Records a loss, if there has been a go-on or a cut since the last note. This command and those
+   * below need the feature level of editions.
+   *
+   * @param goOns how many the log has had
+   * @param goOnsAtStart how many it had when the leader's process started. The first note after an
+   *     upgrade takes those for long past
+   * @param mjd now
+   */
+  record NoteLoss(int goOns, int goOnsAtStart, double mjd) implements Command {}
+
+  /** The operator's word that the last loss took the exposures up to this one. */
+  record LostThrough(long exposureId) implements Command {}
+
+  /** Adds a rider to those that await the next exposure, unless it is logged already. */
+  record Ride(Rider rider) implements Command {}
 }

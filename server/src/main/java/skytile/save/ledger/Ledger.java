@@ -10,8 +10,11 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import skytile.cluster.ClusterClock.Timestamp;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Rider;
+import skytile.exposure.UploadReceipt;
 import skytile.save.files.Receipt;
 import skytile.wire.Tag;
 import skytile.world.Invariants;
@@ -36,7 +39,9 @@ public final class Ledger {
       Optional<Custody.State> custody,
       List<HeldExposure> held,
       List<Appended> appended,
-      int cuts) {}
+      int cuts,
+      List<Rider> waiting,
+      Optional<Losses.State> losses) {}
 
   /** When a leader put an unpublished exposure into the log. */
   public record Appended(long exposureId, Timestamp time) {}
@@ -49,6 +54,9 @@ public final class Ledger {
 
   private final Custody custody = new Custody();
   private final Register register = new Register();
+  private final WaitingRiders riders = new WaitingRiders(register);
+  private final Losses losses = new Losses();
+  private final Editions editions = new Editions(register, riders, losses);
   private final NavigableMap<Long, HeldExposure> held = new TreeMap<>();
 
   private final NavigableMap<Long, Timestamp> appendedAt = new TreeMap<>();
@@ -68,6 +76,8 @@ public final class Ledger {
     snapshot.held().forEach(one -> held.put(one.exposure().id(), one));
     snapshot.appended().forEach(one -> appendedAt.put(one.exposureId(), one.time()));
     cuts = snapshot.cuts();
+    riders.putBack(snapshot.waiting());
+    snapshot.losses().ifPresent(losses::restore);
   }
 
   /** Empty while rows of format 1 are held, since those are read from the log's entries. */
@@ -86,7 +96,9 @@ public final class Ledger {
             appendedAt.entrySet().stream()
                 .map(one -> new Appended(one.getKey(), one.getValue()))
                 .toList(),
-            cuts));
+            cuts,
+            riders.all(),
+            Optional.of(losses.state())));
   }
 
   private void begin(ClusterMap founded, Optional<Register.Base> base, List<ExposureRecord> later) {
@@ -98,6 +110,29 @@ public final class Ledger {
   /** Empty until the cluster is founded. */
   public Optional<ClusterMap> map() {
     return map;
+  }
+
+  /** Whether the cluster is founded, and every member has reached this {@link FeatureLevel}. */
+  public boolean has(int level) {
+    return map.filter(now -> now.has(level)).isPresent();
+  }
+
+  /** That of the next new exposure. */
+  int recipe() {
+    return FeatureLevel.recipeAt(map.orElseThrow().featureLevel());
+  }
+
+  public Outlook outlook() {
+    return new Outlook(
+        lastSaved(), riders.edition(recipe(), riders.all()), riders.all(), losses.known());
+  }
+
+  WaitingRiders riders() {
+    return riders;
+  }
+
+  Losses losses() {
+    return losses;
   }
 
   public Register register() {
@@ -227,16 +262,34 @@ public final class Ledger {
 
   /** The same, given what is saved under its id. */
   Optional<Admission> refusal(Command.Save save, Optional<ExposureRecord> taken) {
-    ExposureRecord exposure = save.exposure();
-    return taken
-        .<Admission>map(
-            saved ->
-                saved.hash().equals(exposure.hash())
-                    ? new Admission.AlreadySaved()
-                    : new Admission.Conflict(
-                        "exposure %s is already saved, with other content; the next id is %s"
-                            .formatted(exposure.id(), lastSaved() + 1)))
-        .or(() -> save.refusal(register.last(), watermarks().backlog()));
+    if (taken.isPresent()) {
+      return editions
+          .otherColumns(save.given(), taken.get().id())
+          .or(() -> Optional.of(repeat(save.exposure(), taken.get())));
+    }
+    Optional<Admission> refusal = save.refusal(register.last(), watermarks().backlog());
+    boolean comesNext = refusal.stream().allMatch(Admission.Backlogged.class::isInstance);
+    return register
+        .nextPast()
+        .filter(_ -> comesNext && has(FeatureLevel.EDITIONS))
+        .flatMap(past -> editions.refusal(save, past, recipe()))
+        .or(() -> refusal);
+  }
+
+  private Admission repeat(ExposureRecord sent, ExposureRecord saved) {
+    return saved.hash().equals(sent.hash())
+        ? new Admission.AlreadySaved(UploadReceipt.of(saved))
+        : new Admission.Conflict(
+            "exposure %s is already saved, with other content; the next id is %s"
+                .formatted(sent.id(), lastSaved() + 1));
+  }
+
+  /**
+   * Whether no exposure can be given its premises for the moment: a loss has yet to be noted, or
+   * the last exposure has none and has yet to be decided.
+   */
+  boolean lacksPremises() {
+    return has(FeatureLevel.EDITIONS) && (!losses.areNoted(0) || register.nextPast().isEmpty());
   }
 
   void found(Command.Found first, List<ExposureRecord> loaded) {
@@ -245,6 +298,11 @@ public final class Ledger {
       register.decide(lastSaved());
       resetPublished(lastSaved());
       custody.raiseWatermark(register.start().exposureId());
+      if (has(FeatureLevel.EDITIONS)) {
+        Outlook restored = first.restored().orElse(Outlook.EARLIER);
+        riders.putBack(restored.waiting());
+        losses.restore(new Losses.State(restored.losses(), OptionalInt.of(0), 0));
+      }
     }
   }
 
@@ -261,12 +319,18 @@ public final class Ledger {
   }
 
   void save(Command.Save save, Stored rows) {
-    if (map.isPresent() && refusal(save).isEmpty() && custody.log(rows, map.get().voters())) {
-      register.put(save.exposure());
-      save.appendedAt().ifPresent(time -> appendedAt.put(save.exposure().id(), time));
-      held.put(
-          save.exposure().id(),
-          new HeldExposure(save.exposure(), rows.payload(), Optional.empty()));
+    if (map.isPresent()
+        && !lacksPremises()
+        && refusal(save).isEmpty()
+        && custody.log(rows, map.get().voters())) {
+      ExposureRecord exposure =
+          has(FeatureLevel.EDITIONS)
+              ? editions.assign(save, register.nextPast().orElseThrow(), recipe())
+              : save.exposure();
+      register.put(exposure);
+      riders.saved(exposure, save.previous());
+      save.appendedAt().ifPresent(time -> appendedAt.put(exposure.id(), time));
+      held.put(exposure.id(), new HeldExposure(exposure, rows.payload(), Optional.empty()));
     }
   }
 
@@ -286,8 +350,9 @@ public final class Ledger {
           decide.newObjects().length == 0
               ? OptionalInt.empty()
               : OptionalInt.of(decide.newObjects()[count]);
+      int recipe = saved.premises().isPresent() ? saved.recipe() : decide.recipe();
       ExposureRecord exposure =
-          isPacked ? saved.decided(decide.recipe(), decide.hashes().get(count), newObjects) : saved;
+          isPacked ? saved.decided(recipe, decide.hashes().get(count), newObjects) : saved;
       int length = isPacked ? decide.sizes()[count++] : exposure.detections() * Long.BYTES;
       var decision = Optional.of(new HeldExposure.Part(decisions, offset, length));
       register.put(exposure);
@@ -347,7 +412,16 @@ public final class Ledger {
     register.forget(cut.deleteWatermark());
     if (cut.lastKept() < lastSaved() && cut.lastKept() >= custody.deleteWatermark()) {
       cuts++;
+      if (has(FeatureLevel.EDITIONS)) {
+        losses.cut(lastSaved());
+      }
+      List<Rider> stranded =
+          register.riders().stream()
+              .filter(it -> it.exposureId() > cut.lastKept())
+              .map(Rider.Carried::rider)
+              .toList();
       register.cutAfter(cut.lastKept());
+      riders.putBack(stranded);
       held.tailMap(cut.lastKept(), false).clear();
       appendedAt.tailMap(cut.lastKept(), false).clear();
       resetPublished(Math.min(lastPublished, lastSaved()));

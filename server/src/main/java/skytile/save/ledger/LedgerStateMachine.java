@@ -152,6 +152,9 @@ public final class LedgerStateMachine {
       case Command.RaiseWatermark raise -> ledger.raiseWatermark(raise);
       case Command.Trim trim -> ledger.release(trim.through());
       case Command.Cut cut -> ledger.cut(cut);
+      case Command.NoteLoss note -> ledger.losses().note(note);
+      case Command.LostThrough lost -> ledger.losses().lostThrough(lost.exposureId());
+      case Command.Ride ride -> ledger.riders().add(ride.rider());
     }
     // The log is compacted well behind its end. So a follower that is a little late needs no
     // snapshot, and one that installs a snapshot finds the entries that follow it.

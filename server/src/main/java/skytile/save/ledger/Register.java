@@ -3,6 +3,7 @@ package skytile.save.ledger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
+import skytile.exposure.Premises;
+import skytile.exposure.Rider;
+import skytile.exposure.UploadReceipt;
 import skytile.world.Bisection;
 
 /**
@@ -23,8 +27,8 @@ public final class Register {
   /** The rows that format 1 founded a cluster with. */
   public record Rows(List<ExposureRecord> exposures) {}
 
-  /** The last exposure that is on the nodes' disks, and the alerts of all up to it. */
-  public record Base(DecidedExposure last, AlertCounts alerts) {}
+  /** The last exposure that is on the nodes' disks, and the alerts and riders of all up to it. */
+  public record Base(DecidedExposure last, AlertCounts alerts, List<Rider.Carried> riders) {}
 
   /** Reads some node's register, which must continue a history. Any thread completes it. */
   public interface OnDisk {
@@ -33,6 +37,7 @@ public final class Register {
 
   private final List<DecidedExposure> decided = new ArrayList<>();
   private final NavigableMap<Long, ExposureRecord> undecided = new TreeMap<>();
+  private final List<Rider.Carried> riders = new ArrayList<>();
   private Optional<HistoryDigest> origin = Optional.empty();
   private Optional<Base> base = Optional.empty();
 
@@ -40,6 +45,7 @@ public final class Register {
     origin = Optional.of(HistoryDigest.origin(matchRadiusArcsec));
     base = first;
     first.map(Base::last).ifPresent(decided::add);
+    first.map(Base::riders).ifPresent(riders::addAll);
   }
 
   Optional<Base> base() {
@@ -67,7 +73,32 @@ public final class Register {
 
   /** Adds an exposure, or replaces one that is not decided. */
   void put(ExposureRecord exposure) {
-    undecided.put(exposure.id(), exposure);
+    if (undecided.put(exposure.id(), exposure) == null) {
+      riders.addAll(Rider.Carried.by(exposure));
+    }
+  }
+
+  /** Those of every saved exposure, in order. */
+  public List<Rider.Carried> riders() {
+    return Collections.unmodifiableList(riders);
+  }
+
+  /** The past of the next exposure. It is empty while that needs a decision that is not made. */
+  Optional<HistoryDigest> nextPast() {
+    Optional<ExposureRecord> last = last();
+    return last.flatMap(Premises::pastAfter)
+        .or(() -> digestAsOf(last.map(ExposureRecord::id).orElse(0L)));
+  }
+
+  /** Whether this is the receipt of the last exposure. There must be a {@link #nextPast}. */
+  boolean endsWith(UploadReceipt receipt) {
+    return last()
+        .filter(
+            it ->
+                UploadReceipt.of(it)
+                    .map(receipt::equals)
+                    .orElseGet(() -> receipt.names(decided.getLast())))
+        .isPresent();
   }
 
   /** Extends the chain of digests over the exposures up to this one. */
@@ -90,7 +121,9 @@ public final class Register {
   void forget(long through) {
     int count = countThrough(through);
     if (count > 0) {
-      base = Optional.of(new Base(decided.get(count - 1), alertsThrough(through)));
+      List<Rider.Carried> carried =
+          riders.stream().filter(it -> it.exposureId() <= through).toList();
+      base = Optional.of(new Base(decided.get(count - 1), alertsThrough(through), carried));
       decided.subList(0, count - 1).clear();
     }
   }
@@ -99,6 +132,7 @@ public final class Register {
   void cutAfter(long id) {
     decided.subList(countThrough(id), decided.size()).clear();
     undecided.tailMap(id, false).clear();
+    riders.removeIf(it -> it.exposureId() > id);
   }
 
   AlertCounts alertsThrough(long id) {

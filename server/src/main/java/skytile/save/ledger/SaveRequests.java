@@ -28,7 +28,8 @@ import skytile.world.Scheduler;
  */
 public final class SaveRequests {
   /** Asks whether an exposure's file is worth writing. */
-  public record CheckSave(ExposureRecord exposure, long previous, boolean jump)
+  public record CheckSave(
+      ExposureRecord exposure, long previous, boolean jump, Optional<Terms> terms)
       implements Request<Clearance> {}
 
   /**
@@ -41,10 +42,11 @@ public final class SaveRequests {
   public record Clearance(Optional<Admission> answer, List<Receipt> voters) {}
 
   /**
-   * Asks the leader to save an exposure. The answer is empty if the receipts were void, or if rows
-   * that came inline are wanted as a file.
+   * Asks the leader to save an exposure. The answer is empty if the entry was void, or if rows that
+   * came inline are wanted as a file.
    */
-  public record SaveExposure(ExposureRecord exposure, long previous, boolean jump, Stored rows)
+  public record SaveExposure(
+      ExposureRecord exposure, long previous, boolean jump, Stored rows, Optional<Terms> terms)
       implements Request<Optional<Admission>> {}
 
   private static final Duration WAIT_FOR_PREVIOUS = Timeouts.SILENT;
@@ -53,6 +55,7 @@ public final class SaveRequests {
   private final LedgerStateMachine stateMachine;
   private final ClusterClock clock;
   private final PayloadWrites writes;
+  private final OutlookService outlook;
   private final int maxBacklog;
   private final BiConsumer<FileName, byte[]> onInline;
   private final NavigableMap<Long, ExposureRecord> inFlight = new TreeMap<>();
@@ -71,12 +74,14 @@ public final class SaveRequests {
       Peers peers,
       ClusterClock clock,
       PayloadWrites writes,
+      OutlookService outlook,
       int maxBacklog,
       BiConsumer<FileName, byte[]> onInline) {
     this.loop = loop;
     this.stateMachine = stateMachine;
     this.clock = clock;
     this.writes = writes;
+    this.outlook = outlook;
     this.maxBacklog = maxBacklog;
     this.onInline = onInline;
     peers.handleOnLoop(CheckSave.class, this::check);
@@ -85,7 +90,8 @@ public final class SaveRequests {
 
   private CompletableFuture<Clearance> check(CheckSave request) {
     Command.Save save =
-        new Command.Save(request.exposure(), request.previous(), request.jump(), maxBacklog);
+        new Command.Save(
+            request.exposure(), request.previous(), request.jump(), maxBacklog, request.terms());
     return stateMachine
         .watch()
         .until(
@@ -114,7 +120,19 @@ public final class SaveRequests {
             .register()
             .records(RowQuery.between(id - 1, id, 1))
             .thenApply(taken -> stateMachine.ledger().refusal(save, taken.stream().findAny()))
-        : completedFuture(stateMachine.ledger().refusal(save));
+        : completedFuture(refusalNow(save));
+  }
+
+  /** The ledger's, and the one for a go-on that its feature level cannot log. */
+  private Optional<Admission> refusalNow(Command.Save save) {
+    Ledger ledger = stateMachine.ledger();
+    return ledger
+        .refusal(save)
+        .or(
+            () ->
+                EarlierRelease.objection(
+                        save, ledger.register().last(), ledger.recipe(), outlook.unloggable())
+                    .map(Admission.Conflict::new));
   }
 
   private Clearance clearance(Command.Save save) {
@@ -132,9 +150,7 @@ public final class SaveRequests {
   }
 
   private Optional<Admission> refusalOfFile(Command.Save save) {
-    return stateMachine
-        .ledger()
-        .refusal(save)
+    return refusalNow(save)
         .filter(why -> !(why instanceof Admission.TooEarly && isOnItsWay(save.previous())));
   }
 
@@ -161,7 +177,8 @@ public final class SaveRequests {
 
   private CompletableFuture<Optional<Admission>> save(SaveExposure request) {
     Command.Save save =
-        new Command.Save(request.exposure(), request.previous(), request.jump(), maxBacklog);
+        new Command.Save(
+            request.exposure(), request.previous(), request.jump(), maxBacklog, request.terms());
     if (request.rows().payload() instanceof Payload.Inline
         && stateMachine.leads()
         && (!writes.takesInline() || isResendOfFile(save))) {
@@ -172,14 +189,14 @@ public final class SaveRequests {
         .until(() -> !stateMachine.leads() || isItsTurn(save), WAIT_FOR_PREVIOUS)
         .thenCompose(
             _ -> {
-              if (stateMachine.leads() && save.refusal(newest(), expectedBacklog()).isEmpty()) {
+              if (stateMachine.leads()
+                  && save.refusal(newest(), expectedBacklog()).isEmpty()
+                  && refusalNow(save).stream().allMatch(Admission.TooEarly.class::isInstance)) {
                 return append(save, request.rows());
               }
               return stateMachine.whenCurrent(
                   () ->
-                      stateMachine.ledger().refusal(save).isPresent()
-                          ? refusal(save)
-                          : append(save, request.rows()));
+                      refusalNow(save).isPresent() ? refusal(save) : append(save, request.rows()));
             });
   }
 
@@ -187,7 +204,12 @@ public final class SaveRequests {
     long id = save.exposure().id();
     return id <= stateMachine.ledger().lastSaved()
         || (!inFlight.containsKey(id)
+            && !lacksPremises()
             && save.previous() <= newest().map(ExposureRecord::id).orElse(0L));
+  }
+
+  private boolean lacksPremises() {
+    return outlook.isLossUnnoted() || stateMachine.ledger().lacksPremises();
   }
 
   /** What will be the last saved exposure, if all that are on their way are admitted. */
@@ -207,6 +229,11 @@ public final class SaveRequests {
 
   private CompletableFuture<Optional<Admission>> append(Command.Save save, Stored rows) {
     long id = save.exposure().id();
+    if (lacksPremises()) {
+      return Futures.unavailable(
+          "exposure %s must wait until a loss is logged, or until the last one of recipe 2 is decided"
+              .formatted(id));
+    }
     if (inFlight.putIfAbsent(id, save.exposure()) != null) {
       return Futures.unavailable("an earlier request is still saving exposure " + id);
     }
@@ -227,6 +254,8 @@ public final class SaveRequests {
   }
 
   private static Admission verdict(Admission refusal) {
-    return refusal instanceof Admission.AlreadySaved ? new Admission.Saved() : refusal;
+    return refusal instanceof Admission.AlreadySaved(var receipt)
+        ? new Admission.Saved(receipt)
+        : refusal;
   }
 }

@@ -40,6 +40,11 @@ public interface ReplicatedLog {
     void following();
   }
 
+  /** The term that this node's log had when the process started, or 0 if it cannot tell. */
+  default long termAtStart() {
+    return 0;
+  }
+
   /** Starts to feed the listener, from this node's last snapshot. Returns at once. */
   void start(Listener listener);
 

@@ -171,7 +171,7 @@ final class LogFolder {
     LogStanding standing =
         new LogStanding(
             owner.node(),
-            Math.max(best.end().term(), ifReadable(this::storedTerm).orElse(0L)),
+            Math.max(best.end().term(), term()),
             best.end(),
             owner.commitBound(),
             best.voters(),
@@ -324,6 +324,11 @@ final class LogFolder {
                   settings.folder(), owner.node(), owner.cluster(), self.node(), self.cluster()));
     }
     return stored;
+  }
+
+  /** The stored term, or 0 if it cannot be read. */
+  long term() {
+    return ifReadable(this::storedTerm).orElse(0L);
   }
 
   private Optional<Long> storedTerm() {

@@ -53,6 +53,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final Deference deference;
   private final Peers peers;
   private final Inquiry inquiry;
+  private final long termAtStart;
   private volatile @Nullable Started started;
 
   /**
@@ -64,6 +65,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     this.world = world;
     this.settings = settings;
     this.folder = new LogFolder(settings);
+    this.termAtStart = folder.term();
     this.highWater = new HighWaterFile(settings);
     this.roster = new Roster(settings);
     this.deference = new Deference(settings.self().id());
@@ -87,6 +89,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       file.load();
       return !file.get().equals(HighWaterMark.NONE);
     }
+  }
+
+  @Override
+  public long termAtStart() {
+    return termAtStart;
   }
 
   @Override

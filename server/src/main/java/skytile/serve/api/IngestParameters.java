@@ -7,6 +7,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Chips;
 import skytile.exposure.Heading;
 import skytile.exposure.Ids;
+import skytile.exposure.UploadReceipt;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;
 
@@ -22,7 +23,9 @@ record IngestParameters(
     Optional<BitSet> chips,
     boolean jump,
     boolean skipBadRows,
-    boolean partialCoverage) {
+    boolean partialCoverage,
+    Optional<UploadReceipt> receipt,
+    Optional<UploadReceipt> previousReceipt) {
   static IngestParameters of(Call call) {
     long id = call.pathWhole("exposureId", 1, Ids.MAX_EXPOSURE);
     Query query = call.query();
@@ -34,7 +37,13 @@ record IngestParameters(
         query.text("chips").map(Chips::parse),
         query.flag("jump").orElse(false),
         query.oneOf("badRows", "skip", "refuse").equals(Optional.of("skip")),
-        query.flag("partialCoverage").orElse(false));
+        query.flag("partialCoverage").orElse(false),
+        receipt(query, "receipt"),
+        receipt(query, "previousReceipt"));
+  }
+
+  private static Optional<UploadReceipt> receipt(Query query, String name) {
+    return query.text(name).map(text -> UploadReceipt.parse(name, text));
   }
 
   private static List<Integer> missingChips(Query query) {

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skytile.exposure.Band;
 import skytile.exposure.CheckedExposure;
 import skytile.exposure.ContentHash;
@@ -19,9 +19,11 @@ import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Heading;
 import skytile.exposure.Ids;
+import skytile.exposure.UploadReceipt;
 import skytile.limit.BulkWork;
 import skytile.limit.MemoryShare;
 import skytile.save.ledger.Admission;
+import skytile.save.ledger.Terms;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
@@ -31,6 +33,7 @@ import skytile.serve.http.Route;
 import skytile.table.UploadFormat;
 import skytile.table.UploadReader;
 import skytile.world.BadInput;
+import skytile.world.Unavailable;
 
 /**
  * {@code PUT /v1/exposures/{id}}. Refusals have a fixed precedence (415, 413, 400), so a bad value
@@ -43,7 +46,7 @@ import skytile.world.BadInput;
 final class IngestRoute {
   /** Admits an exposure to the log. */
   interface Saver {
-    CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump);
+    CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump, Terms terms);
   }
 
   /** Finds the first saved exposure at or past an id, if there is one. */
@@ -69,7 +72,6 @@ final class IngestRoute {
   private final Saver saver;
   private final Finder finder;
   private final IntSupplier leastMemoryMib;
-  private final LongFunction<Optional<EarlierRelease>> earlierRelease;
   private final BodyReader bodies =
       new BodyReader(MAX_BODY_BYTES, BUDGET_BYTES, MemoryShare.UPLOADS.statedBytes() / 3);
 
@@ -77,14 +79,8 @@ final class IngestRoute {
    * Makes the route.
    *
    * @param leastMemoryMib of the nodes that must carry an exposure
-   * @param earlierRelease that may have published what follows a given exposure
    */
-  IngestRoute(
-      Saver saver,
-      Finder finder,
-      IntSupplier leastMemoryMib,
-      LongFunction<Optional<EarlierRelease>> earlierRelease) {
-    this.earlierRelease = earlierRelease;
+  IngestRoute(Saver saver, Finder finder, IntSupplier leastMemoryMib) {
     this.leastMemoryMib = leastMemoryMib;
     this.saver = saver;
     this.finder = finder;
@@ -101,7 +97,9 @@ final class IngestRoute {
             "missingChips",
             "jump",
             "badRows",
-            "partialCoverage")
+            "partialCoverage",
+            "receipt",
+            "previousReceipt")
         .withBody()
         .withQueryUnchecked();
   }
@@ -120,7 +118,12 @@ final class IngestRoute {
       Optional<CheckedExposure> checked =
           held(
               mistakes,
-              () -> check(heading, tables(type, body, heading, chips, mistakes), mistakes));
+              () ->
+                  check(
+                      heading,
+                      tables(type, body, heading, chips, mistakes),
+                      parameters.flatMap(IngestParameters::receipt),
+                      mistakes));
       if (!mistakes.isEmpty()) {
         throw mistakes.getFirst();
       }
@@ -209,9 +212,12 @@ final class IngestRoute {
   }
 
   /** Forgotten detections would pass for limits, but an earlier release may have saved them so. */
-  private CheckedExposure check(Heading heading, Tables tables, List<BadInput> mistakes) {
+  private CheckedExposure check(
+      Heading heading, Tables tables, Optional<UploadReceipt> receipt, List<BadInput> mistakes) {
     CheckedExposure checked = parse(heading, tables);
-    if (mistakes.isEmpty() && tables.detections().isEmpty() && !isSaved(checked.exposure())) {
+    if (mistakes.isEmpty()
+        && tables.detections().isEmpty()
+        && !wasSaved(checked.exposure(), receipt)) {
       throw new BadInput(
           "the body has coverage, but no table of detections; if there are none, add a part"
               + " detections with a table of no rows");
@@ -236,17 +242,14 @@ final class IngestRoute {
 
   private Response save(IngestParameters parameters, CheckedExposure checked) {
     Exposure exposure = toSave(parameters, checked);
-    boolean hasOtherCoverage = !exposure.coverage().equals(checked.version2Coverage());
-    Optional<String> objection =
-        earlierRelease
-            .apply(parameters.previous())
-            .flatMap(it -> it.objection(exposure, parameters.previous(), hasOtherCoverage));
-    if (objection.isPresent() && !parameters.jump() && !isSaved(exposure)) {
-      throw new HttpError(409, objection.get());
-    }
-    return switch (Call.await(saver.save(exposure, parameters.previous(), parameters.jump()))) {
-      case Admission.Saved _ -> receipt(201, exposure, checked);
-      case Admission.AlreadySaved _ -> receipt(200, exposure, checked);
+    Terms terms = new Terms(List.of(), parameters.receipt(), parameters.previousReceipt());
+    return switch (Call.await(
+        saver.save(exposure, parameters.previous(), parameters.jump(), terms))) {
+      case Admission.Saved(var receipt) -> saved(201, receipt.orElseThrow(), exposure, checked);
+      case Admission.AlreadySaved(var receipt) ->
+          saved(200, receipt.orElseThrow(), exposure, checked);
+      case Admission.OtherColumns other ->
+          throw new Unavailable("this node cannot read the survey's columns " + other.columns());
       case Admission.Conflict conflict -> throw new HttpError(409, conflict.reason());
       case Admission.TooEarly early -> {
         String error =
@@ -266,40 +269,46 @@ final class IngestRoute {
 
   /**
    * What an earlier release saved is still a repeat, though its coverage would now be cut or
-   * refused.
+   * refused. After a loss, its receipt vouches for it.
    */
   private Exposure toSave(IngestParameters parameters, CheckedExposure checked) {
     Exposure exposure = parameters.skipBadRows() ? checked.exposure() : checked.whole();
     Optional<String> misfit = checked.misfit().filter(_ -> !parameters.partialCoverage());
     Exposure earlier = exposure.with(checked.version2Coverage());
     if ((misfit.isPresent() || !earlier.coverage().equals(exposure.coverage()))
-        && isSaved(earlier)) {
+        && wasSaved(earlier, parameters.receipt())) {
       return earlier;
     }
     Exposure ofVersion3 = exposure.with(checked.version3Coverage());
-    if (!ofVersion3.coverage().equals(exposure.coverage()) && isSaved(ofVersion3)) {
+    if (!ofVersion3.coverage().equals(exposure.coverage())
+        && wasSaved(ofVersion3, parameters.receipt())) {
       return ofVersion3;
     }
-    if (misfit.isPresent() && !isSaved(exposure)) {
+    if (misfit.isPresent() && !wasSaved(exposure, parameters.receipt())) {
       throw new BadInput(
           misfit.get() + ". If it leaves out most chips on purpose, add partialCoverage=true");
     }
     return exposure;
   }
 
-  private boolean isSaved(Exposure exposure) {
-    return Call.await(finder.from(exposure.id())).stream()
-        .anyMatch(
-            saved -> saved.id() == exposure.id() && saved.hash().equals(ContentHash.of(exposure)));
+  private boolean wasSaved(Exposure exposure, Optional<UploadReceipt> receipt) {
+    return Stream.concat(
+            receipt.map(UploadReceipt::content).stream(),
+            Call.await(finder.from(exposure.id())).stream()
+                .filter(saved -> saved.id() == exposure.id())
+                .map(ExposureRecord::hash))
+        .anyMatch(hash -> hash.equals(ContentHash.of(exposure)));
   }
 
-  private static Response receipt(int status, Exposure exposure, CheckedExposure checked) {
-    Map<String, Object> receipt = new LinkedHashMap<>();
-    receipt.put("exposureId", exposure.id());
-    receipt.put("detections", exposure.size());
-    receipt.put("coveredChips", exposure.coverage().size());
-    receipt.put("badRowCount", checked.badRowCount());
-    receipt.put("badRows", checked.badRows());
-    return Response.json(status, receipt);
+  private static Response saved(
+      int status, UploadReceipt receipt, Exposure exposure, CheckedExposure checked) {
+    Map<String, Object> answer = new LinkedHashMap<>();
+    answer.put("exposureId", exposure.id());
+    answer.put("receipt", receipt.toString());
+    answer.put("detections", exposure.size());
+    answer.put("coveredChips", exposure.coverage().size());
+    answer.put("badRowCount", checked.badRowCount());
+    answer.put("badRows", checked.badRows());
+    return Response.json(status, answer);
   }
 }

@@ -1,6 +1,5 @@
 package skytile.serve.api;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
@@ -9,23 +8,14 @@ import skytile.publish.kafka.Publisher;
 import skytile.publish.lookup.Lookups;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
-import skytile.serve.http.Call;
 import skytile.serve.http.Route;
 
 /** The routes of ingest, status, look-ups and the web page. */
 public final class PublicApi {
   private PublicApi() {}
 
-  public static Route ingest(
-      ClusterLedger ledger, IntSupplier leastMemoryMib, RestoreNote restored, IntSupplier goOns) {
-    IngestRoute.Finder finder = id -> ledger.exposures(id, 0, 1);
-    LostByGoOn lost = new LostByGoOn(goOns, finder, Instant.now());
-    return new IngestRoute(
-            ledger::save,
-            finder,
-            leastMemoryMib,
-            previous -> Call.await(restored.get()).or(() -> lost.after(previous)))
-        .route();
+  public static Route ingest(ClusterLedger ledger, IntSupplier leastMemoryMib) {
+    return new IngestRoute(ledger::save, id -> ledger.exposures(id, 0, 1), leastMemoryMib).route();
   }
 
   /** All but ingest, as a mirror serves them. */

@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import skytile.alert.AlertSchema;
+import skytile.alert.Recipe;
 import skytile.publish.kafka.Topic;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
@@ -40,8 +42,11 @@ public final class RegistryRoutes {
 
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, BUDGET_BYTES);
   private final List<String> subjects;
+  private final IntSupplier nextRecipe;
 
-  public RegistryRoutes(List<Topic> topics) {
+  /** The latest version is that of the next exposure's recipe, which an upgrade holds back. */
+  public RegistryRoutes(List<Topic> topics, IntSupplier nextRecipe) {
+    this.nextRecipe = nextRecipe;
     subjects = topics.stream().map(topic -> topic.name() + "-value").toList();
   }
 
@@ -75,7 +80,10 @@ public final class RegistryRoutes {
 
   private Response version(Call call) {
     String version = call.pathText("version");
-    String number = List.of("latest", "-1").contains(version) ? "" + SCHEMAS.size() : version;
+    String number =
+        List.of("latest", "-1").contains(version)
+            ? "" + versionOf(Recipe.of(nextRecipe.getAsInt()).schema())
+            : version;
     return answer(
         call,
         each -> String.valueOf(versionOf(each)).equals(number),

@@ -3,15 +3,21 @@ package skytile.serve.backup;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
+import skytile.exposure.Premises;
+import skytile.exposure.Rider;
 import skytile.save.ledger.AlertCounts;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Loss;
+import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Register;
 import skytile.store.shard.CorruptData;
 import skytile.wire.Envelope;
+import skytile.wire.StoredFormat;
 import skytile.world.Disk;
 
 /**
@@ -23,17 +29,19 @@ import skytile.world.Disk;
  * @param register exposures that the shards hold and that register lacks, up to the shards'
  *     position: all in format 1, and otherwise the last on a node that was spared a star grid
  * @param fromId where those start, or 0 if none is left out
+ * @param outlook of a backup from release 4 on, and after a restore with that loss
  */
 public record BackupContents(
     Charter charter,
     Optional<Register.Base> base,
     long exposures,
     long fromId,
-    List<ExposureRecord> register) {
+    List<ExposureRecord> register,
+    Optional<Outlook> outlook) {
   public static final String FILE = "contents";
 
   public static BackupContents empty(Charter charter) {
-    return new BackupContents(charter, Optional.empty(), 0, 0, List.of());
+    return new BackupContents(charter, Optional.empty(), 0, 0, List.of(), Optional.empty());
   }
 
   public static Optional<BackupContents> read(Disk folder) {
@@ -51,7 +59,7 @@ public record BackupContents(
   }
 
   public void write(Disk folder) {
-    folder.write(FILE, Envelope.encode(this));
+    folder.write(FILE, Envelope.encode(this, StoredFormat.NOT_FOR_RELEASE_3));
   }
 
   public long through() {
@@ -70,19 +78,30 @@ public record BackupContents(
 
   /** That exposure, as the one after the base. */
   public DecidedExposure next(ExposureRecord exposure) {
-    HistoryDigest before =
-        lineage().digest().orElseGet(() -> HistoryDigest.origin(charter.matchRadiusArcsec()));
-    return new DecidedExposure(exposure, before.then(exposure));
+    return new DecidedExposure(exposure, digest().then(exposure));
+  }
+
+  private HistoryDigest digest() {
+    return lineage().digest().orElseGet(() -> HistoryDigest.origin(charter.matchRadiusArcsec()));
+  }
+
+  HistoryDigest nextPast() {
+    return base.flatMap(it -> Premises.pastAfter(it.last().exposure())).orElseGet(this::digest);
   }
 
   public BackupContents plus(DecidedExposure next) {
-    Register.Base raised = new Register.Base(next, alerts().plus(next.exposure()));
-    return new BackupContents(charter, Optional.of(raised), exposures + 1, fromId, register);
+    List<Rider.Carried> riders = base.map(Register.Base::riders).orElse(List.of());
+    if (!next.exposure().riders().isEmpty()) {
+      riders = Stream.concat(riders.stream(), Rider.Carried.by(next.exposure()).stream()).toList();
+    }
+    Register.Base raised = new Register.Base(next, alerts().plus(next.exposure()), riders);
+    return new BackupContents(
+        charter, Optional.of(raised), exposures + 1, fromId, register, outlook);
   }
 
   /** With exposures that are in the shards alone. */
   public BackupContents sparing(long firstId, List<ExposureRecord> rest) {
-    return new BackupContents(charter, base, exposures, firstId, rest);
+    return new BackupContents(charter, base, exposures, firstId, rest, outlook);
   }
 
   private AlertCounts alerts() {
@@ -97,7 +116,16 @@ public record BackupContents(
   }
 
   public BackupContents withCharter(Charter other) {
-    return new BackupContents(other, base, exposures, fromId, register);
+    return new BackupContents(other, base, exposures, fromId, register, outlook);
+  }
+
+  public BackupContents with(Outlook next) {
+    return new BackupContents(charter, base, exposures, fromId, register, Optional.of(next));
+  }
+
+  /** What a restore of this leaves. */
+  public BackupContents after(Loss loss) {
+    return with(outlook.orElse(Outlook.EARLIER).after(loss));
   }
 
   public String describe() {

@@ -1,6 +1,7 @@
 package skytile.serve.backup;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -12,7 +13,9 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.exposure.RegisterRow;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Register;
 import skytile.save.register.RegisterSource;
 import skytile.serve.http.Call;
@@ -36,8 +39,13 @@ import skytile.world.Unavailable;
  * meanwhile cannot give one reader pages of two histories.
  */
 public final class BackupRoutes {
-  /** Where a backup that starts now ends. */
-  public record Head(Charter charter, long lastSaved) {}
+  /**
+   * Where a backup that starts now ends.
+   *
+   * @param outlook from release 4 on. It is read first, so a rider that leaves meanwhile is in both
+   *     it and the register, and not in neither
+   */
+  public record Head(Charter charter, Optional<Outlook> outlook, long lastSaved) {}
 
   /** A page of light curves, and the digest at the exposure that it is as of. */
   public record Curves(HistoryDigest history, ShardPages.CurvePage page) {}
@@ -61,12 +69,9 @@ public final class BackupRoutes {
             _ ->
                 new Head(
                     Call.await(ledger.freshMap()).charter(),
+                    Optional.of(Call.await(ledger.outlook())),
                     Call.await(ledger.ownStatus()).watermarks().lastSaved())),
-        route(
-                "register",
-                call ->
-                    new Register.Rows(Call.await(ledger.exposures(from(call), 0, REGISTER_PAGE))))
-            .taking("from"),
+        route("register", call -> heads(call, ledger)).taking("from", "premises"),
         route("rows", call -> rows(call, ledger, RegisterSource.from(replicas)))
             .taking("asOf", "after"),
         route(
@@ -92,6 +97,16 @@ public final class BackupRoutes {
                   return new Visits(historyOf(page, asOf(call), ledger), page);
                 })
             .taking("asOf", "from", "size"));
+  }
+
+  /** Release 3 would leave the premises out of its backup, in silence. */
+  private static Register.Rows heads(Call call, LedgerClient ledger) {
+    List<ExposureRecord> page = Call.await(ledger.exposures(from(call), 0, REGISTER_PAGE));
+    BadInput.require(
+        call.query().flag("premises").orElse(false)
+            || page.stream().allMatch(it -> it.premises().isEmpty()),
+        "this survey has exposures of release 4, so read it with skytile 4.0 or later");
+    return new Register.Rows(page);
   }
 
   private static RegisterRows rows(Call call, LedgerClient ledger, RegisterSource source) {
@@ -181,10 +196,14 @@ public final class BackupRoutes {
     // The answer waits for that exposure's decision, so all that is listed next is decided.
     Lineage lineage =
         last == 0 ? Lineage.NONE : Lineage.of(last, rows(post, last - 1, last).history());
-    BackupContents contents = BackupContents.empty(head.charter());
+    Outlook outlook = head.outlook().orElse(Outlook.EARLIER);
+    BackupContents contents = BackupContents.empty(head.charter()).with(outlook);
+    // A node of release 3, which a cluster may have until its recipe rises, refuses this parameter.
+    String query = outlook.edition().recipe() > EarlierRelease.LAST_RECIPE ? "premises=true&" : "";
     while (contents.through() < last) {
       List<ExposureRecord> page =
-          ask(post, Register.Rows.class, "register?from=" + (contents.through() + 1)).exposures();
+          ask(post, Register.Rows.class, "register?" + query + "from=" + (contents.through() + 1))
+              .exposures();
       if (page.isEmpty() || page.getFirst().id() > last) {
         throw rolledBack();
       }

@@ -5,6 +5,7 @@ import java.util.List;
 import skytile.cluster.Charter;
 import skytile.exposure.Coverage;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Premises;
 import skytile.exposure.RegisterRow;
 import skytile.save.register.RegisterStore;
 
@@ -21,8 +22,12 @@ public final class RegisterWriter {
     this.contents = BackupContents.empty(charter);
   }
 
+  /** Adds a loaded exposure, with the premises that an upload of it would have got. */
   public void add(ExposureRecord decided, int[] shifts, Coverage coverage) {
-    add(new RegisterRow(contents.next(decided), true, shifts, coverage));
+    Premises premises = new Premises(contents.nextPast(), List.of(), 0);
+    add(
+        new RegisterRow(
+            contents.next(decided.under(decided.recipe(), premises)), true, shifts, coverage));
   }
 
   public void add(RegisterRow row) {

@@ -70,7 +70,7 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   static byte[] value(long alertId, int bytes) {
-    return ByteBuffer.allocate(bytes).put((byte) 0).putInt(Recipe.CURRENT).putLong(alertId).array();
+    return ByteBuffer.allocate(bytes).put((byte) 0).putInt(Recipe.NEWEST).putLong(alertId).array();
   }
 
   TestWriter begin() throws Exception {

@@ -66,10 +66,10 @@ class SpanPlannerTest {
   private static StreamRange range(long from, double fromMjd, long until, double untilMjd) {
     ResumeDigest digest = new ResumeDigest(0, HistoryDigest.origin(2));
     return new StreamRange(
-        from, fromMjd, Optional.empty(), digest, until, untilMjd, Recipe.CURRENT, 1);
+        from, fromMjd, Optional.empty(), digest, until, untilMjd, Recipe.NEWEST, Recipe.NEWEST, 1);
   }
 
   private static ExposureRecord blank(long id, double mjd) {
-    return ExposureRecord.of(Exposure.blank(id, mjd, Band.R, 0), Recipe.CURRENT);
+    return ExposureRecord.of(Exposure.blank(id, mjd, Band.R, 0), Recipe.NEWEST);
   }
 }

@@ -20,6 +20,10 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.exposure.HistoryDigest;
 
+/**
+ * At the feature level of release 3, whose entries must apply as they did. See {@link
+ * EditionsTest}.
+ */
 class LedgerTest {
   private static final DecisionHash DECIDED = new DecisionHash(11, 12);
   private static final Stored ONE_OBJECT = Stored.inline(new byte[Long.BYTES]);
@@ -30,7 +34,8 @@ class LedgerTest {
   void found() {
     ledger.found(
         new Command.Found(
-            Placement.found(new Charter(10, 2, 4, 1), List.of(new Member(0, "a", 1, "", true))),
+            Placement.found(new Charter(10, 2, 4, 1), List.of(new Member(0, "a", 1, "", true)))
+                .withFeatureLevel(1),
             Optional.empty()),
         List.of());
   }
@@ -54,17 +59,18 @@ class LedgerTest {
   }
 
   private Admission apply(Command.Save save) {
-    Admission admission = ledger.refusal(save).orElse(new Admission.Saved());
+    Admission admission = ledger.refusal(save).orElse(new Admission.Saved(Optional.empty()));
     ledger.save(save, ONE_OBJECT);
     return admission;
   }
 
   @Test
   void refusalsComeInTheDocumentedOrder() {
-    assertThat(apply(save(5_000_000, 0, 61_000, false))).isEqualTo(new Admission.Saved());
-    assertThat(apply(save(5_000_002, 5_000_000, 61_000, false))).isEqualTo(new Admission.Saved());
+    assertThat(apply(save(5_000_000, 0, 61_000, false))).isInstanceOf(Admission.Saved.class);
+    assertThat(apply(save(5_000_002, 5_000_000, 61_000, false)))
+        .isInstanceOf(Admission.Saved.class);
 
-    assertThat(apply(save(5_000_000, 7, 61_000, false))).isEqualTo(new Admission.AlreadySaved());
+    assertThat(apply(save(5_000_000, 7, 61_000, false))).isInstanceOf(Admission.AlreadySaved.class);
     assertThat(apply(save(5_000_000, 0, 61_001, false))).isInstanceOf(Admission.Conflict.class);
     assertThat(apply(save(5_000_001, 5_000_000, 61_000, false)))
         .isInstanceOf(Admission.Conflict.class);
@@ -79,7 +85,7 @@ class LedgerTest {
 
     ledger.decide(decide(0, 5_000_000), ONE_OBJECT);
     ledger.publish(new Command.Publish(5_000_000, List.of()));
-    assertThat(apply(save(7_000_000, 5_000_002, 60_999, true))).isEqualTo(new Admission.Saved());
+    assertThat(apply(save(7_000_000, 5_000_002, 60_999, true))).isInstanceOf(Admission.Saved.class);
     assertThat(ledger.watermarks()).isEqualTo(new Watermarks(7_000_000, 5_000_000, 5_000_000, 2));
   }
 

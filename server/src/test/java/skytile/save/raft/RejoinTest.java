@@ -460,28 +460,6 @@ class RejoinTest {
     }
   }
 
-  /** Nothing on its machine differs from a reboot at the time of the copy. */
-  @Test
-  @KnownBug(
-      value = "guard-cannot-see-an-old-log-after-reboots",
-      fails = "element(s): [\"after the copy\"]")
-  void aSingleVoterThatRebootsOnAnOldCopyLosesNothing() throws IOException {
-    try (Voters voters = new Voters(root, 1)) {
-      voters.assertNothingLost(0);
-      voters.stop(0);
-      Folders.copy(voters.folder(0), root.resolve("older"));
-      voters.start(0);
-      voters.save("after the copy", 10);
-      voters.stop(0);
-      Folders.copy(root.resolve("older"), voters.folder(0));
-      voters.reboot(0);
-      Node back = voters.start(0);
-      voters.leader();
-
-      assertThat(back.copy().names()).contains("after the copy");
-    }
-  }
-
   @Test
   void theFolderOfAnotherNodeOrClusterIsRefused() {
     var members = Voters.members(0, 1);

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -22,8 +21,9 @@ import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
-import skytile.save.ledger.Admission;
+import skytile.exposure.UploadReceipt;
 import skytile.serve.http.Bodies;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.Part;
@@ -41,20 +41,18 @@ class CoverageUploadTest {
 
   private volatile Exposure saved;
   private volatile List<ExposureRecord> register = List.of();
-  private volatile Optional<EarlierRelease> restored = Optional.empty();
   private ProbeServer server;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     IngestRoute ingest =
         new IngestRoute(
-            (exposure, _, _) -> {
+            (exposure, _, _, _) -> {
               saved = exposure;
-              return CompletableFuture.completedFuture(new Admission.Saved());
+              return CompletableFuture.completedFuture(Admissions.SAVED);
             },
             _ -> CompletableFuture.completedFuture(register),
-            () -> 4096,
-            _ -> restored);
+            () -> 4096);
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 
@@ -254,15 +252,13 @@ class CoverageUploadTest {
   }
 
   @Test
-  void afterARestoreWhatVersion2WouldHaveReadOtherwiseNeedsJump() throws IOException {
+  void afterALossAReceiptVouchesForWhatVersion2Saved() throws IOException {
     Part both = part("coverage", HEADER + ONE + TWO);
-    restored = Optional.of(new EarlierRelease(0, 2, 99_999));
-    assertRefused(put("", part("1", ROWS), both), 409, "other alert bytes");
-    ContentHash meant = hash(put("&jump=true", part("1", ROWS), both));
-    assertThat(hash(put("", part("1", ROWS), part("2", NO_ROWS), both))).isNotEqualTo(meant);
-
-    restored = Optional.of(new EarlierRelease(0, 2, 15_000));
-    assertThat(hash(put("", part("1", ROWS), both))).isEqualTo(meant);
+    ContentHash earlier = hash(put("", part("detections", ROWS), both));
+    UploadReceipt receipt =
+        new UploadReceipt(saved.id(), 2, earlier, HistoryDigest.origin(2), List.of());
+    assertThat(hash(put("", part("1", ROWS), both))).isNotEqualTo(earlier);
+    assertThat(hash(put("&receipt=" + receipt, part("1", ROWS), both))).isEqualTo(earlier);
   }
 
   @Test

@@ -19,6 +19,7 @@ import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.save.ledger.Admission;
+import skytile.save.ledger.Terms;
 import skytile.serve.http.Bodies;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.Part;
@@ -40,7 +41,8 @@ class IngestRouteTest {
 
   private final List<Save> saves = new CopyOnWriteArrayList<>();
   private volatile CompletableFuture<Admission> outcome =
-      CompletableFuture.completedFuture(new Admission.Saved());
+      CompletableFuture.completedFuture(Admissions.SAVED);
+  private volatile Terms terms = Terms.NONE;
   private volatile int memoryMib = 4096;
   private ProbeServer server;
 
@@ -48,13 +50,13 @@ class IngestRouteTest {
   void start(@TempDir Path folder) throws IOException {
     IngestRoute ingest =
         new IngestRoute(
-            (exposure, previous, jump) -> {
+            (exposure, previous, jump, given) -> {
+              terms = given;
               saves.add(new Save(exposure, previous, jump));
               return outcome;
             },
             _ -> CompletableFuture.completedFuture(List.of()),
-            () -> memoryMib,
-            _ -> Optional.empty());
+            () -> memoryMib);
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 
@@ -156,7 +158,7 @@ class IngestRouteTest {
 
   @Test
   void eachOutcomeHasItsStatus() throws IOException {
-    assertThat(answerTo(new Admission.AlreadySaved()).status()).isEqualTo(200);
+    assertThat(answerTo(Admissions.REPEAT).status()).isEqualTo(200);
     assertRefused(answerTo(new Admission.Conflict("other content")), 409, "other content");
     Answer early = answerTo(new Admission.TooEarly(3));
     assertRefused(early, 425, "exposure 6");
@@ -166,6 +168,23 @@ class IngestRouteTest {
     assertThat(full.headers()).containsKey("Retry-After");
     outcome = CompletableFuture.failedFuture(new Unavailable("no leader"));
     assertRefused(put(GOOD, bytes(HEADER), CSV), 503, "no leader");
+  }
+
+  @Test
+  void receiptsAreGivenAndTaken() throws IOException {
+    String receipt = answerTo(Admissions.REPEAT).json().get("receipt").textValue();
+    assertThat(answerTo(Admissions.SAVED).json().get("receipt").textValue()).isEqualTo(receipt);
+    put(GOOD + "&receipt=" + receipt, bytes(HEADER + ROW), CSV);
+    assertThat(terms)
+        .isEqualTo(new Terms(List.of(), Optional.of(Admissions.RECEIPT), Optional.empty()));
+    put(GOOD + "&previousReceipt=" + receipt, bytes(HEADER + ROW), CSV);
+    assertThat(terms)
+        .isEqualTo(new Terms(List.of(), Optional.empty(), Optional.of(Admissions.RECEIPT)));
+    assertRefused(put(GOOD + "&receipt=", bytes(HEADER + ROW), CSV), 400, "receipt");
+    assertRefused(
+        put(GOOD + "&previousReceipt=" + receipt + "0", bytes(HEADER + ROW), CSV),
+        400,
+        "previousReceipt is not");
   }
 
   private Answer answerTo(Admission admission) throws IOException {

@@ -8,7 +8,6 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import skytile.save.ledger.Admission;
 import skytile.serve.http.Bodies;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.Part;
@@ -65,10 +63,9 @@ class MalformedRequestTest {
   void noDamagedRequestIsAServerErrorOrKeepsItsPlace(@TempDir Path folder) throws Exception {
     Route ingest =
         new IngestRoute(
-                (_, _, _) -> CompletableFuture.completedFuture(new Admission.Saved()),
+                (_, _, _, _) -> CompletableFuture.completedFuture(Admissions.SAVED),
                 _ -> CompletableFuture.completedFuture(List.of()),
-                () -> 4096,
-                _ -> Optional.empty())
+                () -> 4096)
             .route();
     int places = 2 * CLIENTS;
     HttpLimits limits = new HttpLimits(1000, places, places, 1 << 20, SHORT, SHORT, SHORT);

@@ -29,7 +29,8 @@ class RegistryRoutesTest {
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
-    List<Route> routes = new RegistryRoutes(List.of(Topic.ALL_ALERTS)).routes();
+    List<Route> routes =
+        new RegistryRoutes(List.of(Topic.ALL_ALERTS), () -> Recipe.NEWEST).routes();
     server = new ProbeServer(folder, HttpLimits.DEFAULT, routes.toArray(Route[]::new));
   }
 

@@ -43,7 +43,18 @@ class PresentHistoryTest {
         Charter charter = new Charter(6, 1, 4, 1);
         FeedNews.Waits waits = new FeedNews.Waits(List.of(), 0);
         return Optional.of(
-            new FeedNews(charter, addresses, word, 0, last, List.of(), waits, List.of(), 1));
+            new FeedNews(
+                charter,
+                addresses,
+                word,
+                0,
+                last,
+                List.of(),
+                waits,
+                List.of(),
+                1,
+                0,
+                Optional.empty()));
       }
       long id = Long.parseLong(path.substring(path.lastIndexOf('/') + 1));
       return Optional.of(

@@ -32,7 +32,7 @@ public final class AlertBench {
 
   private record Order(ShardStore store, long[] objectIds, long[] alertIds) {
     Alerts build(boolean withHistory) {
-      Recipe recipe = Recipe.of(Recipe.CURRENT);
+      Recipe recipe = Recipe.of(Recipe.NEWEST);
       return store
           .readCurves(
               objectIds,

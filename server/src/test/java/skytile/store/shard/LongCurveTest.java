@@ -72,7 +72,7 @@ class LongCurveTest {
     assertThat(whole.bytes().length).isGreaterThan(3 * ShardStore.HELD_CURVE_BYTES / 2);
     long[] wanted = alertIds.stream().mapToLong(id -> id).toArray();
     long[] objects = LongStream.generate(() -> OBJECT[0]).limit(wanted.length).toArray();
-    for (int recipe = 1; recipe <= Recipe.CURRENT; recipe++) {
+    for (int recipe = 1; recipe <= Recipe.NEWEST; recipe++) {
       for (boolean withHistory : List.of(false, true)) {
         Recipe of = Recipe.of(recipe);
         Function<CurveSource, Alerts> build =

@@ -97,14 +97,14 @@ class LongHistoryEndToEndTest {
         assertThat(encoded(avro(body))).containsExactlyElementsOf(expected);
       }
     }
-    ArrowStream arrow = new ArrowStream(Recipe.of(Recipe.CURRENT).schema(), false, false, false);
-    byte[] batches = arrow.header(Recipe.of(Recipe.CURRENT).schema());
+    ArrowStream arrow = new ArrowStream(Recipe.of(Recipe.NEWEST).schema(), false, false, false);
+    byte[] batches = arrow.header(Recipe.of(Recipe.NEWEST).schema());
     byte[] lines = {};
     for (byte[] alert : expected) {
       batches = ArrayUtils.addAll(batches, arrow.block(1, alert, alert.length));
       lines =
           ArrayUtils.addAll(
-              lines, AlertJson.lines(Recipe.of(Recipe.CURRENT).schema(), alert, alert.length));
+              lines, AlertJson.lines(Recipe.of(Recipe.NEWEST).schema(), alert, alert.length));
     }
     batches = ArrayUtils.addAll(batches, arrow.trailer());
     assertThat(Arrays.mismatch(get(2, stream, ArrowStream.MEDIA_TYPE), batches)).isEqualTo(-1);

@@ -1,0 +1,22 @@
+package skytile.exposure;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What the ledger fixes as it saves an exposure, beside its recipe. Exposures have them from recipe
+ * 3 on.
+ *
+ * @param past names the match radius, and the contents, recipes and riders of all earlier
+ *     exposures. Those determine every decision, so it needs none, and is known at the
+ *     acknowledgment. For an exposure without premises, the digest before it takes this place
+ * @param riders that take effect with this exposure, in order
+ * @param losses how many the survey had had when this was saved as new, or 0 if it was saved by its
+ *     receipt. No alert, digest or receipt depends on it
+ */
+public record Premises(HistoryDigest past, List<Rider> riders, int losses) {
+  /** The past of the exposure after this one. It is empty if that is the digest as of this one. */
+  public static Optional<HistoryDigest> pastAfter(ExposureRecord exposure) {
+    return exposure.premises().map(own -> own.past().thenUndecided(exposure));
+  }
+}

@@ -1,0 +1,70 @@
+package skytile.exposure;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import skytile.world.BadInput;
+
+/**
+ * An event that changes later alerts, and is no exposure. Exposures' ids are a survey's only clock,
+ * so a rider waits in the ledger until an exposure is saved, takes effect with that one, and is
+ * hashed into its link of the {@link HistoryDigest}.
+ */
+public sealed interface Rider {
+  /** What a {@link #label} looks like. */
+  Pattern LABEL = Pattern.compile("column~\\w+~[a-z]+(~history)?|withdrawal~\\d+(~[\\d_-]+)?");
+
+  /**
+   * All of it that alerts depend on, in characters that a URL need not escape. Digests and receipts
+   * hold this text, so it must never change.
+   */
+  String label();
+
+  /** A label, in words for an operator. */
+  static String describe(String label) {
+    List<String> words = List.of(label.split("~", -1));
+    if (words.getFirst().equals("column")) {
+      return "the column " + String.join(":", words.subList(1, words.size()));
+    }
+    String chips = words.size() == 2 ? "" : ", chips " + words.getLast().replace('_', ',');
+    return "the withdrawal of exposure " + words.get(1) + chips;
+  }
+
+  /** Declares one of the survey's own columns. */
+  record NewColumn(Column column) implements Rider {
+    public NewColumn {
+      BadInput.require(
+          column.name().matches("[A-Za-z_]\\w{0,63}"),
+          "a column's name is up to 64 letters, digits and _, and starts with no digit; '"
+              + column.name()
+              + "' is not");
+    }
+
+    @Override
+    public String label() {
+      return "column~" + column.toString().replace(':', '~');
+    }
+  }
+
+  /**
+   * Withdraws an exposure's detections from the summaries of later alerts.
+   *
+   * @param content that exposure's. A loss may give its id to another, which is not withdrawn
+   * @param chips rising, or none for all
+   */
+  record Withdrawal(long exposureId, ContentHash content, List<Integer> chips, String reason)
+      implements Rider {
+    @Override
+    public String label() {
+      return "withdrawal~"
+          + exposureId
+          + (chips.isEmpty() ? "" : "~" + Chips.format(chips).replace(',', '_'));
+    }
+  }
+
+  /** A rider, and the exposure that it took effect with. */
+  record Carried(long exposureId, Rider rider) {
+    public static List<Carried> by(ExposureRecord exposure) {
+      return exposure.riders().stream().map(rider -> new Carried(exposure.id(), rider)).toList();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package skytile.exposure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import skytile.world.BadInput;
+
+/** Senders keep receipts for ever. The hashes here were worked out with Python's hashlib. */
+class UploadReceiptTest {
+  private static final HistoryDigest ORIGIN = HistoryDigest.origin(2);
+  private static final List<Rider> RIDERS =
+      List.of(
+          new Rider.NewColumn(new Column("width", Column.Type.FLOAT, true)),
+          new Rider.Withdrawal(5, new ContentHash(1, 1), List.of(0, 1, 2, 7), "any words"));
+  private static final ExposureRecord SAVED =
+      new ExposureRecord(7, 61_000, Band.R, 1, new ContentHash(-1, 5), new Footprint(0, 0, 0), 2)
+          .under(3, new Premises(ORIGIN, RIDERS, 4));
+  private static final String TEXT =
+      "r3.7.ffffffffffffffff0000000000000005.a06f129fc52abf6085679d7cd71dc41e"
+          + ".column~width~float~history.withdrawal~5~0-2_7";
+
+  @Test
+  void theTextAndTheLinksNeverChange() {
+    ExposureRecord decided = SAVED.decided(3, new DecisionHash(8, 9), OptionalInt.of(1));
+    for (ExposureRecord row : List.of(SAVED, decided)) {
+      assertThat(UploadReceipt.of(row)).contains(UploadReceipt.parse("receipt", TEXT));
+      assertThat(UploadReceipt.of(row).orElseThrow()).hasToString(TEXT);
+      assertThat(Premises.pastAfter(row).orElseThrow())
+          .hasToString("2dabc679a347705e29e75b7fe6204597");
+    }
+    assertThat(ORIGIN.then(decided)).hasToString("8393477ef2fa43426bf1449be3a1e700");
+  }
+
+  @Test
+  void whatIsNoReceiptIsRefusedByName() {
+    for (String text :
+        List.of(
+            "",
+            TEXT.substring(1),
+            TEXT.substring(0, 60),
+            TEXT + ".",
+            TEXT + " ",
+            TEXT + ".withdrawal~5~0-2_7")) {
+      assertThatThrownBy(() -> UploadReceipt.parse("previousReceipt", text))
+          .isInstanceOf(BadInput.class)
+          .hasMessageStartingWith("previousReceipt is not");
+    }
+  }
+}

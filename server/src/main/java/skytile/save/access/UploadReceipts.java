@@ -1,0 +1,188 @@
+package skytile.save.access;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import skytile.cluster.FeatureLevel;
+import skytile.cluster.Timeouts;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
+import skytile.exposure.UploadReceipt;
+import skytile.save.ledger.Admission;
+import skytile.save.ledger.EarlierRelease;
+import skytile.save.ledger.Terms;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/**
+ * Gives and checks the receipts that the ledger cannot: those of exposures without premises, and
+ * all of them while the leader may be of release 3. It uses only reads that such a leader answers.
+ * An ordinary upload at the feature level of editions needs none.
+ */
+final class UploadReceipts {
+  /** In pauses of {@link Timeouts#RETRY}. */
+  private static final long WAITS_FOR_DECISION = Timeouts.ANSWER.dividedBy(Timeouts.RETRY);
+
+  private final Scheduler loop;
+  private final LedgerClient ledger;
+
+  UploadReceipts(Scheduler loop, LedgerClient ledger) {
+    this.loop = loop;
+    this.ledger = ledger;
+  }
+
+  /** Holds the terms against what is saved, as a ledger of the later level does, and then saves. */
+  CompletableFuture<Admission> checkFirst(
+      ExposureRecord next,
+      long previous,
+      Terms terms,
+      Supplier<CompletableFuture<Admission>> save) {
+    if (terms.receipt().isEmpty() && terms.previousReceipt().isEmpty()) {
+      return save.get();
+    }
+    return ledger
+        .exposures(Math.max(1, previous), 0, 2)
+        .thenCompose(
+            rows -> {
+              if (rows.stream().anyMatch(it -> it.id() > previous)) {
+                return save.get(); // it is a repeat, or too late
+              }
+              return rows.isEmpty() && previous > 0
+                  ? tooEarly(previous)
+                  : objection(next, previous, terms)
+                      .thenCompose(this::whileLevelIsLow)
+                      .thenCompose(why -> unless(why, save));
+            });
+  }
+
+  /** The level may have risen before this node heard, and then only the ledger can judge. */
+  private CompletableFuture<Optional<String>> whileLevelIsLow(Optional<String> objection) {
+    return objection.isEmpty()
+        ? completedFuture(objection)
+        : ledger
+            .freshMap()
+            .thenApply(map -> objection.filter(_ -> !map.has(FeatureLevel.EDITIONS)));
+  }
+
+  private CompletableFuture<Admission> tooEarly(long previous) {
+    return ledger
+        .ownStatus()
+        .thenApply(status -> status.watermarks().lastSaved())
+        .thenCompose(
+            last ->
+                last < previous
+                    ? completedFuture(new Admission.TooEarly(last))
+                    : Futures.unavailable(
+                        "exposure " + previous + " came just now; send it again"));
+  }
+
+  private CompletableFuture<Optional<String>> objection(
+      ExposureRecord next, long previous, Terms terms) {
+    // The past of a new exposure needs a decision, and only a resend's receipt is held against it.
+    CompletableFuture<HistoryDigest> past =
+        digestAsOf(terms.receipt().isPresent() ? previous : 0, WAITS_FOR_DECISION);
+    return past.thenCombine(
+        find(terms.previousReceipt().isPresent() ? previous : 0),
+        (digest, last) ->
+            terms
+                .objection(
+                    next, digest, it -> last.equals(Optional.of(it)), EarlierRelease.LAST_RECIPE)
+                .or(() -> terms.otherContent(next)));
+  }
+
+  private static CompletableFuture<Admission> unless(
+      Optional<String> objection, Supplier<CompletableFuture<Admission>> otherwise) {
+    return objection
+        .map(why -> CompletableFuture.<Admission>completedFuture(new Admission.Conflict(why)))
+        .orElseGet(otherwise);
+  }
+
+  /**
+   * The answer with its receipt. Content that was saved before may have another past than the
+   * sender's receipts name, which makes it a conflict.
+   */
+  CompletableFuture<Admission> complete(long exposureId, Terms terms, Admission answer) {
+    return switch (answer) {
+      case Admission.Saved(Optional<UploadReceipt> told) ->
+          own(exposureId, told)
+              .thenCompose(
+                  it ->
+                      unless(
+                          terms.otherThan(it),
+                          () -> completedFuture(new Admission.Saved(Optional.of(it)))));
+      case Admission.AlreadySaved(Optional<UploadReceipt> told) ->
+          own(exposureId, told)
+              .thenCombine(
+                  otherPrevious(terms),
+                  (it, other) ->
+                      terms
+                          .otherThan(it)
+                          .or(() -> other)
+                          .<Admission>map(Admission.Conflict::new)
+                          .orElse(new Admission.AlreadySaved(Optional.of(it))));
+      default -> completedFuture(answer);
+    };
+  }
+
+  private CompletableFuture<Optional<String>> otherPrevious(Terms terms) {
+    Optional<UploadReceipt> given = terms.previousReceipt();
+    return find(given.map(UploadReceipt::exposureId).orElse(0L))
+        .thenApply(saved -> given.filter(_ -> !given.equals(saved)).map(Terms::otherPrevious));
+  }
+
+  private CompletableFuture<UploadReceipt> own(long exposureId, Optional<UploadReceipt> told) {
+    return (told.isPresent() ? completedFuture(told) : find(exposureId))
+        .thenCompose(
+            found ->
+                found
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> Futures.unavailable("the exposure was given up just now")));
+  }
+
+  /** The receipt of an exposure, if it is saved. */
+  private CompletableFuture<Optional<UploadReceipt>> find(long id) {
+    return row(id)
+        .thenCompose(
+            saved -> {
+              if (saved.isEmpty() || saved.get().premises().isPresent()) {
+                return completedFuture(saved.flatMap(UploadReceipt::of));
+              }
+              // Release 1 wrote its own recipe into rows that a later release may yet decide.
+              CompletableFuture<Optional<ExposureRecord>> settled =
+                  saved.get().recipe() < EarlierRelease.LAST_RECIPE
+                      ? digestAsOf(id, WAITS_FOR_DECISION).thenCompose(_ -> row(id))
+                      : completedFuture(saved);
+              return settled.thenCombine(
+                  digestAsOf(id - 1, WAITS_FOR_DECISION),
+                  (row, past) -> row.map(it -> UploadReceipt.of(it, past)));
+            });
+  }
+
+  private CompletableFuture<Optional<ExposureRecord>> row(long id) {
+    return (id == 0 ? completedFuture(List.<ExposureRecord>of()) : ledger.exposures(id, 0, 1))
+        .thenApply(rows -> rows.stream().filter(it -> it.id() == id).findAny());
+  }
+
+  private CompletableFuture<HistoryDigest> digestAsOf(long id, long waitsLeft) {
+    return ledger
+        .digestAsOf(id)
+        .thenCompose(
+            digest -> {
+              if (digest.isPresent()) {
+                return completedFuture(digest.get());
+              }
+              if (waitsLeft == 0) {
+                return Futures.unavailable(
+                    ("a receipt of recipe 2 names the decisions up to exposure %s, which are not"
+                            + " made yet; send it again")
+                        .formatted(id));
+              }
+              CompletableFuture<Void> pause = new CompletableFuture<>();
+              loop.schedule(Timeouts.RETRY, () -> pause.complete(null));
+              return pause.thenCompose(_ -> digestAsOf(id, waitsLeft - 1));
+            });
+  }
+}

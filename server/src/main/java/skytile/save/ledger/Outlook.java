@@ -1,0 +1,26 @@
+package skytile.save.ledger;
+
+import java.util.List;
+import java.util.stream.Stream;
+import skytile.exposure.Edition;
+import skytile.exposure.Rider;
+
+/**
+ * What bears on a survey's next exposures, and is in no row of the register. Backups and the feed
+ * carry it beside the rows.
+ *
+ * @param lastSaved when it was read
+ * @param edition of the next exposure that is saved as new
+ * @param waiting the riders that await their exposure, in order
+ * @param losses oldest first. An exposure's premises count them, so the list only grows
+ */
+public record Outlook(long lastSaved, Edition edition, List<Rider> waiting, List<Loss> losses) {
+  /** That of every survey below the feature level of editions. */
+  public static final Outlook EARLIER =
+      new Outlook(0, new Edition(EarlierRelease.LAST_RECIPE, List.of()), List.of(), List.of());
+
+  public Outlook after(Loss loss) {
+    return new Outlook(
+        lastSaved, edition, waiting, Stream.concat(losses.stream(), Stream.of(loss)).toList());
+  }
+}

@@ -1,0 +1,126 @@
+package skytile.save.ledger;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import skytile.cluster.FeatureLevel;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.cluster.Timeouts;
+import skytile.exposure.Rider;
+import skytile.save.log.ReplicatedLog;
+import skytile.world.BadInput;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/**
+ * The leader's side of the {@link Outlook}: it logs losses and riders, and tells what is logged.
+ * The control thread owns it.
+ */
+public final class OutlookService {
+  /** The outlook, after a quorum read. */
+  public record GetOutlook() implements Request<Outlook> {}
+
+  /** Logs a rider, unless it is logged. Fails as {@code BadInput} if it cannot be. */
+  public record AddRider(Rider rider) implements Request<Outlook> {}
+
+  /** The operator's word that the last loss took the exposures up to this one. */
+  public record StateLastLost(long exposureId) implements Request<Outlook> {}
+
+  private final Scheduler loop;
+  private final LedgerStateMachine stateMachine;
+  private final int goOnsAtStart;
+  private boolean isNoting;
+
+  public OutlookService(
+      Scheduler loop, LedgerStateMachine stateMachine, Peers peers, ReplicatedLog log) {
+    this.loop = loop;
+    this.stateMachine = stateMachine;
+    this.goOnsAtStart = ReplicatedLog.goOns(log.termAtStart());
+    stateMachine.onChange(this::noteLoss);
+    peers.handleOnLoop(GetOutlook.class, _ -> whenNoted(() -> completedFuture(outlook())));
+    peers.handleOnLoop(AddRider.class, ask -> whenNoted(() -> add(ask.rider())));
+    peers.handleOnLoop(StateLastLost.class, ask -> whenNoted(() -> lostThrough(ask.exposureId())));
+  }
+
+  /** Whether a loss has yet to be logged, so that nothing may be saved. */
+  boolean isLossUnnoted() {
+    return stateMachine.ledger().has(FeatureLevel.EDITIONS)
+        && !stateMachine.ledger().losses().areNoted(goOns());
+  }
+
+  /** Below the level that logs losses, the go-on that this process has seen, if there is one. */
+  List<Loss> unloggable() {
+    return !stateMachine.ledger().has(FeatureLevel.EDITIONS) && goOns() > goOnsAtStart
+        ? List.of(Loss.at(loop.currentTimeMillis(), 0))
+        : List.of();
+  }
+
+  private int goOns() {
+    return ReplicatedLog.goOns(stateMachine.term());
+  }
+
+  private void noteLoss() {
+    if (stateMachine.leads() && isLossUnnoted() && !isNoting) {
+      isNoting = true;
+      double mjd = Loss.at(loop.currentTimeMillis(), 0).mjd();
+      Futures.whenDone(
+          stateMachine.record(new Command.NoteLoss(goOns(), goOnsAtStart, mjd)),
+          () ->
+              loop.schedule(
+                  Timeouts.RETRY,
+                  () -> {
+                    isNoting = false;
+                    noteLoss();
+                  }));
+    }
+  }
+
+  private CompletableFuture<Outlook> whenNoted(Supplier<CompletableFuture<Outlook>> step) {
+    return stateMachine.whenCurrent(
+        () ->
+            stateMachine.ledger().has(FeatureLevel.EDITIONS) && !isLossUnnoted()
+                ? step.get()
+                : Futures.unavailable("the leader has yet to log a loss, or the feature level"));
+  }
+
+  private Outlook outlook() {
+    return stateMachine.ledger().outlook();
+  }
+
+  private CompletableFuture<Outlook> add(Rider rider) {
+    return isLogged(rider)
+        ? completedFuture(outlook())
+        : stateMachine
+            .record(new Command.Ride(rider))
+            .thenCompose(
+                _ ->
+                    isLogged(rider)
+                        ? completedFuture(outlook())
+                        : Futures.unavailable("the ledger changed meanwhile"));
+  }
+
+  /** Throws {@link BadInput} if it is not, and cannot be. */
+  private boolean isLogged(Rider rider) {
+    WaitingRiders riders = stateMachine.ledger().riders();
+    if (riders.isLogged(rider)) {
+      return true;
+    }
+    riders
+        .objection(rider)
+        .ifPresent(
+            why -> {
+              throw new BadInput(why);
+            });
+    return false;
+  }
+
+  private CompletableFuture<Outlook> lostThrough(long exposureId) {
+    BadInput.require(
+        !outlook().losses().isEmpty(),
+        "no go-on or restore has lost an exposure of this survey, so there is no last lost id");
+    return stateMachine.record(new Command.LostThrough(exposureId)).thenApply(_ -> outlook());
+  }
+}

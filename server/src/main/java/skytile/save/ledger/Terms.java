@@ -1,0 +1,105 @@
+package skytile.save.ledger;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import skytile.exposure.Column;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
+import skytile.exposure.UploadReceipt;
+
+/**
+ * What an upload takes for granted. It is saved only if all of that holds.
+ *
+ * @param columns the survey's own, as it was read under them
+ * @param receipt its own, if it is sent again
+ * @param previousReceipt that of the exposure that it follows
+ */
+public record Terms(
+    List<Column> columns,
+    Optional<UploadReceipt> receipt,
+    Optional<UploadReceipt> previousReceipt) {
+  public static final Terms NONE = new Terms(List.of(), Optional.empty(), Optional.empty());
+
+  private static final String REMEDY =
+      " Exposures were lost or replaced, or this is another survey. Send the lost ones again in"
+          + " order, each with its receipt. To go on from what the cluster has now, leave out ";
+
+  /** Why the receipts cannot be this upload's, whatever is saved. */
+  public Optional<String> mixUp(long exposureId, long previous) {
+    return otherId("receipt", receipt, exposureId)
+        .or(() -> otherId("previousReceipt", previousReceipt, previous));
+  }
+
+  private static Optional<String> otherId(String name, Optional<UploadReceipt> given, long id) {
+    return given
+        .filter(it -> it.exposureId() != id)
+        .map(it -> "%s is that of exposure %s, not of %s".formatted(name, it.exposureId(), id));
+  }
+
+  /**
+   * Why the next exposure would not get the alerts that its sender expects, apart from its riders.
+   *
+   * @param past the one that it would have
+   * @param isPrevious whether a receipt is that of the last saved exposure
+   * @param newestRecipe that the cluster can give
+   */
+  public Optional<String> objection(
+      ExposureRecord next,
+      HistoryDigest past,
+      Predicate<UploadReceipt> isPrevious,
+      int newestRecipe) {
+    return previousReceipt
+        .filter(isPrevious.negate())
+        .map(Terms::otherPrevious)
+        .or(() -> receipt.flatMap(own -> objection(own, next.id(), past, newestRecipe)));
+  }
+
+  private static Optional<String> objection(
+      UploadReceipt own, long id, HistoryDigest past, int newestRecipe) {
+    if (!own.past().equals(past)) {
+      return Optional.of(
+          "the exposures that are saved before %s are not those that its receipt names.%sreceipt="
+              .formatted(id, REMEDY));
+    }
+    if (own.recipe() < EarlierRelease.LAST_RECIPE) {
+      return Optional.of(
+          ("the receipt of exposure %s names recipe %s, by whose rule only release 1 can decide."
+                  + " Restore with that release, send it again there, and then upgrade")
+              .formatted(id, own.recipe()));
+    }
+    return Optional.of(
+            ("the receipt of exposure %s names recipe %s, and this cluster has only those up to %s."
+                    + " Upgrade every node, and send it again")
+                .formatted(id, own.recipe(), newestRecipe))
+        .filter(_ -> own.recipe() > newestRecipe);
+  }
+
+  /** Why these rows are not those of the receipt. */
+  public Optional<String> otherContent(ExposureRecord next) {
+    return receipt
+        .filter(own -> !own.content().equals(next.hash()))
+        .map(
+            _ ->
+                ("the receipt of exposure %s names other content: its time, band, rows, coverage"
+                        + " or missing chips differ. Send just what was saved at first")
+                    .formatted(next.id()));
+  }
+
+  /** Why the same content, which is saved with this receipt, is not what the sender expects. */
+  public Optional<String> otherThan(UploadReceipt saved) {
+    return receipt
+        .filter(own -> !own.equals(saved))
+        .map(
+            _ ->
+                ("exposure %s is saved with this content, but with another past, recipe, column or"
+                     + " withdrawal than its receipt names, so its alerts may differ. Its receipt"
+                     + " here is %s")
+                    .formatted(saved.exposureId(), saved));
+  }
+
+  public static String otherPrevious(UploadReceipt previous) {
+    return "exposure %s, or one before it, is not saved as previousReceipt names it.%spreviousReceipt="
+        .formatted(previous.exposureId(), REMEDY);
+  }
+}

@@ -1,0 +1,186 @@
+package skytile.save.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skytile.cluster.Charter;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
+import skytile.cluster.Member;
+import skytile.cluster.Placement;
+import skytile.exposure.Band;
+import skytile.exposure.Column;
+import skytile.exposure.ContentHash;
+import skytile.exposure.DecisionHash;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.Footprint;
+import skytile.exposure.Rider;
+import skytile.exposure.UploadReceipt;
+
+/** The ledger's rules for editions, riders and losses, one at a time. */
+class EditionsTest {
+  private static final ClusterMap MAP =
+      Placement.found(new Charter(10, 2, 4, 1), List.of(new Member(0, "a", 1, "", true)));
+  private static final Stored BYTES = Stored.inline(new byte[Long.BYTES]);
+  private static final Column WIDTH = new Column("width", Column.Type.FLOAT, true);
+  private static final double NOW_MJD = 61_500;
+
+  private Ledger ledger = founded(FeatureLevel.EDITIONS);
+
+  @Test
+  void belowTheLevelAnEntryIsAppliedAsRelease3AppliesIt() {
+    ledger = founded(1);
+    UploadReceipt wrong =
+        UploadReceipt.parse("it", "r2.1." + "0".repeat(32) + "." + "0".repeat(32));
+    save(1, new Terms(List.of(WIDTH), Optional.of(wrong), Optional.empty()));
+    save(2, Terms.NONE);
+    assertThat(row(1)).isEqualTo(sent(1));
+
+    ledger.cut(new Command.Cut(0, 0, 1));
+    rise(0, 0);
+    assertThat(ledger.outlook().losses()).isEmpty();
+  }
+
+  @Test
+  void theFirstExposureOfRecipe3WaitsForTheLastDecisionOfRecipe2() {
+    ledger = founded(1);
+    save(1, Terms.NONE);
+    rise(0, 0);
+    save(2, Terms.NONE);
+    assertThat(ledger.lastSaved()).isOne();
+
+    decide(1);
+    save(2, Terms.NONE);
+    save(3, Terms.NONE);
+    decide(2);
+    assertThat(List.of(row(1), row(2), row(3)))
+        .extracting(ExposureRecord::recipe)
+        .containsExactly(2, 3, 3);
+    assertThat(row(2).premises().orElseThrow().past())
+        .isEqualTo(ledger.register().digestAsOf(1).orElseThrow());
+  }
+
+  @Test
+  void aGoOnFromBeforeTheUpgradeIsNoNewLossButOneThatThisReleaseSawIs() {
+    for (int goOnsAtStart : new int[] {2, 1}) {
+      ledger = founded(1);
+      save(1, Terms.NONE);
+      decide(1);
+      rise(2, goOnsAtStart);
+      ledger.losses().note(new Command.NoteLoss(2, 0, NOW_MJD));
+      assertThat(ledger.outlook().losses()).hasSize(2 - goOnsAtStart);
+      assertThat(save(2, Terms.NONE).toString().contains(EarlierRelease.OTHER_BYTES))
+          .isEqualTo(goOnsAtStart == 1);
+    }
+  }
+
+  @Test
+  void anUploadThatWasReadUnderOtherColumnsIsVoid() {
+    save(1, Terms.NONE);
+    ledger.riders().add(new Rider.NewColumn(WIDTH));
+    assertThat(save(2, Terms.NONE)).contains(new Admission.OtherColumns(List.of(WIDTH)));
+    assertThat(ledger.lastSaved()).isOne();
+
+    Terms wide = new Terms(List.of(WIDTH), Optional.empty(), Optional.empty());
+    assertThat(save(2, wide)).isEmpty();
+    assertThat(save(1, wide)).contains(new Admission.OtherColumns(List.of()));
+    assertThat(save(1, Terms.NONE)).containsInstanceOf(Admission.AlreadySaved.class);
+  }
+
+  @Test
+  void aColumnIsNeverChangedAndTheirNumberIsBounded() {
+    IntStream.rangeClosed(0, Column.MAX_COUNT)
+        .mapToObj(n -> new Column("c%063d".formatted(n), Column.Type.BOOLEAN, true))
+        .forEach(it -> ledger.riders().add(new Rider.NewColumn(it)));
+    List<Column> columns = ledger.outlook().edition().columns();
+    assertThat(columns).hasSize(Column.MAX_COUNT);
+    Column changed = new Column(columns.getFirst().name(), Column.Type.INT, true);
+    assertThat(ledger.riders().objection(new Rider.NewColumn(changed)).orElseThrow())
+        .contains("cannot be changed");
+  }
+
+  @Test
+  void aResendIsToldWhichRidersAreMissing() {
+    save(1, Terms.NONE);
+    ledger.riders().add(new Rider.NewColumn(WIDTH));
+    ledger.riders().add(new Rider.Withdrawal(1, sent(1).hash(), List.of(1, 2, 3, 7), "clouds"));
+    save(2, new Terms(List.of(WIDTH), Optional.empty(), Optional.empty()));
+    Terms again = new Terms(List.of(WIDTH), UploadReceipt.of(row(2)), UploadReceipt.of(row(1)));
+
+    ledger = founded(FeatureLevel.EDITIONS);
+    save(1, Terms.NONE);
+    assertThat(save(2, again).orElseThrow())
+        .asString()
+        .contains("the column width:float:history", "the withdrawal of exposure 1, chips 1-3,7");
+  }
+
+  @Test
+  void aWithdrawalOutlivesACutButDoesNotPassToAnotherExposureOfItsId() {
+    for (boolean isSame : new boolean[] {true, false}) {
+      ledger = founded(FeatureLevel.EDITIONS);
+      save(1, Terms.NONE);
+      save(2, Terms.NONE);
+      Rider withdrawal = new Rider.Withdrawal(2, sent(2).hash(), List.of(), "clouds");
+      ledger.riders().add(withdrawal);
+      save(3, Terms.NONE);
+      ledger.cut(new Command.Cut(0, 0, 1));
+      save(2, Terms.NONE);
+      assertThat(ledger.lastSaved()).as("until the loss is noted").isOne();
+
+      ledger = new Ledger(ledger.snapshot().orElseThrow());
+      ledger.losses().note(new Command.NoteLoss(0, 0, NOW_MJD));
+      assertThat(ledger.outlook().losses()).containsExactly(new Loss(NOW_MJD, 3));
+      ledger.save(command(isSame ? sent(2) : sent(2, 99), Terms.NONE), BYTES);
+      save(3, Terms.NONE);
+      assertThat(row(2).riders()).isEmpty();
+      assertThat(row(3).riders()).isEqualTo(isSame ? List.of(withdrawal) : List.of());
+      assertThat(ledger.outlook().waiting()).isEmpty();
+    }
+  }
+
+  private static Ledger founded(int level) {
+    Ledger ledger = new Ledger();
+    ledger.found(new Command.Found(MAP.withFeatureLevel(level), Optional.empty()), List.of());
+    return ledger;
+  }
+
+  private void rise(int goOns, int goOnsAtStart) {
+    ledger.remap(ledger.map().orElseThrow().withFeatureLevel(FeatureLevel.EDITIONS));
+    ledger.losses().note(new Command.NoteLoss(goOns, goOnsAtStart, NOW_MJD));
+  }
+
+  private static ExposureRecord sent(long id) {
+    return sent(id, 0);
+  }
+
+  private static ExposureRecord sent(long id, long content) {
+    return new ExposureRecord(
+        id, 61_000, Band.R, 1, new ContentHash(id, content), new Footprint(0, 0, 0), 2);
+  }
+
+  private static Command.Save command(ExposureRecord sent, Terms terms) {
+    return new Command.Save(sent, sent.id() - 1, false, 10, Optional.of(terms));
+  }
+
+  private Optional<Admission> save(long id, Terms terms) {
+    Command.Save save = command(sent(id), terms);
+    Optional<Admission> refusal = ledger.refusal(save);
+    ledger.save(save, BYTES);
+    return refusal;
+  }
+
+  private void decide(long id) {
+    List<DecisionHash> hashes = List.of(new DecisionHash(id, 0));
+    ledger.decide(
+        new Command.Decide(
+            id - 1, id, 0, 2, Optional.of(BYTES), new int[] {Long.BYTES}, hashes, new int[] {1}),
+        BYTES);
+  }
+
+  private ExposureRecord row(long id) {
+    return ledger.register().find(id).orElseThrow();
+  }
+}

@@ -1,0 +1,30 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import skytile.simulation.EditionSimulation.Outcome;
+
+/** {@code -Dsimulation.from=SEED -Dsimulation.seeds=COUNT} runs other seeds. */
+class EditionSimulationTest {
+  @Test
+  void whatIsLostAndSentAgainWithItsReceiptsIsTheSameHistory() {
+    long from = Long.getLong("simulation.from", 0);
+    long seeds = Long.getLong("simulation.seeds", 60);
+    List<Outcome> outcomes =
+        LongStream.range(from, from + seeds).parallel().mapToObj(EditionSimulation::run).toList();
+
+    List<Predicate<Outcome>> aims =
+        List.of(
+            it -> it.wasCut() && it.lostRiders() > 0,
+            it -> !it.wasCut() && it.lostRiders() > 0 && it.lacks() > 0,
+            it -> it.lostOfRecipe2() > 0 && it.lostRiders() > 0,
+            it -> it.terms() > 5 && it.trims() > 0);
+    for (Predicate<Outcome> aim : aims) {
+      assertThat(outcomes).filteredOn(aim).hasSizeGreaterThanOrEqualTo((int) seeds / 30);
+    }
+  }
+}
