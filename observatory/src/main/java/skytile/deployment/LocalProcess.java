@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +27,7 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
   private final String name;
   private final Path pidFile;
   private final Path logFile;
-  private @Nullable Process child;
+  private @Nullable WatchedProgram child;
   private long logStart;
   private Map<String, String> environment = Map.of();
 
@@ -45,8 +44,9 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
 
   /** Its JVM, if that runs. It fails if that runs where this process cannot signal it. */
   public Optional<ProcessHandle> process() throws IOException {
-    if (child != null && child.isAlive()) {
-      return Optional.of(child.toHandle());
+    Optional<ProcessHandle> own = Optional.ofNullable(child).flatMap(WatchedProgram::running);
+    if (own.isPresent()) {
+      return own;
     }
     // One that has just taken the file has yet to write its own id over the last one's.
     for (int attempt = 0; attempt < PID_ATTEMPTS; attempt++) {
@@ -82,7 +82,7 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
 
   /** Whether the one that was started from here still runs, and not one that another started. */
   boolean runsFromHere() {
-    return child != null && child.isAlive();
+    return child != null && child.running().isPresent();
   }
 
   /** Adds these to the environment of each later start from here. */
@@ -92,14 +92,7 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
 
   void spawn(List<String> command) throws IOException {
     logStart = logFile.toFile().length();
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(logFile.resolveSibling(".").toFile())
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(logFile.toFile()));
-    builder.environment().putAll(environment);
-    child = builder.start();
+    child = WatchedProgram.start(command, environment, logFile);
   }
 
   /** Asks it to stop, without waiting. */
@@ -125,16 +118,13 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
 
   /** Fails with the end of its log if a process that was started here has ended. */
   void requireAlive() throws IOException {
-    if (child != null && !child.isAlive()) {
+    if (child != null && child.running().isEmpty()) {
+      int status = child.exitStatus();
       try (InputStream log = Files.newInputStream(logFile)) {
         log.skipNBytes(Math.max(logStart, Files.size(logFile) - LOG_TAIL_BYTES));
         throw new BadInput(
             "%s ended with status %s. From %s:%n%s"
-                .formatted(
-                    name,
-                    child.exitValue(),
-                    logFile,
-                    new String(log.readAllBytes(), UTF_8).strip()));
+                .formatted(name, status, logFile, new String(log.readAllBytes(), UTF_8).strip()));
       }
     }
   }
