@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
@@ -35,6 +36,7 @@ final class Freshness {
 
   private final Scheduler loop;
   private final DiskWrites writes;
+  private final Lapses lapses = new Lapses();
 
   /** For each exposure that was lately the last saved, when that was last asked for. */
   private final NavigableMap<Long, Long> askedNanosBySaved = new ConcurrentSkipListMap<>();
@@ -101,7 +103,10 @@ final class Freshness {
     if ((!replicas.isEmpty() && isReachedBy(applied)) || applied > published) {
       movedNanos = loop.nanoTime();
     }
-    published = Math.max(published, applied);
+    if (applied > published) {
+      age().ifPresent(age -> lapses.arrived(published, applied, age));
+      published = applied;
+    }
     long current = replicas.stream().filter(NodeReport.Replica::current).count();
     var reached = askedNanosBySaved.floorEntry(applied);
     if (reached != null && !replicas.isEmpty() && areSound) {
@@ -156,6 +161,10 @@ final class Freshness {
 
   Optional<Duration> age() {
     return completeNanos.stream().mapToObj(at -> Duration.ofNanos(loop.nanoTime() - at)).findAny();
+  }
+
+  List<Lapse> lapses() {
+    return lapses.all();
   }
 
   private boolean isRecent(long nanos) {

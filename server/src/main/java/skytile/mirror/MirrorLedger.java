@@ -17,6 +17,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.DecidedExposures;
+import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
@@ -237,6 +238,11 @@ final class MirrorLedger implements LedgerClient {
     if (until > freshness.published() && !freshness.isFit()) {
       throw new Unavailable(freshness.whyBehind());
     }
+  }
+
+  @Override
+  public List<Lapse> lapses() {
+    return freshness.lapses();
   }
 
   @Override

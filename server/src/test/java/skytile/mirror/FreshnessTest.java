@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
@@ -65,6 +66,37 @@ class FreshnessTest {
       }
     }
     assertThat(vouched).isGreaterThan(1_000);
+  }
+
+  @Test
+  void exposuresThatComeAfterOverAMinuteBehindAreOneLapse() {
+    learn(1, 1);
+    clock.advance(Duration.ofSeconds(60));
+    learn(2, 2);
+    assertThat(freshness.lapses()).isEmpty();
+
+    clock.advance(Duration.ofSeconds(80));
+    learn(9, 4);
+    clock.advance(Duration.ofSeconds(1));
+    learn(9, 9);
+    learn(10, 10);
+
+    assertThat(freshness.lapses()).containsExactly(new Lapse(2, 9, 81));
+  }
+
+  @Test
+  void noLapseIsForgottenPastTheirBound() {
+    learn(1, 1);
+    for (long id = 2; id < 400; id += 2) {
+      clock.advance(Duration.ofSeconds(70));
+      learn(id, id);
+      learn(id + 1, id + 1);
+    }
+
+    assertThat(freshness.lapses())
+        .hasSize(Lapses.MAX)
+        .startsWith(new Lapse(1, 398 - 2 * (Lapses.MAX - 1), 70))
+        .endsWith(new Lapse(397, 398, 70));
   }
 
   private void learn(long saved, long applied) {

@@ -61,6 +61,11 @@ public interface LedgerClient {
     return false;
   }
 
+  /** The exposures that may have come late here, in order. Only a mirror has any. */
+  default List<Lapse> lapses() {
+    return List.of();
+  }
+
   /** Whether the cluster may have more than a read gives, if only for a moment, as for a mirror. */
   default boolean mayTrail() {
     return false;

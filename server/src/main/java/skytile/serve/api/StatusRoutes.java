@@ -14,6 +14,7 @@ import skytile.exposure.Footprint;
 import skytile.publish.kafka.KafkaStatus;
 import skytile.publish.kafka.Publisher;
 import skytile.save.access.ClusterStatus;
+import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Watermarks;
 import skytile.serve.http.Call;
@@ -63,9 +64,13 @@ final class StatusRoutes {
       Optional<Integer> leader,
       List<NodeView> nodes,
       ClusterStatus.Tiles tiles,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Lapse> lapses,
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<KafkaStatus> kafka) {
     static StatusView of(
-        ClusterStatus status, Optional<String> error, Optional<KafkaStatus> kafka) {
+        ClusterStatus status,
+        List<Lapse> lapses,
+        Optional<String> error,
+        Optional<KafkaStatus> kafka) {
       return new StatusView(
           error,
           status.watermarks(),
@@ -74,6 +79,7 @@ final class StatusRoutes {
           Optional.of(status.leader()).filter(leader -> leader >= 0),
           status.nodes().stream().map(NodeView::of).toList(),
           status.tiles(),
+          lapses,
           kafka);
     }
   }
@@ -132,12 +138,14 @@ final class StatusRoutes {
     Optional<CompletableFuture<KafkaStatus>> asked = kafka.map(Publisher::status);
     try {
       ClusterStatus fresh = statusTurns.pass(() -> Call.await(ledger.status()));
-      return Response.json(200, StatusView.of(fresh, Optional.empty(), asked.map(Call::await)));
+      return Response.json(
+          200, StatusView.of(fresh, ledger.lapses(), Optional.empty(), asked.map(Call::await)));
     } catch (Unavailable why) {
       return Response.json(
               503,
               StatusView.of(
                   ledger.lastStatus(),
+                  ledger.lapses(),
                   Optional.ofNullable(why.getMessage()),
                   asked.map(Call::await)))
           .withHeader("Retry-After", "1");

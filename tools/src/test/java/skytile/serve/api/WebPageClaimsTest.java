@@ -3,12 +3,14 @@ package skytile.serve.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +24,7 @@ import skytile.client.Upload;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
+import skytile.save.access.Lapse;
 import skytile.sky.Healpix;
 
 /**
@@ -345,9 +348,163 @@ class WebPageClaimsTest {
         return document.elementFromPoint(box.left + 2, box.top + 2) !== document.activeElement\
         """;
     for (int row = 29; row > 0; row--) {
-      browser.driver().switchTo().activeElement().sendKeys(Keys.chord(Keys.SHIFT, Keys.TAB));
+      browser.driver().switchTo().activeElement().sendKeys(Keys.UP);
+      assertThat(focusedRow()).isEqualTo(row);
       assertThat(browser.run(isCovered)).as("row %s", row).isEqualTo(false);
     }
+  }
+
+  @Test
+  void tabLeavesATableAndTheArrowsMoveInIt() throws Exception {
+    saveNight("70,9,100,10\n71,9,100,10\n72,9,100,10\n73,9,100,10\n");
+    open("");
+    browser.awaitCount("#feed tbody tr", 4);
+    browser.find("#pause").sendKeys(Keys.TAB);
+    press(Keys.DOWN);
+    assertThat(focusedRow()).isEqualTo(2);
+    browser.awaitText("#feed-note", "4 that pass, in exposure " + lastId + "; paused");
+    press(Keys.TAB);
+    assertThat(focusedRow()).isZero();
+
+    browser.run("document.querySelector('#feed tbody tr:nth-child(3) a').focus()");
+    press(Keys.chord(Keys.SHIFT, Keys.TAB));
+    assertThat(browser.run("return document.activeElement.id")).isEqualTo("pause");
+  }
+
+  @Test
+  void aRankingThatIsPausedStillSaysThatItIsPartial() throws Exception {
+    saveNight("80,0,1000,10\n");
+    String candidate =
+        "{'objectId': '%s', 'ra': 80, 'dec': 0, 'mjd': %s, 'outburst': 0.7}"
+            .formatted(starAt(80), lastMjd);
+    IntFunction<String> searched =
+        nights ->
+            "{'asOf': %s, 'searchedNights': %s, 'candidates': [%s]}"
+                .formatted(lastId, nights, candidate)
+                .replace('\'', '"');
+    proxy.edit("/v1/outbursts", _ -> searched.apply(2));
+    open("#outbursts");
+    browser.awaitText("#outbursts-note", "searched 2 of 7");
+    browser.find("#outbursts select").sendKeys(Keys.TAB);
+    browser.awaitText("#outbursts-note", "paused");
+    proxy.edit("/v1/outbursts", _ -> searched.apply(7));
+    browser.awaitText("#outbursts-note", "so far; searched 2 of 7 nights; paused");
+
+    press(Keys.chord(Keys.SHIFT, Keys.TAB));
+    browser.awaitText("#outbursts-note", "1 candidate in 7 nights");
+  }
+
+  @Test
+  void aNodeThatIsNotReadySaysWhyInItsRow() {
+    String why = "its disk is nearly full, so it takes no uploads";
+    editStatus(
+        "'nodes': [{'id': 0, 'address': 'a.invalid:1', 'voter': true, 'shards': 4,"
+            + " 'reachable': false, 'connected': true, 'waitingFor': '%s'}]".formatted(why));
+    browser.open(proxy.url(), 320);
+    browser.awaitText("#nodes tbody", "not ready\n" + why);
+    browser.awaitTrue(
+        "const box = document.querySelector('#nodes').parentElement;"
+            + " return box.scrollWidth <= box.clientWidth + 1");
+  }
+
+  @Test
+  void aMistypedFilterIsRefusedOnAnEmptyNightToo() {
+    open("#night?date=2020-01-01&where=flux>5");
+    browser.awaitText("#promise", "No exposures");
+    browser.awaitTrue("return performance.getEntries().some(it => it.name.includes('follow='))");
+    browser.awaitCount("#feed-error[hidden]", 1);
+    browser.type("#where", "flxu > 5");
+    browser.awaitText("#feed-error", "flxu");
+  }
+
+  @Test
+  void eachViewHasATitleOfItsOwn() {
+    Map.of(
+            "#night?date=2027-01-05",
+            "Night of 2027-01-05",
+            "#outbursts",
+            "Slow outbursts",
+            "#near/15 2",
+            "01:00:00.000 +02:00:00.00",
+            "#object/" + Healpix.index(29, 1, 1),
+            "Object " + Healpix.index(29, 1, 1))
+        .forEach(
+            (view, title) -> {
+              open(view);
+              browser.awaitTrue("return document.title === '%s · skytile'".formatted(title));
+            });
+  }
+
+  @Test
+  void aMirrorThatIsOutOfTouchShowsWhatItHolds() throws Exception {
+    saveNight("90,0,1000,10\n");
+    try (TestMirror mirror = new TestMirror(folder.resolve("alone"))) {
+      mirror.start(List.of(urlOf(cluster)));
+      mirror.awaitReady();
+      mirror.start(List.of());
+      mirror.awaitListening(PATIENCE);
+      proxy.turnTo(mirror.url());
+      proxy.edit("/v1/exposures", json -> json.replaceAll(WAIT, "\"waitSeconds\":181"));
+      open("");
+      browser.awaitText("#health", "out of touch");
+      browser.awaitText("#promise.bad", "Promise broken");
+      browser.awaitCount("#exposures [data-key='" + lastId + "']", 1);
+      browser.find("#feed a").click();
+      browser.awaitCount("#curve circle", 1);
+      browser.find("nav [href='#outbursts']").click();
+      browser.awaitText("#outbursts-note", "in 7 nights, up to exposure " + lastId);
+      browser.awaitCount("#failure[hidden]", 1);
+    }
+  }
+
+  /** The proxy adds the lapse, since a true one would take the test a minute. */
+  @Test
+  void aMirrorClaimsNoPromiseForExposuresThatItMayHaveHadLate() throws Exception {
+    saveNight("1,1,100,10\n");
+    saveNight("1,1,100,10\n");
+    try (TestMirror mirror = new TestMirror(folder.resolve("late"))) {
+      mirror.start(List.of(urlOf(cluster)));
+      mirror.awaitReady();
+      proxy.turnTo(mirror.url());
+      Lapse lapse = new Lapse(lastId - 1, lastId, 80);
+      editStatus("'lapses': [" + new ObjectMapper().writeValueAsString(lapse) + "]");
+      open("");
+      browser.awaitText("#promise", "not known\n1 exposure may have taken up to 80.0 s");
+      browser.find("#earlier").click();
+      browser.awaitText("#promise.good", "Promise kept by the cluster");
+    }
+  }
+
+  @Test
+  void theListFromBeforeAnOutageGivesNoVerdictAsItEnds() throws Exception {
+    saveNight("1,1,100,10\n");
+    open("");
+    browser.awaitText("#promise", "Promise kept");
+    editStatus("'error': 'no leader', 'lastSaved': %s, 'lastPublished': %<s".formatted(lastId));
+    browser.awaitText("#promise", "Promise not known");
+    browser.run(
+        """
+        const box = document.querySelector('#promise');
+        window.said = [];
+        new MutationObserver(() => said.push(box.textContent))
+            .observe(box, {subtree: true, childList: true, characterData: true})\
+        """);
+    saveNight("1,1,100,10\n");
+    proxy.edit("/v1/exposures", json -> json.replaceAll(WAIT, "\"waitSeconds\":80"));
+    proxy.edit("/v1/status", json -> json);
+    browser.awaitText("#promise", "Promise broken");
+    assertThat((String) browser.run("return said.join()"))
+        .contains("broken")
+        .doesNotContain("kept");
+  }
+
+  private static void press(CharSequence key) {
+    browser.driver().switchTo().activeElement().sendKeys(key);
+  }
+
+  /** Counted from 1, and 0 outside the feed. */
+  private static long focusedRow() {
+    return (Long) browser.run("return document.activeElement.closest('#feed tr')?.rowIndex ?? 0");
   }
 
   /** Of two fields with one name, the page reads the later. */

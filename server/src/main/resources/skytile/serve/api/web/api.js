@@ -75,6 +75,12 @@ export async function lightCurves(objectIds, signal) {
   );
 }
 
+/** Fails if the node refuses the condition. The stream that this asks for ends where it begins. */
+export async function checkFilter(where, signal) {
+  const query = { where, follow: false };
+  await (await request("v1/alerts", query, "application/x-ndjson", { signal })).body.cancel();
+}
+
 /** The first light alerts of one exposure that pass. Hanging up spares both sides the rest. */
 export async function firstAlerts(exposureId, where, limit, signal) {
   const query = {

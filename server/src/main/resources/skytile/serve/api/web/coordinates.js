@@ -3,13 +3,15 @@
 const DESIGNATION =
   /^(?:.*J)?\s*(\d\d)(\d\d)(\d\d)\.?(\d*)\s*([+-])\s*(\d\d)(\d\d)(\d\d)\.?(\d*)$/i;
 const AXIS = /(?:\b(?:R\.?A|De(?:cl?)?)(?![a-ik-z])\.?|[αδ])(?:[ _]?\(?J?2000(?:\.0)?)?/gi;
-const REMARKS = /\b(?:ICRS|J2000(?:\.0)?)\b|\(2000(?:\.0)?\)|[=()]/gi;
+const REMARKS = /\bequinox J?2000(?:\.0)?\b|\b(?:ICRS|J2000(?:\.0)?)\b|\(2000(?:\.0)?\)|[=()]/gi;
 const FIELD = /([+-]?) ?(\d+\.?\d*|\.\d+)(?![\d.]) ?(deg|''|[hdms°'":])? ?([,;]?) ?/giy;
 const UNITS_BY_PLACE = [/^(h|d|deg|°|:)?$/i, /^[m':]?$/i, /^(s|"|'')?$/i];
 
 const plain = (text) =>
   text
     .replace(/[º˚◦∘]/g, "°")
+    // Telegrams are plain ASCII.
+    .replace(/(?<=\d)o(?= ?\d+')/g, "°")
     .normalize("NFKC")
     .replace(/[−‐-―]/g, "-")
     .replace(/[′’‘]/g, "'")

@@ -2,7 +2,7 @@
 // has 400,000 alerts, so it reads one at a time, the newest first, and only until its table is full.
 
 import { go, linkWith } from "./address.js";
-import { firstAlerts, messageOf } from "./api.js";
+import { checkFilter, firstAlerts, messageOf } from "./api.js";
 import { inDegrees } from "./coordinates.js";
 import { byId, fillTable, isInUse, minor, patch, showMessage, spare } from "./dom.js";
 import { allExposures } from "./exposures.js";
@@ -30,6 +30,7 @@ const newSearch = ({ where = "", date, span }) => ({
   found: new Map(),
   through: null,
   busy: false,
+  isChecked: !where,
   refused: false,
   stop: new AbortController(),
 });
@@ -37,6 +38,9 @@ const newSearch = ({ where = "", date, span }) => ({
 let search = newSearch({});
 let listed = [];
 let lastPublished = null;
+
+/** What the table shows, and how far the search had come then. */
+let note = "";
 
 /** The alerts so far, the ids that they come from, and the next id to read if rows are lacking. */
 function progress({ found }) {
@@ -78,8 +82,11 @@ function show() {
       ? `in exposure ${read[0]}`
       : `from exposure ${read[0]} back to ${read.at(-1)}`;
   fillTable(byId("feed"), COLUMNS, alerts, (alert) => ({ "data-key": alert.alertId }));
-  const note = `${count} that pass, ${range}${next === null ? "" : "; still searching"}`;
-  patch(byId("feed-note"), read.length === 0 ? "" : note);
+  note =
+    read.length === 0
+      ? ""
+      : `${count} that pass, ${range}${next === null ? "" : "; still searching"}`;
+  patch(byId("feed-note"), note);
 }
 
 /** One exposure can replace every row, so the table stands still under a reader who is using it. */
@@ -90,6 +97,9 @@ async function readNext(own) {
   const { alerts, next } = progress(own);
   if (next !== null) {
     own.found.set(next, await firstAlerts(next, own.where, ROWS - alerts.length, own.stop.signal));
+  } else if (!own.isChecked && own.found.size === 0) {
+    await checkFilter(own.where, own.stop.signal);
+    own.isChecked = true;
   }
   return next !== null;
 }
@@ -115,10 +125,8 @@ async function refresh() {
   if (own === search) {
     showMessage(byId("feed-error"), message);
     if (isHeld()) {
-      patch(
-        byId("feed-note"),
-        byId("pause").checked ? "paused" : "paused until you click elsewhere",
-      );
+      const pause = byId("pause").checked ? "paused" : "paused until you leave the table";
+      patch(byId("feed-note"), [note, pause].filter(Boolean).join("; "));
     }
   }
 }

@@ -3,6 +3,7 @@
 import { getJson, inWords } from "./api.js";
 import { byId, fillTable, html, patch } from "./dom.js";
 import { number } from "./format.js";
+import { warnInTabTitle } from "./title.js";
 
 const SILENT_MS = 5000;
 const KINDS = { healthy: "good", degraded: "fair", unavailable: "bad" };
@@ -21,6 +22,10 @@ const isBehind = (status) => isMirror(status) && !status.nodes[0].reachable;
 /** Whether every exposure that is waiting can be seen from here. */
 export const seesAll = (status) => Boolean(status) && !status.error && !isBehind(status);
 
+/** A mirror that is out of touch still answers from what it holds. */
+export const servesReads = (status) =>
+  !status.error || (isMirror(status) && status.lastPublished > 0);
+
 function roleOf(node, status) {
   if (isMirror(status)) {
     return "mirror";
@@ -33,9 +38,12 @@ function roleOf(node, status) {
 
 function stateOf(node) {
   if (node.reachable) {
-    return "reachable";
+    return html("span", { class: "good" }, "reachable");
   }
-  return node.connected ? "catching up" : "away";
+  return [
+    html("span", { class: "bad" }, node.connected ? "not ready" : "away"),
+    html("small", {}, inWords(node.waitingFor ?? "")),
+  ];
 }
 
 function verdict(status) {
@@ -81,7 +89,7 @@ function troubleOf(status) {
 function showVerdict(text, kind, trouble, isStale) {
   patch(byId("health"), text);
   byId("health").className = `pill ${kind}`;
-  document.title = trouble ? `⚠ ${text} · skytile` : "skytile";
+  warnInTabTitle(trouble ? text : "");
   document.body.classList.toggle("stale", isStale);
   byId("trouble").hidden = !trouble;
   patch(byId("trouble"), trouble, isStale ? otherNodes() : []);
@@ -89,14 +97,12 @@ function showVerdict(text, kind, trouble, isStale) {
 
 /** Only the node could tell how the others are, so without its answer no state is claimed. */
 function showCluster(status, isKnown) {
-  const state = (node) =>
-    html("span", { class: node.reachable ? "good" : "bad", title: node.waitingFor }, stateOf(node));
   const columns = {
     Node: (node) => `${node.id}`,
     Address: (node) => node.address,
     Role: (node) => (isKnown ? roleOf(node, status) : "–"),
     Shards: (node) => number(node.shards),
-    State: (node) => (isKnown ? state(node) : "not known"),
+    State: (node) => (isKnown ? stateOf(node) : "not known"),
   };
   fillTable(byId("nodes"), columns, status.nodes, (node) => ({ "data-key": node.id }));
   const squares = Object.entries(KINDS).flatMap(([title, kind]) =>

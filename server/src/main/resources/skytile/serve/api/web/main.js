@@ -3,13 +3,15 @@
 import { address, go, linkTo, linkWith } from "./address.js";
 import { isPassing, messageOf } from "./api.js";
 import { byId, showMessage } from "./dom.js";
-import { checkHealth } from "./health.js";
+import { checkHealth, servesReads } from "./health.js";
+import { moveInTable } from "./keys.js";
 import { nearView } from "./near.js";
 import { nightView, showFigures } from "./night.js";
 import { objectView } from "./object.js";
 import { outburstsView } from "./outbursts.js";
 import { changeEntry, returnTo } from "./place.js";
 import { checkSurvey } from "./survey.js";
+import { showTabTitle } from "./title.js";
 
 const POLL_MS = 1000;
 const VIEWS = new Map(
@@ -36,6 +38,7 @@ async function run(own, task) {
   own.busy = false;
   if (own === visit) {
     showMessage(byId("failure"), message);
+    showTabTitle();
   }
 }
 
@@ -60,7 +63,7 @@ function refresh() {
   }
   if (visit.mustReopen) {
     open(visit, true);
-  } else if (!status.error && visit.isOpen && visit.view.refresh) {
+  } else if (servesReads(status) && visit.isOpen && visit.view.refresh) {
     run(visit, (signal) => visit.view.refresh(status, signal));
   }
 }
@@ -117,6 +120,7 @@ addEventListener("change", ({ target }) => {
     go(linkWith({ date: "", span: "", [option]: target.value }));
   }
 });
+addEventListener("keydown", moveInTable);
 addEventListener("hashchange", navigate);
 document.addEventListener("visibilitychange", refresh);
 navigate();

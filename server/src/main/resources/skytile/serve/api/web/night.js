@@ -107,7 +107,10 @@ function marksOf(status) {
 export function showFigures(status) {
   const { exposures } = shown;
   const isUnread = shown.marks === null && status?.lastSaved !== 0;
-  if (status && progressOf(status) === shown.marks) {
+  if (!seesAll(status)) {
+    // Much may have happened unseen, so the list is read again before it supports a verdict.
+    levelAt = -Infinity;
+  } else if (progressOf(status) === shown.marks) {
     levelAt = performance.now();
   }
   const slowest = d3.greatest(exposures, (exposure) => waitOf(exposure) ?? Number.NaN);

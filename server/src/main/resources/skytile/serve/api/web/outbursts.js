@@ -34,6 +34,9 @@ const COLUMNS = {
 let nights = null;
 let finishedAt = null;
 
+/** What the table shows, and how far the search had come then. */
+let note = "";
+
 /** Light curves by their objects. Any exposure may add to any of them. */
 let kept = { asOf: null, curves: new Map() };
 
@@ -54,7 +57,8 @@ export const outburstsView = {
     finishedAt = null;
     if (wanted !== nights) {
       nights = wanted;
-      patch(byId("outbursts-note"), "searching");
+      note = "searching";
+      patch(byId("outbursts-note"), note);
       patch(byId("candidates"));
     }
   },
@@ -69,7 +73,7 @@ export const outburstsView = {
     const last = asOf > 0 && (await getJson(`v1/exposures/${asOf}`, {}, signal));
     signal.throwIfAborted();
     if (isInUse(byId("candidates"))) {
-      patch(byId("outbursts-note"), "paused until you click elsewhere");
+      patch(byId("outbursts-note"), `${note}; paused until you leave the table`);
       return;
     }
     fillTable(byId("candidates"), COLUMNS, rows, (c) => ({ "data-key": c.objectId }));
@@ -77,7 +81,8 @@ export const outburstsView = {
     const progress = isFinished
       ? `in ${count(nights, "night")}, up to exposure ${asOf}${last ? ` of the night of ${nightDateOf(last.mjd)}` : ""}`
       : `so far; searched ${searchedNights} of ${count(nights, "night")}`;
-    patch(byId("outbursts-note"), `${count(rows.length, "candidate")} ${progress}`);
+    note = `${count(rows.length, "candidate")} ${progress}`;
+    patch(byId("outbursts-note"), note);
     finishedAt = isFinished ? asOf : null;
   },
 };

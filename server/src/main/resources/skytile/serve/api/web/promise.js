@@ -2,7 +2,7 @@
 
 import { byId, html, patch } from "./dom.js";
 import { count, number, seconds } from "./format.js";
-import { seesAll } from "./health.js";
+import { isMirror, seesAll } from "./health.js";
 
 export const PROMISE_SECONDS = 60;
 const LATE_SHARE = 0.01;
@@ -29,6 +29,17 @@ const alertsOf = (exposures) => d3.sum(exposures, (exposure) => exposure.alerts)
 function holdsOldestWait(exposures, { lastSaved, lastPublished }) {
   return exposures.some((e) =>
     lastPublished < lastSaved ? e.waitedSeconds !== null : e.exposureId === lastPublished,
+  );
+}
+
+/** A mirror has the cluster's waits. Of its own it knows only when it was far behind. */
+function lapseFact(exposures, { lapses = [] }) {
+  const delays = exposures
+    .map(({ exposureId: id }) => lapses.find((l) => id > l.after && id <= l.through)?.seconds)
+    .filter(Boolean);
+  return (
+    delays.length > 0 &&
+    `${count(delays.length, "exposure")} may have taken up to ${seconds(d3.max(delays))} to reach this mirror.`
   );
 }
 
@@ -75,9 +86,17 @@ function verdict(exposures, status, { isUnread, isLost }) {
   if (untimed.length > 0) {
     return ["Promise not known", "quiet", facts];
   }
-  return waiting.length > 0
-    ? ["Promise open", "fair", facts]
-    : ["✓ Promise kept", late.length > 0 ? "fair" : "good", facts];
+  const lapse = lapseFact(exposures, status);
+  if (lapse) {
+    return ["Promise not known", "fair", [lapse, "At the cluster:", ...facts]];
+  }
+  if (waiting.length > 0) {
+    return ["Promise open", "fair", facts];
+  }
+  const kind = late.length > 0 ? "fair" : "good";
+  return isMirror(status)
+    ? ["✓ Promise kept by the cluster", kind, [...facts, "The way to this mirror is not counted."]]
+    : ["✓ Promise kept", kind, facts];
 }
 
 export function showPromise(exposures, status, reading) {
