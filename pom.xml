@@ -81,9 +81,9 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g -XX:TieredStopAtLevel=${test.fork.jit}</argLine>
-          <!-- For the nodes, brokers and commands that tests start. -->
+          <!-- For the nodes, brokers and commands that tests start. Netty watches every buffer for a leak. -->
           <environmentVariables>
-            <JAVA_TOOL_OPTIONS>-XX:TieredStopAtLevel=${test.jit}</JAVA_TOOL_OPTIONS>
+            <JAVA_TOOL_OPTIONS>-XX:TieredStopAtLevel=${test.jit} -Dio.netty.leakDetection.samplingInterval=1</JAVA_TOOL_OPTIONS>
           </environmentVariables>
           <!-- Only for classes marked @Execution(CONCURRENT), whose tests mostly wait. -->
           <properties>

@@ -88,8 +88,10 @@ final class WarmUp {
               disk,
               _ -> new InMemoryLog(),
               config());
-      node.start();
-      try (Streams _ = node.streams()) {
+      // The threads end first, since streams that are cut short still read their pages.
+      try (Streams _ = node.streams();
+          threads) {
+        node.start();
         warmUp.play(node, stream);
       }
     } finally {

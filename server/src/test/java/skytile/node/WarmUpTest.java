@@ -1,7 +1,9 @@
 package skytile.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -10,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
@@ -49,5 +53,22 @@ class WarmUpTest {
     assertThat(Thread.getAllStackTraces().keySet())
         .filteredOn(thread -> thread.getName().startsWith("rehearsal-"))
         .allSatisfy(thread -> assertThat(thread.join(Duration.ofMinutes(1))).isTrue());
+  }
+
+  /** A busy machine runs out of time, with streams in the middle of their blocks. */
+  @Test
+  void oneThatIsCutShortLeaksNoBuffer(@TempDir Path dir) throws InterruptedException {
+    Thread player = Thread.currentThread();
+    for (int last : new int[] {2, 5, 12, 30, 70}) {
+      AtomicInteger buffers = new AtomicInteger();
+      Consumer<ByteBuf> reader =
+          _ -> {
+            if (buffers.incrementAndGet() == last) {
+              player.interrupt();
+            }
+          };
+      assertThatThrownBy(() -> WarmUp.play(dir, reader)).isInstanceOf(InterruptedException.class);
+    }
+    assertThat(BufferLeaks.found()).isEmpty();
   }
 }

@@ -33,7 +33,6 @@ final class NodeLogs extends TurboFilter {
       return FilterReply.NEUTRAL;
     }
     if (!logger.getName().startsWith("skytile")) {
-      // Netty takes the buffers of a killed node for leaks.
       return FilterReply.DENY;
     }
     FormattingTuple line = MessageFormatter.arrayFormat(format, values);

@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -20,8 +23,8 @@ final class PagePool {
   /** Kept because the first touch of new memory costs more than building the alerts in it. */
   private final Deque<ByteBuf> spare = new ArrayDeque<>();
 
-  private long takenBytes;
-  private boolean isClosed;
+  /** The memory of the pages that are out. */
+  private final Set<ByteBuf> taken = Collections.newSetFromMap(new IdentityHashMap<>());
 
   PagePool(int pageBytes, long budgetBytes) {
     this.pageBytes = pageBytes;
@@ -36,14 +39,16 @@ final class PagePool {
   ByteBuf take() {
     ByteBuf reused;
     synchronized (this) {
-      takenBytes += pageBytes;
       reused = spare.pollLast();
     }
     ByteBuf memory = reused != null ? reused : Unpooled.directBuffer(pageBytes, pageBytes);
+    synchronized (this) {
+      taken.add(memory);
+    }
     return new UnpooledDirectByteBuf(memory.alloc(), memory.nioBuffer(0, pageBytes), pageBytes) {
       @Override
       protected void deallocate() {
-        keep(memory, pageBytes);
+        takeBack(memory);
       }
     };
   }
@@ -51,12 +56,12 @@ final class PagePool {
   /** Takes the whole budget from the system now, so that no exposure waits for that. */
   void claim() {
     for (long bytes = pageBytes; bytes <= budgetBytes; bytes += pageBytes) {
-      keep(Unpooled.directBuffer(pageBytes, pageBytes).setZero(0, pageBytes), 0);
+      keep(Unpooled.directBuffer(pageBytes, pageBytes).setZero(0, pageBytes));
     }
   }
 
   synchronized long takenBytes() {
-    return takenBytes;
+    return (long) taken.size() * pageBytes;
   }
 
   /** What is left for the live cache. */
@@ -97,22 +102,29 @@ final class PagePool {
     return queuedBytes.get() - budgetBytes / 2;
   }
 
-  /** Gives the spare pages back to the system, and keeps no more. */
+  /** Gives all memory back to the system, also that of pages which nobody may now read again. */
   synchronized void close() {
-    isClosed = true;
-    trim();
+    taken.forEach(ByteBuf::release);
+    taken.clear();
+    spare.forEach(ByteBuf::release);
+    spare.clear();
   }
 
-  private synchronized void keep(ByteBuf memory, int wasTakenBytes) {
-    takenBytes -= wasTakenBytes;
+  private synchronized void takeBack(ByteBuf memory) {
+    if (taken.remove(memory)) {
+      keep(memory);
+    }
+  }
+
+  private synchronized void keep(ByteBuf memory) {
     spare.addLast(memory);
     trim();
   }
 
   /** TLS has its own copy of what is queued. A full cache keeps spares for chunks on their way. */
   private void trim() {
-    long room = Math.max(budgetBytes / 16, budgetBytes - takenBytes - queuedBytes.get());
-    while (spare.size() > (isClosed ? 0 : room / pageBytes)) {
+    long room = Math.max(budgetBytes / 16, budgetBytes - takenBytes() - queuedBytes.get());
+    while (spare.size() > room / pageBytes) {
       spare.removeFirst().release();
     }
   }

@@ -30,7 +30,6 @@ final class SharedCache<K, V> {
   private final Consumer<V> free;
   private final Supplier<Contents> contents;
   private @Nullable SharedCache<K, V> other;
-  private boolean isClosed;
 
   private final class Contents {
     final LinkedHashMap<K, Lease> entries = new LinkedHashMap<>();
@@ -195,16 +194,10 @@ final class SharedCache<K, V> {
     return lease.value;
   }
 
-  /** From now on, frees each value as soon as no lease holds it. */
-  synchronized void close() {
-    isClosed = true;
-    evict();
-  }
-
   private void evict() {
     Contents held = contents.get();
     for (Iterator<Lease> oldest = held.entries.values().iterator();
-        (isClosed || held.weight > maxWeight.getAsLong()) && oldest.hasNext(); ) {
+        held.weight > maxWeight.getAsLong() && oldest.hasNext(); ) {
       Lease entry = oldest.next();
       if (entry.holders == 0 && entry.loaded != null) {
         oldest.remove();

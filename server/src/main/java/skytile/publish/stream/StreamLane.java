@@ -363,10 +363,6 @@ final class StreamLane {
         .orElseGet(() -> inTurn.apply(Holder.pinned(stream.origin())));
   }
 
-  void close() {
-    alerts.close();
-  }
-
   /** Whether making all of a chunk is cheaper than making this share of it piecemeal. */
   private boolean paysWhole(double share, boolean isJson) {
     return share >= MOST

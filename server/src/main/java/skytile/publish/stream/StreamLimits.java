@@ -10,8 +10,8 @@ import skytile.limit.MemoryShare;
  * @param replays streams that began far back and have not caught up
  * @param filterBytes of heap for all watchlists and regions
  * @param chunkBytes how many bytes of alerts are built together
- * @param tempReserveBytes what connections' blocks leave free in the temporary folder, for large
- *     uploads and for a data folder on the same disk
+ * @param spillReserveBytes what connections' blocks leave free on the data disk beyond its own
+ *     reserve, for large uploads
  * @param live for subscribers that keep up
  * @param replay for the others
  */
@@ -20,7 +20,7 @@ public record StreamLimits(
     int replays,
     long filterBytes,
     int chunkBytes,
-    long tempReserveBytes,
+    long spillReserveBytes,
     Budget live,
     Budget replay) {
 

@@ -46,7 +46,7 @@ public final class Streams implements AutoCloseable {
     shelf =
         new BlockShelf(
             Math.max(LEAST_UNFINISHED_BYTES, limits.live().alertCacheBytes() / 4),
-            limits.tempReserveBytes());
+            limits.spillReserveBytes());
     queues = new QueueTurns(pool, slots, limits.chunkBytes() / 4, world.loop()::nanoTime);
     Limiter turns = new Limiter("steps of slow streams", limits.live().renders());
     someSenders =
@@ -135,11 +135,12 @@ public final class Streams implements AutoCloseable {
     return slots.isUnderHalfFull() ? Framing.MAX_STRIPES : 1;
   }
 
-  /** Frees the cached chunks, for a process that outlives its stream server. */
+  /**
+   * Frees its memory, whatever streams were open, for a process that outlives its stream server.
+   * The threads of its world must have ended.
+   */
   @Override
   public void close() {
-    live.close();
-    replay.close();
     pool.close();
   }
 

@@ -41,16 +41,6 @@ class SharedCacheTest {
   }
 
   @Test
-  void closingFreesEverythingOnceItsLeasesEnd() {
-    var held = cache.lease(1, () -> false, _ -> completedFuture("a"));
-    assertThat(cache.get(2, () -> completedFuture("b"))).isDone();
-    cache.close();
-    assertThat(freed).containsExactly("b");
-    held.release();
-    assertThat(freed).containsExactly("b", "a");
-  }
-
-  @Test
   void aFailureIsNotKept() {
     assertThat(cache.get(1, () -> Futures.unavailable("away"))).isCompletedExceptionally();
     assertThat(cache.get(1, () -> completedFuture("a"))).isCompletedWithValue("a");
