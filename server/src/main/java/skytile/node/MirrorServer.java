@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.security.Tokens;
 import skytile.limit.MemoryShare;
+import skytile.limit.SpillFiles;
 import skytile.mirror.Mirror;
 import skytile.mirror.Rewind;
 import skytile.publish.kafka.KafkaSettings;
@@ -74,6 +75,7 @@ public final class MirrorServer {
   public static Runnable start(DataFolder folder, Options options) throws IOException {
     Ports.requireFree("the mirror", options.address());
     Tokens tokens = tokens(folder.root().resolve("secrets"));
+    SpillFiles.keepIn(folder.root(), 0);
     ProcessMetrics metrics = new ProcessMetrics(folder.root().toFile());
     World world = new RealWorld("", NodeMain::halt).world();
     HttpUpstream upstream =

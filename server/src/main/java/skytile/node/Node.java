@@ -21,6 +21,7 @@ import skytile.cluster.security.Tls;
 import skytile.cluster.security.Tokens;
 import skytile.cluster.transport.Addressee;
 import skytile.cluster.transport.TlsNetwork;
+import skytile.limit.SpillFiles;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.publish.kafka.KafkaSettings;
@@ -65,6 +66,7 @@ final class Node {
     Optional<KafkaSettings> kafka = Wiring.kafka(settings);
     Ports.requireFree(settings);
     data.requireNoLoadUnderWay();
+    SpillFiles.keepIn(data.root(), Wiring.reserveBytes(settings));
     Disk shards = new FolderDisk(data.shards());
     Member self = settings.self();
     ProcessMetrics metrics = new ProcessMetrics(data.root().toFile());

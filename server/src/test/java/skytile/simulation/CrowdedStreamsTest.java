@@ -149,7 +149,7 @@ class CrowdedStreamsTest {
   @ParameterizedTest
   @ValueSource(ints = {150, 1500})
   void aReaderIsNeverCutForThoseThatDoNotReadWhetherOrNotTheirStreamsAreOver(int rows) {
-    fillTheTemporaryFolder();
+    leaveNoRoomToSpill();
     expose(rows);
     byte[] alone = finish(open(1, "", () -> 0));
     List<Reader> stalled = IntStream.range(0, 10).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
@@ -159,7 +159,7 @@ class CrowdedStreamsTest {
 
   @Test
   void aReaderFromElsewhereNeedNotOutlastThoseThatDoNotRead() {
-    fillTheTemporaryFolder();
+    leaveNoRoomToSpill();
     expose(6000);
     List<Reader> stalled = IntStream.range(0, 40).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     Reader prompt = open(1, "", () -> 0);
@@ -269,7 +269,7 @@ class CrowdedStreamsTest {
     assertThat(readers).allMatch(reader -> reader.closed.isDone());
   }
 
-  private void fillTheTemporaryFolder() {
+  private void leaveNoRoomToSpill() {
     StreamLimits was = site.streams;
     site.streams =
         new StreamLimits(

@@ -1,34 +1,27 @@
 package skytile.publish.stream;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.netty.buffer.ByteBuf;
 import java.io.EOFException;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import skytile.limit.SpillFiles;
 import skytile.world.Unavailable;
 
 /**
  * Bounds the memory of all streams' unfinished blocks. A filtered stream may take a whole exposure
  * to fill one, and can neither send it early nor wait for others to finish theirs. So past the
- * budget they lie in a temporary file, as does each connection's {@link Overflow}. Any thread may
- * use it.
+ * budget they lie in one of the {@link SpillFiles}, as does each connection's {@link Overflow}. Any
+ * thread may use it.
  */
 final class BlockShelf {
   /** More than any block. The file is sparse. */
   private static final long PLACE_BYTES = 64 << 20;
-
-  private static final File FOLDER = new File(System.getProperty("java.io.tmpdir"));
 
   private final long budgetBytes;
   private final long reserveBytes;
@@ -43,9 +36,9 @@ final class BlockShelf {
     this.reserveBytes = reserveBytes;
   }
 
-  /** Whether the folder has more than its reserve free, for blocks that could stay in memory. */
+  /** Whether the disk has more than its reserve free, for blocks that could stay in memory. */
   boolean hasRoomToSpare() {
-    return FOLDER.getUsableSpace() >= reserveBytes;
+    return SpillFiles.spareBytes() >= reserveBytes;
   }
 
   /** Notes a change in what unfinished blocks hold in memory, and says whether all of it fits. */
@@ -56,9 +49,7 @@ final class BlockShelf {
   synchronized Place takePlace() {
     try {
       if (shared == null) {
-        shared =
-            FileChannel.open(
-                Files.createTempFile("skytile-blocks", ""), READ, WRITE, DELETE_ON_CLOSE);
+        shared = SpillFiles.open();
       }
     } catch (IOException e) {
       throw failure(e);
@@ -129,6 +120,6 @@ final class BlockShelf {
   }
 
   private static Unavailable failure(IOException cause) {
-    return new Unavailable("memory is short, and the temporary folder takes no block: " + cause);
+    return new Unavailable("memory is short, and the data disk takes no block: " + cause);
   }
 }

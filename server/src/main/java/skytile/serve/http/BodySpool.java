@@ -1,9 +1,5 @@
 package skytile.serve.http;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,14 +8,14 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
+import skytile.limit.SpillFiles;
 import skytile.world.Unavailable;
 
 /**
- * Holds one body's tables: on the heap up to an allowance, and the rest in temporary files, which
- * are mapped and have no name. One thread fills it.
+ * Holds one body's tables: on the heap up to an allowance, and the rest in {@link SpillFiles},
+ * which are mapped. One thread fills it.
  */
 final class BodySpool implements AutoCloseable {
   private static final int PIECE_BYTES = 256 << 10;
@@ -51,21 +47,27 @@ final class BodySpool implements AutoCloseable {
 
   @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this.
   private ByteBuffer toFile(byte[] start, InputStream rest) throws IOException {
-    try (FileChannel file =
-        FileChannel.open(Files.createTempFile("skytile-body", ""), READ, WRITE, DELETE_ON_CLOSE)) {
+    try (FileChannel file = SpillFiles.open()) {
       OutputStream out = Channels.newOutputStream(file);
-      out.write(start);
+      write(out, start, start.length);
       byte[] piece = new byte[PIECE_BYTES];
       for (int count; (count = Uncheck.apply(rest::readNBytes, piece, 0, piece.length)) > 0; ) {
-        out.write(piece, 0, count);
+        write(out, piece, count);
       }
       mappings = mappings == null ? Arena.ofShared() : mappings;
       return file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), mappings).asByteBuffer();
     } catch (UncheckedIOException ofBody) {
       throw ofBody.getCause();
     } catch (IOException e) {
-      throw new Unavailable("a large body could not be kept in a temporary file: " + e);
+      throw new Unavailable("a large body could not be kept on the data disk: " + e);
     }
+  }
+
+  private static void write(OutputStream file, byte[] bytes, int count) throws IOException {
+    if (SpillFiles.spareBytes() < count) {
+      throw new IOException("only the disk's reserve is free");
+    }
+    file.write(bytes, 0, count);
   }
 
   @Override

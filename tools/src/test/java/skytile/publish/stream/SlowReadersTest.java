@@ -3,11 +3,14 @@ package skytile.publish.stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +90,19 @@ class SlowReadersTest {
     assertThat(drain(open.get(98))).isEqualTo(prompt);
   }
 
+  private static List<String> spillFiles() throws IOException {
+    long pid = cluster.local().node(0).process().orElseThrow().pid();
+    List<String> targets = new ArrayList<>();
+    for (File descriptor : new File("/proc/" + pid + "/fd").listFiles()) {
+      try {
+        targets.add(Files.readSymbolicLink(descriptor.toPath()).toString());
+      } catch (NoSuchFileException closedMeanwhile) {
+        // It was not the spill file, which the stalled readers keep open.
+      }
+    }
+    return targets.stream().filter(file -> file.matches(".*/spill-.* \\(deleted\\)")).toList();
+  }
+
   /** They share their chunks, but encryption gives each a copy of its own. */
   @Test
   void readersThatStallAtOnePlaceHoldNobodyUpAndLoseNothing() throws IOException {
@@ -96,6 +112,7 @@ class SlowReadersTest {
     }
     Sum prompt = drain(connect(query));
     assertThat(prompt.bytes()).isGreaterThan(3L * TWINS * TWINS * 38);
+    assertThat(spillFiles()).singleElement().asString().startsWith(cluster.dataDir(0) + "/");
     assertThat(drain(open.getFirst())).isEqualTo(prompt);
     assertThat(drain(open.getLast())).isEqualTo(prompt);
   }
