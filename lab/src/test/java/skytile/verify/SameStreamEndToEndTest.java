@@ -19,7 +19,9 @@ import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
+import skytile.world.LongRun;
 
+@LongRun
 class SameStreamEndToEndTest {
   private static final SimulatedSurvey SURVEY =
       new SimulatedSurvey(new SurveyPlan(7, 300, 3, 1, 8, 5, true));

@@ -21,8 +21,10 @@ import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.survey.ForVerifier;
 import skytile.telescope.Uploads;
+import skytile.world.LongRun;
 
 /** Whatever is acknowledged can be processed, from no detection to the limits. */
+@LongRun
 class SizesEndToEndTest {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 

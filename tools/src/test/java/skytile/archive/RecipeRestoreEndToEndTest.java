@@ -43,11 +43,13 @@ import skytile.table.UploadReader;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
+import skytile.world.LongRun;
 
 /**
  * Two histories with the same exposures, and another recipe for the last. The first release wrote
  * both fixtures, before and after it saved the fourth exposure. Never write them again.
  */
+@LongRun
 class RecipeRestoreEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
   private static final Upload FOURTH =

@@ -45,11 +45,13 @@ import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
 import skytile.world.KnownBug;
+import skytile.world.LongRun;
 
 /**
  * Backups and the histories that they hold. The fixture is a backup in format 1, of three exposures
  * of three rows each, one of them unmeasured. Never write it again.
  */
+@LongRun
 class RestoreEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
   static final String SHA_256_OF_ALERTS =

@@ -7,7 +7,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.client.Client;
 import skytile.node.TestCluster;
+import skytile.world.LongRun;
 
+@LongRun
 class BenchCasesEndToEndTest {
   @Test
   void theCasesWithUnusualReadersRunAndCheckWhatTheyGot(@TempDir Path dir) throws Exception {

@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.node.TestCluster;
+import skytile.world.LongRun;
 
+@LongRun
 class BenchFloodsEndToEndTest {
   @Test
   void everyFloodIsLegalAndTheSubscriberBesideItGetsAllAlerts(@TempDir Path dir) throws Exception {

@@ -29,8 +29,10 @@ import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
+import skytile.world.LongRun;
 
 /** Tiles that hold exposures which the log has lost, as real processes. */
+@LongRun
 class LostHistoryEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Map<String, String> SETTINGS = Map.of("flush-seconds", "1", "shards", "4");

@@ -29,9 +29,11 @@ import skytile.deployment.LocalMirror;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
+import skytile.world.LongRun;
 
 /** A real mirror that holds the first exposure, and has too little memory for the second. */
 @Timeout(240)
+@LongRun
 class MirrorBehindEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 

@@ -35,9 +35,11 @@ import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
 import skytile.publish.kafka.TopicReader;
+import skytile.world.LongRun;
 
 /** Real mirrors through the life of a survey, which loses its cluster and is restored. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@LongRun
 class MirrorEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Map<String, String> SETTINGS = Map.of("shards", "4");

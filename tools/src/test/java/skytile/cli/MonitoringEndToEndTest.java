@@ -25,9 +25,11 @@ import skytile.node.Health;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.Version;
+import skytile.world.LongRun;
 
 /** What an operator sees of the promise, on real processes. */
 @Timeout(300)
+@LongRun
 class MonitoringEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int ALERTS_EACH = 300;

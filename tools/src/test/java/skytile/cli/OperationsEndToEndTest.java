@@ -26,8 +26,10 @@ import skytile.node.DiskFaults;
 import skytile.node.Ports;
 import skytile.node.SteadyLoad;
 import skytile.world.KnownBug;
+import skytile.world.LongRun;
 
 /** The operator's commands, on real processes. */
+@LongRun
 class OperationsEndToEndTest {
   @TempDir Path dir;
   private final int port = Ports.freeBase(4);

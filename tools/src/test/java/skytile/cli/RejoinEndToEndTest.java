@@ -26,13 +26,13 @@ import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
-import skytile.world.FaultRun;
+import skytile.world.LongRun;
 
 /**
  * Voters that come back, as real processes. A telescope sends all the while, and a subscriber
  * checks every alert of every acknowledged exposure.
  */
-@FaultRun
+@LongRun
 class RejoinEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 

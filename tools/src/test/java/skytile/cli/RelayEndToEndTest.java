@@ -27,8 +27,10 @@ import skytile.cluster.security.NodeIdentity;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
+import skytile.world.LongRun;
 
 /** Mirrors behind the shipped configuration of a relay, in nginx and Varnish. */
+@LongRun
 class RelayEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Map<String, String> SETTINGS = Map.of("https", "true", "shards", "4");

@@ -10,8 +10,10 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.node.TestCluster;
+import skytile.world.LongRun;
 
 /** The runbook's own loop. Its hosts are the first three nodes, and its ssh only names them. */
+@LongRun
 class RollingRestartEndToEndTest {
   private static final String STAND_INS =
       """

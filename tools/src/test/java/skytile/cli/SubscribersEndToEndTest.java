@@ -25,9 +25,11 @@ import skytile.client.Upload;
 import skytile.node.TestCluster;
 import skytile.serve.http.Json;
 import skytile.serve.http.RawClient;
+import skytile.world.LongRun;
 
 /** Careless subscribers beside good ones on one real node, and the operator who looks on. */
 @Timeout(120)
+@LongRun
 class SubscribersEndToEndTest {
   private static final String GOOD = "127.0.0.1";
   private static final String CARELESS = "127.0.0.2";

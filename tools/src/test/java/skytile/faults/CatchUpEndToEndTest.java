@@ -30,13 +30,13 @@ import skytile.survey.SurveyPlan;
 import skytile.table.ExposureWriter;
 import skytile.table.UploadFormat;
 import skytile.telescope.Uploads;
-import skytile.world.FaultRun;
+import skytile.world.LongRun;
 
 /**
  * Both forms of catch-up give the bytes of a night with no outage. At full size, with an outage of
  * 20 minutes: {@code -Dskytile.cadenceSeconds=30 -Dskytile.detections=40000}.
  */
-@FaultRun
+@LongRun
 class CatchUpEndToEndTest {
   private static final Duration CADENCE =
       Duration.ofSeconds(Long.getLong("skytile.cadenceSeconds", 0));

@@ -26,14 +26,14 @@ import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
-import skytile.world.FaultRun;
+import skytile.world.LongRun;
 
 /**
  * 300 subscribers, of whom some stall and some keep reconnecting, while a node is killed in the
  * middle of a crowded exposure. Each must get exactly its share of an undisturbed cluster's stream.
  * {@code -Dskytile.detections=40000} gives the crowded exposure its full 400,000.
  */
-@FaultRun
+@LongRun
 class CrowdEndToEndTest {
   private static final SimulatedSurvey SURVEY =
       new SimulatedSurvey(

@@ -21,14 +21,14 @@ import skytile.node.TestCluster;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
-import skytile.world.FaultRun;
+import skytile.world.LongRun;
 
 /**
  * Every kind of fault, dealt to real processes in a seeded order while clients are recorded. The
  * log is trimmed all the time, so a node that lost its data must copy its shards. {@code
  * -Dskytile.seed} gives another order, and other victims and bits.
  */
-@FaultRun
+@LongRun
 class FaultsEndToEndTest {
   private static final long SEED = Long.getLong("skytile.seed", 1);
   private static final SimulatedSurvey SURVEY =

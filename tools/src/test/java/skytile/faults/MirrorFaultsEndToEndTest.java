@@ -19,13 +19,13 @@ import skytile.node.TestMirror;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
-import skytile.world.FaultRun;
+import skytile.world.LongRun;
 
 /**
  * Faults of a real mirror and of its upstream, while its stream and its Kafka topic are recorded
  * beside the cluster's clients. The cluster keeps no spare files, so an absence needs pages.
  */
-@FaultRun
+@LongRun
 class MirrorFaultsEndToEndTest {
   private static final SimulatedSurvey SURVEY =
       new SimulatedSurvey(new SurveyPlan(1, 400, 5, 1, 10, 3, true));

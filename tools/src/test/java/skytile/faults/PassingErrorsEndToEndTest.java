@@ -33,14 +33,14 @@ import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
 import skytile.world.BadInput;
-import skytile.world.FaultRun;
+import skytile.world.LongRun;
 
 /**
  * Errors of the file system that strike all nodes at once and then pass, while clients are
  * recorded. Nobody helps, except to start a process that has stopped. {@code -Dskytile.blips} adds
  * so many random ones, drawn from {@code -Dskytile.seed}.
  */
-@FaultRun
+@LongRun
 class PassingErrorsEndToEndTest {
   private static final long SEED = Long.getLong("skytile.seed", 1);
   private static final SimulatedSurvey SURVEY =

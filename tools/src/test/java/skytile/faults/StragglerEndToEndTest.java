@@ -26,9 +26,9 @@ import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
-import skytile.world.FaultRun;
+import skytile.world.LongRun;
 
-@FaultRun
+@LongRun
 class StragglerEndToEndTest {
   private static final SimulatedSurvey SURVEY =
       new SimulatedSurvey(new SurveyPlan(9, 20_000, 1, 0, 20, 1, false));

@@ -16,8 +16,10 @@ import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
+import skytile.world.LongRun;
 
 @Timeout(180)
+@LongRun
 class LoweredMemoryEndToEndTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 

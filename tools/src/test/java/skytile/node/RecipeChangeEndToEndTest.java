@@ -45,9 +45,11 @@ import skytile.publish.kafka.TopicReader;
 import skytile.publish.stream.ArrowStream;
 import skytile.publish.stream.AvroContainer;
 import skytile.publish.stream.JsonLines;
+import skytile.world.LongRun;
 
 /** Readers cross from the stored survey of {@link StoredFolderTest} into exposures of recipe 3. */
 @Timeout(120)
+@LongRun
 class RecipeChangeEndToEndTest {
   private static final long FIRST = 300;
   private static final long LAST_OLD = 305;

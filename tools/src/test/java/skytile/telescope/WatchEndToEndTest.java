@@ -38,9 +38,11 @@ import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
 import skytile.node.TestCluster;
 import skytile.world.Folders;
+import skytile.world.LongRun;
 
 /** A real watcher process, beside a real node. */
 @Timeout(300)
+@LongRun
 class WatchEndToEndTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String SETTLE = "--settle=0.3";

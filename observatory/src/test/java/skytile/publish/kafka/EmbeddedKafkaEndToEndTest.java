@@ -35,7 +35,9 @@ import skytile.deployment.LocalSetup;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.node.settings.Address;
+import skytile.world.LongRun;
 
+@LongRun
 class EmbeddedKafkaEndToEndTest {
   private static final String TOPIC = "stalled";
   private static final Map<String, String> SETTINGS = Map.of("kafka-topics", "faint: snr < 3");

@@ -16,9 +16,9 @@ import skytile.node.TestCluster;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
-import skytile.world.FaultRun;
+import skytile.world.LongRun;
 
-@FaultRun
+@LongRun
 class KafkaFaultsEndToEndTest {
   private static final String BRIGHT = "snr > 20 AND nHistory > 0";
 

@@ -17,8 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.alert.Recipe;
 import skytile.client.Subscription;
 import skytile.node.SteadyLoad;
+import skytile.world.LongRun;
 
 /** A cluster finds the position that release 1 stored under another cluster's id. */
+@LongRun
 class OlderTopicEndToEndTest {
   @Test
   void itGoesOnOnlyIfTheTopicEndsWithItsOwnAlerts(@TempDir Path dir) throws Exception {

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.client.Subscription;
 import skytile.node.SteadyLoad;
+import skytile.world.LongRun;
 
+@LongRun
 class ReplacedTopicEndToEndTest {
   @Test
   void aTopicThatIsMadeAnewHaltsThePublisherUntilARestartBeginsItAgain(@TempDir Path dir)

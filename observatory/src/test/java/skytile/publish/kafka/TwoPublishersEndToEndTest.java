@@ -9,10 +9,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.client.Subscription;
 import skytile.node.TestMirror;
+import skytile.world.LongRun;
 
 /**
  * A cluster and its mirror share the brokers and {@code alerts}, and each has a topic of its own.
  */
+@LongRun
 class TwoPublishersEndToEndTest {
   private static final int STARS = 3000;
 

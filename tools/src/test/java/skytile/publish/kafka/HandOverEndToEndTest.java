@@ -14,8 +14,10 @@ import skytile.client.Subscription;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
+import skytile.world.LongRun;
 
 /** The publisher moves, or stops, with no failure of its own. */
+@LongRun
 class HandOverEndToEndTest {
   private static final String NOWHERE = "127.0.0.1:1";
 

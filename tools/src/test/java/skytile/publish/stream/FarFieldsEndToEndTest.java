@@ -21,9 +21,11 @@ import skytile.client.Outcome;
 import skytile.client.Reply;
 import skytile.client.Upload;
 import skytile.node.TestCluster;
+import skytile.world.LongRun;
 
 /** A subscriber to one field of three, whose stream passes over the exposures of the others. */
 @Timeout(180)
+@LongRun
 class FarFieldsEndToEndTest {
   /** Each exposure's field, as its right ascension, and its count of detections. */
   private static final int[][] EXPOSURES = {

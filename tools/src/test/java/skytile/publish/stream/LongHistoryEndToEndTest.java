@@ -43,9 +43,11 @@ import skytile.client.Upload;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.serve.http.Json;
+import skytile.world.LongRun;
 
 /** Failed astrometry piles detections on one object, and the nodes have the least memory. */
 @Timeout(180)
+@LongRun
 class LongHistoryEndToEndTest {
   private static final int TWINS = 3000;
   private static final int LAST = 101;

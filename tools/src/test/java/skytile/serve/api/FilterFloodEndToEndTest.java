@@ -28,7 +28,9 @@ import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.filter.Watchlist;
 import skytile.node.TestCluster;
+import skytile.world.LongRun;
 
+@LongRun
 class FilterFloodEndToEndTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 

@@ -7,10 +7,11 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.Tag;
 
 /**
- * Marks a class that holds real processes to the promised minute through a long series of faults.
- * That needs cores to spare, so {@code scripts/test} runs it only with {@code --all}, as CI does.
+ * Marks a class that takes real clusters through faults, restarts or load for minutes. Together
+ * they need hours on two cores, so {@code scripts/test} runs them only with {@code --all}, as CI
+ * does.
  */
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
-@Tag("fault-run")
-public @interface FaultRun {}
+@Tag("long-run")
+public @interface LongRun {}
