@@ -7,6 +7,8 @@ unreadable fluxes outweigh. It did not look past the header's last column. It ex
 
 **Fix.** A position is enough to make a line a row. Every cell is looked at. Brackets excuse a value only if it ends with one. A value of several lines in a row of the wrong width refuses the file.
 
+A later run with marks at any place, the header included, saved 21 of 200,000 files wrong. In each, a mark before the last name made the rest of a row into names. So a name whose later lines hold a number refuses the file.
+
 **Cost.** A bad row with a real note of several lines can no longer be skipped.
 
 **Test.** `TextRowsTest.strayQuotesInAnyTwoCellsSwallowNoRow`.

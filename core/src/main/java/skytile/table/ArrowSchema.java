@@ -24,6 +24,7 @@ final class ArrowSchema {
           "unit", Aspect.UNIT,
           "units", Aspect.UNIT,
           "ucd", Aspect.UCD,
+          "description", Aspect.REMARK,
           "frame", Aspect.FRAME,
           "equinox", Aspect.EQUINOX,
           "timesys", Aspect.TIME_SCALE,

@@ -77,6 +77,7 @@ final class AstropyHeader {
           Column.titled("")
               .with(Aspect.UNIT, text(column, "unit"))
               .with(Aspect.TYPE, text(column, "datatype"))
+              .with(Aspect.REMARK, text(column, "description"))
               .with(Aspect.UCD, text(entries(column).get("meta"), "ucd"));
       declare(text(column, "name").strip(), facts);
       if (text(column, "subtype").equals("json")) {

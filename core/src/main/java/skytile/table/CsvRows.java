@@ -28,6 +28,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private final Matcher error = SPREADSHEET_ERROR.matcher("");
   private final char separator;
   private final int width;
+  private final long namesLine;
   private final long linesToSkip;
   private final long linesBefore;
   private final Row row;
@@ -63,6 +64,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     totals = new Totals(shape, row);
     separator = header.separator();
     width = header.columns().size();
+    namesLine = header.namesLine();
     this.linesToSkip = linesToSkip;
     isBelowARow = linesToSkip == 0;
     linesBefore = row.line();
@@ -146,6 +148,9 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   protected void setComment(char[] chars, int offset, int length) {
     String text = new String(chars, offset, length);
     noteZeros(text);
+    if (comments.isPastLimit()) {
+      return;
+    }
     if (skipping) {
       laterHeaders.seeAboveHeader(line, text);
     }
@@ -229,7 +234,9 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     // As a bad row it could be skipped, and with it any number of lines.
     boolean isMisshapen = !skipping && (lastFilledField > width || !shape.isUsualCount(fields));
     for (LongValue value : longValues) {
-      if (isMisshapen || shape.holdsRows(value.text, value.column, fields != width)) {
+      // A quote in the header makes names of a row's last cells, so its width is no guide.
+      boolean isInAName = line == namesLine && skipping && shape.hasANumberBelow(value.text);
+      if (isMisshapen || isInAName || shape.holdsRows(value.text, value.column, fields != width)) {
         damage(
             "a value in quotes runs on over what looks like further rows; remove the stray \" mark,"
                 + " or the line breaks in the value");

@@ -174,6 +174,15 @@ final class CsvShape {
         && (hasNumbers(spliced) || hasPosition(spliced));
   }
 
+  /** Whether a value's later lines have a cell that is just a number. */
+  boolean hasANumberBelow(String value) {
+    return value
+        .lines()
+        .skip(1)
+        .flatMap(line -> cellsOf(separator, line).stream())
+        .anyMatch(cell -> Double.isFinite(Conversion.number(cell)));
+  }
+
   /** Then it is a row, whatever its names and fluxes are. */
   private boolean hasPosition(List<String> cells) {
     return IntStream.of(ra, dec)

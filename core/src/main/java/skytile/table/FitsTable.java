@@ -148,6 +148,7 @@ final class FitsTable implements Table {
         .with(Aspect.UNIT, info.getUnitString())
         .with(Aspect.UNIT, header.getValue("TCUNI" + number))
         .with(Aspect.UCD, info.getUCD())
+        .with(Aspect.REMARK, header.getStringValue("TCOMM" + number))
         .with(Aspect.TYPE, isAscii ? null : TYPES.get(info.getContentClass()))
         .with(Aspect.NULL, form.matches(" *1?[DE] *") ? header.getValue("TNULL" + number) : null)
         .with(Aspect.FRAME, header.getValue("RADE" + number))

@@ -8,11 +8,11 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
-import skytile.table.Table.Parameter;
 import skytile.world.BadInput;
 
 /**
@@ -35,7 +35,7 @@ final class Remarks {
   private static final Pattern QUANTITY =
       Pattern.compile("(?!1(\\.0*)?([eE].*)?$|10[-^*])[-+~]?\\.?[0-9].*");
 
-  private static final Pattern OF_ONE_COLUMN = Pattern.compile("(?:XT )?T[A-Z]{3,4}([0-9]{1,6})");
+  private static final Pattern OF_ONE_COLUMN = Pattern.compile("(?:XT )?T[A-Z]{3,4}[0-9]+");
   private static final Pattern OF_FLUX = Pattern.compile(".*flux.*|units?");
 
   private static final String JOINT =
@@ -119,28 +119,26 @@ final class Remarks {
     return Optional.empty();
   }
 
-  /** Throws if one of a table's keywords, such as FLUXUNIT or COMMENT, raises a doubt. */
+  /** Throws if the column's description or a keyword, such as FLUXUNIT or COMMENT, raises a doubt. */
   static void check(Table table, Field field, Column source, Declarations declared) {
-    List<Parameter> parameters = table.metadata().parameters();
     Subject subject = Subject.of(field, source.name(), declared);
-    if (parameters.isEmpty() || !field.hasUnits() || !subject.declared.isEmpty()) {
+    if (!field.hasUnits() || !subject.declared.isEmpty()) {
       return;
     }
-    Remarks remarks = new Remarks(table.columns(), List.of(subject));
-    for (Parameter parameter : parameters) {
-      String title = parameter.column().title();
-      Matcher numbered = OF_ONE_COLUMN.matcher(title);
-      if (numbered.matches()
-          && Integer.parseInt(numbered.group(1)) != table.columns().indexOf(source) + 1) {
-        continue;
-      }
-      for (String value : parameter.values()) {
-        String text = title + " " + value;
-        if (isOneRemark(text) && mayRaiseDoubt(text)) {
-          Optional<String> doubt = remarks.doubt(text, true);
-          if (doubt.isPresent()) {
-            throw new BadInput("the keyword " + Row.quote(title) + ": " + doubt.get());
-          }
+    Stream<String> keywords =
+        table.metadata().parameters().stream()
+            .filter(each -> !OF_ONE_COLUMN.matcher(each.column().title()).matches())
+            .flatMap(each -> each.values().stream().map(it -> each.column().title() + " " + it));
+    List<String> texts =
+        Stream.concat(declared.all(Aspect.REMARK).stream().map(it -> field.label() + " " + it), keywords)
+            .filter(text -> isOneRemark(text) && mayRaiseDoubt(text))
+            .toList();
+    if (!texts.isEmpty()) {
+      Remarks remarks = new Remarks(table.columns(), List.of(subject));
+      for (String text : texts) {
+        Optional<String> doubt = remarks.doubt(text, true);
+        if (doubt.isPresent()) {
+          throw new BadInput("the remark " + Row.quote(text) + ": " + doubt.get());
         }
       }
     }

@@ -113,7 +113,9 @@ final class VoTableFile {
     // A table that refers to another has no fields of its own.
     VoElement model = table.children("FIELD").findAny().isPresent() ? table : referent(table);
     List<VoElement> fields = model.children("FIELD").toList();
-    List<Parameter> own = parameters(Stream.of(table.all(), model.all(), resource.children()));
+    List<Parameter> own =
+        new ArrayList<>(parameters(Stream.of(table.all(), model.all(), resource.children())));
+    own.add(Parameter.of("DESCRIPTION", table.description()));
     int ordinal = tables.size();
     tables.add(
         new Table.Assembled(
@@ -135,6 +137,7 @@ final class VoTableFile {
             .with(
                 Aspect.UNIT, field.attribute("unit").equals("---") ? null : field.attribute("unit"))
             .with(Aspect.UCD, field.attribute("ucd"))
+            .with(Aspect.REMARK, field.description())
             .with(Aspect.TYPE, TYPES.get(field.attribute("datatype")))
             .with(
                 Aspect.NULL,

@@ -82,6 +82,7 @@ class RegionTest {
         "3/9-7 | 3/9-7 is not among",
         "29/9999999999999999999 | 64 bits",
         "5 6 | not a MOC",
+        "'#MOC galactic\n3/1' | not a MOC",
         "t61/1 s3/1 | not a MOC of the sky",
         "3/1 2x | after character 3",
         "{\"t\": {\"20\": [1]}} | not a MOC of the sky",

@@ -210,6 +210,19 @@ class MeaningTest {
   }
 
   @Test
+  void aColumnsOwnDescriptionIsHeededAndNoOthers() throws IOException {
+    assertRefused(() -> read(primary(STAMP) + chip("TCOMM3  = 'From the fit, uJy'")), "'uJy'");
+    assertThat(read(primary(STAMP) + table(COLUMNS + ",x", "TCOMM5  = 'Sky flux, uJy'", 1, 2, 3, 4, 5)))
+        .hasSize(1);
+    String voTable =
+        "<VOTABLE><RESOURCE><TABLE><FIELD name='ra' datatype='double'>%s</FIELD>"
+            + "<FIELD name='dec' datatype='double'/><DATA><TABLEDATA><TR><TD>1</TD><TD>2</TD></TR>"
+            + "</TABLEDATA></DATA></TABLE></RESOURCE></VOTABLE>";
+    assertRefused(() -> cones(voTable.formatted("<DESCRIPTION>\n In hours</DESCRIPTION>")), "hours");
+    assertThat(cones(voTable.formatted("<DESCRIPTION>In degrees</DESCRIPTION>"))).hasSize(1);
+  }
+
+  @Test
   void aUnitIsFoundHoweverItIsJoinedToAName() throws IOException {
     for (String name : List.of("flux_micro_jansky", "fluxInMicroJy", "apfluxuJy")) {
       assertThat(named(Field.FLUX, name).flux()).as(name).isEqualTo(5000);

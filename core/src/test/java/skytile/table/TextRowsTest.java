@@ -397,6 +397,7 @@ class TextRowsTest {
       sheet.row(sheet.oneOf(List.of("\"", "5\""))).rows(0).assertRefused("further rows");
     }
     refused("ra,dec,flux,fluxErr,\"note\n1,2,3,4,5\"\n", "further rows");
+    refused("ra,dec,flux,fluxErr,\"note\n1,2,3,4,a\n5\",6,7,8,b\n", "further rows");
     refused("ra,dec,flux,fluxErr,a,b\n1,2,3,4,x,\"\n1,2,3,4,\",\n", "further rows");
   }
 

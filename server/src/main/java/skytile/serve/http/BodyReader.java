@@ -89,6 +89,7 @@ public final class BodyReader {
     private final long rank;
     private final boolean gzip;
     private final int knownBytes;
+    private final BodyDigests digests;
     private final BodySpool spool = new BodySpool(heapBytes);
     private Limiter.@Nullable Permit memory;
 
@@ -97,6 +98,7 @@ public final class BodyReader {
 
     private Body(Call call, long rank, boolean gzip, int knownBytes) {
       this.call = call;
+      digests = new BodyDigests(call);
       this.rank = rank;
       this.gzip = gzip;
       this.knownBytes = knownBytes;
@@ -110,6 +112,7 @@ public final class BodyReader {
     public ByteBuffer whole() {
       try (InputStream in = content()) {
         ByteBuffer bytes = spool.add(in, knownBytes);
+        digests.check();
         hold(Math.min(heapBytes, bytes.remaining()));
         return bytes;
       } catch (IOException e) {
@@ -124,6 +127,7 @@ public final class BodyReader {
             Part.readAll(in, call.header("Content-Type").orElse(""), maxParts, spool);
         // Gzip's checksum comes after the last boundary, and is checked only when it is read.
         in.transferTo(OutputStream.nullOutputStream());
+        digests.check();
         hold(
             Math.min(
                 heapBytes, parts.stream().mapToLong(part -> part.content().remaining()).sum()));
@@ -179,7 +183,7 @@ public final class BodyReader {
       if (knownBytes > UNCOUNTED_BYTES) {
         reserve(knownBytes);
       }
-      InputStream sent = new Metered(call.body());
+      InputStream sent = new Metered(digests.hashing(call.body()));
       return gzip ? new Metered(Gzip.unpacking(sent)) : sent;
     }
 

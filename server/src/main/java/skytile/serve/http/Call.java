@@ -94,7 +94,7 @@ public final class Call {
     if (HttpUtil.getContentLength(request, 0L) > 0
         || (HttpUtil.isTransferEncodingChunked(request) && body.read() >= 0)) {
       throw new BadInput(
-          "%s %s reads no body; put parameters in the URL, and send a watchlist or a region with POST"
+          "%s %s reads no body; put parameters in the URL. A stream's watchlist or region needs POST"
               .formatted(route.method(), route.path()));
     }
   }
