@@ -14,7 +14,8 @@ import skytile.world.BadInput;
 /** Reads a MOC from ASCII, as in {@code 3/1-3 5 4/20}, or JSON, as in {@code {"3": [1, 2]}}. */
 final class MocText {
   private static final JsonFactory JSON = new JsonFactory();
-  private static final Pattern START = Pattern.compile("\\uFEFF?\\s*+(?:#MOC(?:ORDER)?+[ =\\d]*+\\R\\s*+)?+s?");
+  private static final Pattern START =
+      Pattern.compile("\\uFEFF?\\s*+(?:#MOC(?:ORDER)?+[ =\\d]*+\\R\\s*+)?+s?");
   private static final Pattern ITEM =
       Pattern.compile("[\\s,]*+(?:(\\d{1,2})/|(\\d{1,19}+)(?:-(\\d{1,19}+))?+(?![^\\s,])|\\z)");
   private static final int NO_ORDER = -1;

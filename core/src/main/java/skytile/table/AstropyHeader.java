@@ -139,6 +139,10 @@ final class AstropyHeader {
   private void readParameter(String key, @Nullable Node value) {
     if (value instanceof ScalarNode text) {
       parameters.add(Parameter.of(key, text.getValue()));
+    } else if (key.equalsIgnoreCase("comments")) {
+      items(value).stream()
+          .filter(ScalarNode.class::isInstance)
+          .forEach(comment -> readParameter(key, comment));
     } else if (ColumnNames.key(key).equals("equinox")) {
       parameters.add(Parameter.of(key, equinox(value)));
     } else if (Field.MJD.isCalled(key) && entries(value).containsKey("jd1")) {

@@ -85,7 +85,8 @@ final class AvroLayout {
   }
 
   private static Column column(String name, AvroSchema.Member field, List<AvroSchema> types) {
-    Column column = withUnit(Column.titled(name), field.properties()).with(Aspect.REMARK, field.doc());
+    Column column =
+        withUnit(Column.titled(name), field.properties()).with(Aspect.REMARK, field.doc());
     for (AvroSchema type : types) {
       column =
           withUnit(column, type.properties())

@@ -230,7 +230,11 @@ final class AvroSchema {
       for (JsonNode field : list(json, "fields")) {
         budget.spend(FIELD_BYTES);
         Member member =
-            new Member(text(field, "name"), read(field.path("type"), space), Properties.of(field), Properties.text(field, "doc"));
+            new Member(
+                text(field, "name"),
+                read(field.path("type"), space),
+                Properties.of(field),
+                Properties.text(field, "doc"));
         require(
             byName.put(member.name(), member) == null,
             "a record has two fields named " + Row.quote(member.name()));

@@ -36,6 +36,7 @@ final class FitsFile {
 
   private static final Pattern LONG_KEY = Pattern.compile("HIERARCH [ -<>-~]++=");
   private static final String COMMENT = "COMMENT ";
+  private static final String YAML_MARK = "-ASTROPY-SERIALIZED-COLUMNS--";
 
   /** STIL tells of its routine work on standard error. A logger's level lasts while it is held. */
   private static final Logger STIL_LOG = Logger.getLogger("uk.ac.starlink");
@@ -128,6 +129,7 @@ final class FitsFile {
   static List<Parameter> keywords(FitsHeader header) {
     List<Parameter> cards = new ArrayList<>();
     Set<String> seen = new HashSet<>();
+    boolean isInYaml = false;
     for (ParsedCard<?> card : Arrays.asList(header.getCards()).reversed()) {
       String key = card.getKey();
       if (key != null && card.getValue() != null) {
@@ -139,7 +141,8 @@ final class FitsFile {
                 .with(Aspect.FITS_TIME, key.equals("MJD-AVG") ? key : null);
         cards.add(new Parameter(column, List.of(value.strip())));
       } else if (card.getType() == CardType.COMMENT && card.getComment() != null) {
-        cards.add(Parameter.of("COMMENT", card.getComment()));
+        isInYaml ^= card.getComment().contains(YAML_MARK);
+        cards.add(Parameter.of("COMMENT", isInYaml ? "" : card.getComment()));
       }
     }
     List<Parameter> keywords = new ArrayList<>(Parameter.ofOneHeader(cards.reversed()));
@@ -161,7 +164,7 @@ final class FitsFile {
     for (long at = 0; at < cards.byteSize(); at += FitsUtil.CARD_LENG) {
       String card = FileFormat.start(cards.asSlice(at), FitsUtil.CARD_LENG);
       String line = card.substring(COMMENT.length()).stripTrailing();
-      if (card.startsWith(COMMENT) && line.endsWith("-ASTROPY-SERIALIZED-COLUMNS--")) {
+      if (card.startsWith(COMMENT) && line.endsWith(YAML_MARK)) {
         isInside = line.contains("BEGIN");
       } else if (card.startsWith(COMMENT) && isInside) {
         yaml.append(line.endsWith("\\") ? line.substring(0, line.length() - 1) : line + "\n");

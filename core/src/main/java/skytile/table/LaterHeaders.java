@@ -56,7 +56,7 @@ final class LaterHeaders {
   /** For each known column that comments have listed since the last row, its number's lead. */
   private final Map<Integer, Integer> leads = new HashMap<>();
 
-  /** Its header declares each unit, and may mention any other among its metadata. */
+  /** Its header is YAML, which {@link AstropyHeader} reads. */
   private boolean isEcsv;
 
   private @Nullable Problem inList;
@@ -79,8 +79,8 @@ final class LaterHeaders {
     Optional<List<String>> ofEachColumn = UnitLine.inComment(header, comment);
     if (ofEachColumn.filter(units::differFrom).isPresent()) {
       note(line, OTHER_UNITS);
-    } else if (ofEachColumn.isEmpty()) {
-      seeRemark(line, comment, isEcsv, false);
+    } else if (ofEachColumn.isEmpty() && (!isEcsv || comment.stripLeading().startsWith("#"))) {
+      seeRemark(line, comment, false);
     }
     seeListed(line, comment, false);
   }
@@ -90,7 +90,7 @@ final class LaterHeaders {
     if (ofEachColumn.filter(units::differFrom).isPresent()) {
       note(line, OTHER_UNITS);
     } else if (ofEachColumn.isEmpty() && line < namesLine) {
-      seeRemark(line, String.join(" ", cells), false, false);
+      seeRemark(line, String.join(" ", cells), false);
     }
   }
 
@@ -103,7 +103,7 @@ final class LaterHeaders {
     } else if (areUnitsApart && unitless == null && comments.listsNames(comment)) {
       unitless = new Problem(line, NO_UNITS);
     }
-    seeRemark(line, comment, false, isBelowARow);
+    seeRemark(line, comment, isBelowARow);
     seeListed(line, comment, isBelowARow);
     return false;
   }
@@ -132,7 +132,7 @@ final class LaterHeaders {
       }
       return true;
     }
-    seeRemark(line, text, false, true);
+    seeRemark(line, text, true);
     return false;
   }
 
@@ -182,17 +182,17 @@ final class LaterHeaders {
         : Says.NO_UNITS;
   }
 
-  private void seeRemark(long line, String text, boolean isMetadata, boolean isBelowARow) {
+  private void seeRemark(long line, String text, boolean isBelowARow) {
     if (found != null
         || harmless.contains(text)
         || !Remarks.mayRaiseDoubt(text)
         || !comments.mayJudge(text)) {
       return;
     }
-    Optional<String> doubt = units.remarks(isBelowARow).doubt(text, isMetadata);
+    Optional<String> doubt = units.remarks(isBelowARow).doubt(text);
     if (doubt.isPresent() && !comments.repeatsHeader(text)) {
       note(line, doubt.get());
-      isFoundOfAllRows = units.remarks(false).doubt(text, isMetadata).isPresent();
+      isFoundOfAllRows = units.remarks(false).doubt(text).isPresent();
     } else if (isBelowARow && harmless.size() < MAX_REMEMBERED) {
       harmless.add(text);
     }

@@ -35,7 +35,11 @@ final class Remarks {
   private static final Pattern QUANTITY =
       Pattern.compile("(?!1(\\.0*)?([eE].*)?$|10[-^*])[-+~]?\\.?[0-9].*");
 
-  private static final Pattern OF_ONE_COLUMN = Pattern.compile("(?:XT )?T[A-Z]{3,4}[0-9]+");
+  /** The keywords that may speak of a column. BUNIT is of an image, and TUNIT of another column. */
+  private static final Pattern SPEAKING =
+      Pattern.compile(
+          "(?i)comments?|description|notes?|units?|.*flux.*|(ra|radius|mjd)[-_ ]?units?");
+
   private static final Pattern OF_FLUX = Pattern.compile(".*flux.*|units?");
 
   private static final String JOINT =
@@ -87,28 +91,19 @@ final class Remarks {
     return STEM.matcher(lower(text)).find();
   }
 
-  /**
-   * Why a table with this text cannot be read.
-   *
-   * @param isMetadata whether it is among keywords, which say much of other things. There a unit
-   *     counts only beside its subject, and never against a declaration.
-   */
-  Optional<String> doubt(String text, boolean isMetadata) {
+  /** Why a table with this text cannot be read. */
+  Optional<String> doubt(String text) {
     List<String> words = words(text);
     String sentence = " " + lower(String.join(" ", words)) + " ";
     for (Subject subject : subjects) {
-      boolean isDeclared = !subject.declared.isEmpty();
-      String unit =
-          subject.field.quantity() == Field.FLUX && !(isDeclared && isMetadata)
-              ? otherJanskys(subject, words, isDeclared || isMetadata)
-              : null;
-      if (unit == null && !isDeclared) {
+      String unit = subject.field.quantity() == Field.FLUX ? otherJanskys(subject, words) : null;
+      if (unit == null && subject.declared.isEmpty()) {
         unit = stated(subject.field, sentence);
       }
       if (unit != null) {
         return Optional.of(
             ("it gives units that the header does not, so %1$s may be in %2$s; remove it, or state"
-                 + " the true unit, as in the name %3$s[UNIT] or ingest's --unit %4$s=UNIT")
+                    + " the true unit, as in the name %3$s[UNIT] or ingest's --unit %4$s=UNIT")
                 .formatted(
                     Row.quote(subject.name),
                     Row.quote(unit),
@@ -119,7 +114,9 @@ final class Remarks {
     return Optional.empty();
   }
 
-  /** Throws if the column's description or a keyword, such as FLUXUNIT or COMMENT, raises a doubt. */
+  /**
+   * Throws if the column's description or a keyword, such as FLUXUNIT or COMMENT, raises a doubt.
+   */
   static void check(Table table, Field field, Column source, Declarations declared) {
     Subject subject = Subject.of(field, source.name(), declared);
     if (!field.hasUnits() || !subject.declared.isEmpty()) {
@@ -127,16 +124,17 @@ final class Remarks {
     }
     Stream<String> keywords =
         table.metadata().parameters().stream()
-            .filter(each -> !OF_ONE_COLUMN.matcher(each.column().title()).matches())
+            .filter(each -> SPEAKING.matcher(each.column().title()).matches())
             .flatMap(each -> each.values().stream().map(it -> each.column().title() + " " + it));
     List<String> texts =
-        Stream.concat(declared.all(Aspect.REMARK).stream().map(it -> field.label() + " " + it), keywords)
+        Stream.concat(
+                declared.all(Aspect.REMARK).stream().map(it -> field.label() + " " + it), keywords)
             .filter(text -> isOneRemark(text) && mayRaiseDoubt(text))
             .toList();
     if (!texts.isEmpty()) {
       Remarks remarks = new Remarks(table.columns(), List.of(subject));
       for (String text : texts) {
-        Optional<String> doubt = remarks.doubt(text, true);
+        Optional<String> doubt = remarks.doubt(text);
         if (doubt.isPresent()) {
           throw new BadInput("the remark " + Row.quote(text) + ": " + doubt.get());
         }
@@ -150,7 +148,7 @@ final class Remarks {
   }
 
   /** A remark that names only another column is about that one. */
-  private @Nullable String otherJanskys(Subject flux, List<String> words, boolean needsSubject) {
+  private @Nullable String otherJanskys(Subject flux, List<String> words) {
     Double used = Units.scale(Field.FLUX, flux.declared);
     boolean namesFlux = false;
     boolean namesOther = false;
@@ -170,7 +168,7 @@ final class Remarks {
         other = Objects.equals(scale, used) ? other : unit;
       }
     }
-    boolean isAboutFlux = namesFlux || !(needsSubject || namesOther);
+    boolean isAboutFlux = namesFlux || (!namesOther && flux.declared.isEmpty());
     return isAboutFlux && !(agrees && !flux.declared.isEmpty()) ? other : null;
   }
 

@@ -10,7 +10,10 @@ import javax.xml.stream.XMLStreamConstants;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
-/** An element of a VOTable with its attributes and children, but without any rows. The start of a description is its attribute "value". */
+/**
+ * An element of a VOTable with its attributes and children, but without any rows. The start of a
+ * description is its attribute "value".
+ */
 record VoElement(String tag, Map<String, String> attributes, List<VoElement> children) {
   /** What a name or value takes beside its letters, here and in the parser's table of names. */
   private static final int TEXT_BYTES = 128;
@@ -29,8 +32,10 @@ record VoElement(String tag, Map<String, String> attributes, List<VoElement> chi
         }
       } else if (event == XMLStreamConstants.END_ELEMENT && !isRowOrCell(xml)) {
         open.removeLast();
-      } else if (event == XMLStreamConstants.CHARACTERS && open.getLast().tag.equals("DESCRIPTION")) {
-        String text = StringUtils.left(StringUtils.normalizeSpace(xml.getText()), Row.MAX_TEXT_BYTES / 2);
+      } else if (event == XMLStreamConstants.CHARACTERS
+          && open.getLast().tag.equals("DESCRIPTION")) {
+        String text =
+            StringUtils.left(StringUtils.normalizeSpace(xml.getText()), Row.MAX_TEXT_BYTES / 2);
         budget.spend(cost(text));
         open.getLast().attributes.putIfAbsent("value", text);
       } else if (event == XMLStreamConstants.PROCESSING_INSTRUCTION) {

@@ -40,7 +40,10 @@ class CsvTest {
               text -> text.replace("ra,dec,flux,fluxErr", "RA (deg),Dec,psfFlux,Flux Err")),
           Map.entry("minus signs", text -> text.replace(",-", ",\u2212")),
           Map.entry("R's missing values", text -> text.replace("NaN", "NA")),
-          Map.entry("lines in a note", text -> text.replace("\n", ",\"a\n0,0,1,1,1,b\"\n").replaceFirst("0,0,1,1,1,b", "note")));
+          Map.entry(
+              "lines in a note",
+              text ->
+                  text.replace("\n", ",\"a\n0,0,1,1,1,b\"\n").replaceFirst("0,0,1,1,1,b", "note")));
 
   @Test
   void anUntidyTableReadsLikeACleanOneInOnePieceOrMany() {

@@ -206,19 +206,28 @@ class MeaningTest {
       assertRefused(() -> read(primary(STAMP) + chip(card)), "--unit flux=");
       assertThat(read(primary(STAMP) + chip(card), unit(Field.FLUX, "nJy"))).hasSize(1);
     }
+    assertRefused(() -> read(ecsv("comments: [All values are in uJy]")), "--unit flux=");
+    assertRefused(() -> read(ecsv("flux_unit: uJy")), "--unit flux=");
+    String ofAnotherColumn =
+        "COMMENT --BEGIN-ASTROPY-SERIALIZED-COLUMNS--|COMMENT datatype:|COMMENT - name: sky"
+            + "|COMMENT   unit: uJy|COMMENT --END-ASTROPY-SERIALIZED-COLUMNS--";
+    assertThat(read(primary(STAMP) + chip(ofAnotherColumn))).hasSize(1);
     assertThat(read(primary(STAMP) + chip("BUNIT   = 'ADU'|FLUXZP  = '3631 Jy'"))).hasSize(1);
   }
 
   @Test
   void aColumnsOwnDescriptionIsHeededAndNoOthers() throws IOException {
     assertRefused(() -> read(primary(STAMP) + chip("TCOMM3  = 'From the fit, uJy'")), "'uJy'");
-    assertThat(read(primary(STAMP) + table(COLUMNS + ",x", "TCOMM5  = 'Sky flux, uJy'", 1, 2, 3, 4, 5)))
+    assertThat(
+            read(
+                primary(STAMP) + table(COLUMNS + ",x", "TCOMM5  = 'Sky flux, uJy'", 1, 2, 3, 4, 5)))
         .hasSize(1);
     String voTable =
         "<VOTABLE><RESOURCE><TABLE><FIELD name='ra' datatype='double'>%s</FIELD>"
             + "<FIELD name='dec' datatype='double'/><DATA><TABLEDATA><TR><TD>1</TD><TD>2</TD></TR>"
             + "</TABLEDATA></DATA></TABLE></RESOURCE></VOTABLE>";
-    assertRefused(() -> cones(voTable.formatted("<DESCRIPTION>\n In hours</DESCRIPTION>")), "hours");
+    assertRefused(
+        () -> cones(voTable.formatted("<DESCRIPTION>\n In hours</DESCRIPTION>")), "hours");
     assertThat(cones(voTable.formatted("<DESCRIPTION>In degrees</DESCRIPTION>"))).hasSize(1);
   }
 

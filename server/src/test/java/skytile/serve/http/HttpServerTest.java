@@ -91,7 +91,8 @@ class HttpServerTest {
             "Content-MD5: kAFQmDzST7DWlj99KOF/cg==",
             "Content-Digest: adler=:AA==:, sha-256=:ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=:",
             "Digest: SHA-256=ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=")) {
-      assertThat(put(new byte[] {'a', 'b', 'c'}, server.ingestHeader, ofAbc).text()).isEqualTo("abc");
+      assertThat(put(new byte[] {'a', 'b', 'c'}, server.ingestHeader, ofAbc).text())
+          .isEqualTo("abc");
       assertRefused(put(new byte[] {'a', 'b'}, server.ingestHeader, ofAbc), 400, "does not match");
     }
   }
