@@ -1,5 +1,7 @@
 # A position that describes the topic
 
+This is the design of release 3.1. [One writer for a partition](kafka-one-writer.md) replaced its epochs and its transactions.
+
 ## The problem
 
 A position said how far the publisher had come, and nothing of what the brokers held. When they lost acknowledged records, it stayed true of the one and became false of the other.

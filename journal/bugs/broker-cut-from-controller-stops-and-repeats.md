@@ -17,5 +17,6 @@ is still the one that it had stored, since a successor may have gone back after 
 **Cost.** Alerts still wait for one request's 15 s. A record or a commit that needs longer on a slow link needs a higher `request.timeout.ms` in the client file. An idle producer now asks often enough that brokers may remake a deleted topic.
 Alerts whose commit failed are missing from `skytile_kafka_alerts_total`.
 
-**Test.** In `TopicWatchTest`: `aRunningPublisherLeavesABrokerThatHasLostItsController`, `aCommitThatIsStuckIsNotWaitedForUntilItsTransactionExpires`, `aCommitThatFailsRepeatsNothingUnderTheSameLeader`
-and `whatALeaderRemembersGivesWayToAPositionThatWasStoredSince`.
+**Since then** there are no commits, and the next writer [reads what was acknowledged](../kafka-one-writer.md).
+
+**Test.** In `TopicWatchTest`: `aRunningPublisherLeavesABrokerThatHasLostItsController` and `aPositionThatIsNotStoredRepeatsNothing`.

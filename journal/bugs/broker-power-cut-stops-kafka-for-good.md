@@ -14,4 +14,5 @@ Not syncing the positions lost: the kernel can still write them back first, and 
 
 **Cost.** Each later take-over waited 5 s for each stuck id, and [a node's first still does](stuck-kafka-id-multiplies-the-next-outage.md). The permission must cover the prefix. If an id comes free again, one take-over does not fence the last leader, which then stops only by losing the lead.
 
-**Test.** `TopicWatchTest.aTransactionThatTheBrokersCannotEndHoldsNoPublisherForGood`.
+**Since then** the publisher has [given up transactions](../kafka-one-writer.md), and this fix has gone with them.
+`StandbyTest.aTransactionThatAnEarlierReleaseLeftOpenHidesNothingAndDelaysNobody` shows that no open one matters.

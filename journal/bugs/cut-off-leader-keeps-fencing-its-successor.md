@@ -10,4 +10,4 @@
 
 **Cost.** One quorum read at each take-over. A leader that is paused between that read and its fence can still fence once.
 
-**Test.** `TakeOverTest.aDeposedLeaderDoesNotFenceItsSuccessor`.
+**Test.** `TakeOverTest.aDeposedLeaderDoesNotDisplaceItsSuccessor`.

@@ -24,5 +24,5 @@ Nothing ended the real owner's. For the same reason, any new writer waited out t
 **Cost.** A writer that begins behind such a transaction still waits 15 s, for all its topics. A standby that cannot read past it still says `waiting`, for up to 35 s.
 Brokers before Kafka 3 do not tell whose transaction is open, so with them the bug remains.
 
-**Tests.** In `StandbyTest`, `aThirdThatDiedInATransactionCostsALivePublisherNothing` and `aNewWriterEndsTheTransactionOfADeadPublisherThatItNeverMet` failed before the fix.
-`aTransactionIsLeftAloneIfAnEarlierOneHoldsUpTheReading` checks that a sound transaction is spared.
+**Since then** the publisher has [given up transactions](../kafka-one-writer.md), and this fix has gone with them.
+`StandbyTest.aTransactionThatAnEarlierReleaseLeftOpenHidesNothingAndDelaysNobody` shows that no open one matters.

@@ -1,17 +1,11 @@
-# A gap in a topic that does not sync can go unseen
-
-**Still open** for a topic that an operator has made without `flush.messages=1`.
+# A gap in a topic that does not sync could go unseen
 
 **Found by** a reading of [the design of the partitions' ends](../kafka-ends.md).
 
-**How it shows.** The brokers lose acknowledged alerts, a later one lands in their place, and the leader dies before it has stored that. The next leader finds the partition as long as it should be.
+**How it showed.** The brokers lost acknowledged alerts, a later one landed in their place, and the leader died before it had stored that. The next leader found the partition as long as it should be.
 
-**What was done.** Every topic of an earlier release lacked that setting, so an upgraded cluster had this by default. A take-over now adds it to a topic that has those releases' settings.
-Without the permission `AlterConfigs` it only warns.
+**What failed.** Making topics sync did nothing for an operator's own. Asking where a stored epoch ended could not show the loss of alerts that were acknowledged after the last checkpoint.
 
-**Why the rest stays.** Asking the brokers where a stored epoch ended would show a loss before the last checkpoint. It cannot show one of alerts that were acknowledged after it, since nothing that outlives
-the leader knows of those. They are sent again, but behind the later one, so a consumer that drops repeats drops them. Only a synced write prevents that, and an operator's topic keeps its settings.
+**Fix.** The evidence is in the partition, so [each take-over reads it](../kafka-one-writer.md). The position's last alert shows that offsets were used again, and the tail shows what is missing.
 
-**Cost.** An upgraded topic waits for its syncs, like a new one. To keep the old way, give it a `flush.messages` of its own first.
-
-**Test.** `BrokerSettingsTest.aTopicOfAnEarlierReleaseIsMadeToSyncAndAnOperatorsChoiceIsKept`. `TopicWatchTest.aGapHaltsThePublisherAfterOneThatDiedAsItSawIt` is expected to fail.
+**Tests.** `TopicWatchTest.anAlertThatLandsAfterAGapHaltsEveryLaterPublisher`, and `OneWriterSimulationTest`.

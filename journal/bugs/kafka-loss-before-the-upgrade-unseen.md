@@ -1,12 +1,12 @@
-# A topic's loss from before the upgrade is not seen
-
-**Still open.**
+# A topic's loss from before the upgrade was not seen
 
 **Found by** a reading of [the design of the partitions' ends](../kafka-ends.md).
 
-**Cause.** The positions of 3.0.0 and earlier hold no offsets. The first take-over after the upgrade has to take the brokers' ends as they are.
+**Cause.** The positions of 3.0.0 and earlier hold no offsets, and 3.1 took the brokers' ends as they were. Counts prove nothing, since repeats add records and retention removes them.
 
-**What was weighed.** Counts prove nothing, since repeats add records and retention removes them. The only evidence is every record of the topic, compared with the survey's alerts. That needs the permission `Read`,
-which deployments have not granted, and a replay of the whole survey at the upgrade. Nor could the publisher mend a hole that it found, since later alerts lie behind it. Nothing was built.
+**Fix.** A topic with such a position is [compared from its oldest record](../kafka-one-writer.md). What is missing at the end is sent, and a hole halts.
 
-**Test.** `TopicWatchTest.aTopicIsFilledAgainIfItLostAlertsUnderAnEarlierRelease` is expected to fail.
+**The limits.** Expired records are no evidence. A hole in a filtered topic cannot be told from a change of filter, which those releases did not store. And a position of 3.1 does not say whether an earlier release came before it.
+Comparing every topic of 3.1 would hold up new alerts for as long as it takes to read a week of old ones, in an upgrade under load. So the operator asks for that, with a tombstone.
+
+**Tests.** In `TopicWatchTest`, `aTopicIsFilledAgainIfItLostAlertsUnderAnEarlierRelease` and `aTombstoneHasTheWholeTopicComparedWhichFindsAnOldHole`.

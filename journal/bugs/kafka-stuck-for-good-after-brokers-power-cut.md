@@ -11,4 +11,5 @@ so nothing ever ended the old transaction, and a reader of committed records sto
 
 **Cost.** The stall's 15 s, once. Aborting needs `Alter` on the cluster. Without it the publisher halts, and names the command that ends the transaction.
 
-**Test.** `TopicWatchTest.aTransactionThatTheBrokersHaveForgottenHoldsNoPublisherForGood`. The refusal for want of the permission has no test.
+**Since then** the publisher has [given up transactions](../kafka-one-writer.md), and this fix has gone with them.
+`StandbyTest.aTransactionThatAnEarlierReleaseLeftOpenHidesNothingAndDelaysNobody` shows that no open one matters.

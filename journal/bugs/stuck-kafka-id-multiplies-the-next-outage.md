@@ -13,4 +13,5 @@ Remembering a count lost: an id can come free, and other leaders would then use 
 
 **Cost.** Two questions to the brokers for each stuck id in each take-over. A node's first take-over still waits, and so does the fencing of another cluster's stuck ids after a restore.
 
-**Test.** `TopicWatchTest.aStuckIdIsWaitedForOnceAndUsedAgainWhenItComesFree`.
+**Since then** the publisher has [given up transactions](../kafka-one-writer.md), and this fix has gone with them.
+`StandbyTest.aTransactionThatAnEarlierReleaseLeftOpenHidesNothingAndDelaysNobody` shows that no open one matters.

@@ -8,14 +8,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.publish.stream.ChunkBytes;
+import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamPart;
+import skytile.publish.stream.Streams;
 import skytile.publish.stream.Subscriber;
 
 /** A stream on a follower whose replicas are late. */
@@ -78,6 +81,24 @@ class LateReplicasTest {
     assertThat((site.timeline.now() - saved) / Timeline.SECOND).isBetween(10L, 11L);
   }
 
+  @Test
+  void aSubscriberThatCannotMoveIsNotCutThen() {
+    rest(1);
+    subscribeTo(2, 3, Streams::openToStay);
+    subscribeTo(2, 3);
+    rest(1);
+    follower.life.slowDisk(15 * Timeline.SECOND);
+    save(Telescope.oneMebibyte(2));
+    rest(14);
+    assertThat(ends).singleElement().asString().contains("fallen behind");
+
+    ends.clear();
+    follower.life.slowDisk(0);
+    save(3);
+    site.timeline.runUntil(() -> !ends.isEmpty(), Duration.ofMinutes(5));
+    assertThat(ends).containsExactly(true);
+  }
+
   private void streamWhileTheReplicasAreLate() {
     rest(1);
     follower.life.slowDisk(3 * Timeline.SECOND);
@@ -91,12 +112,17 @@ class LateReplicasTest {
   }
 
   private void subscribeTo(long first, long last) {
+    subscribeTo(first, last, Streams::open);
+  }
+
+  private void subscribeTo(
+      long first, long last, BiFunction<Streams, Selection, CompletableFuture<OpenStream>> open) {
     Selection selection =
         new Selection(
             Selection.Bounds.between(first, last), StreamPart.WHOLE, Optional.empty(), true);
     site.ask(
         follower,
-        node -> node.streams().open(selection),
+        node -> open.apply(node.streams(), selection),
         stream -> stream.deliverTo(new Taker(), follower.life),
         ends::add);
   }

@@ -16,8 +16,6 @@ import skytile.deployment.ClusterFolder;
 import skytile.node.settings.Address;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
-import skytile.world.Folders;
-import skytile.world.KnownBug;
 
 class DataFolderTest {
   @TempDir Path dir;
@@ -32,18 +30,6 @@ class DataFolderTest {
         .hasMessageContaining("belongs to cluster " + cluster.get(0).get(Setting.CLUSTER_ID));
     try (var _ = DataFolder.open(cluster.get(0))) {
       assertThatThrownBy(() -> DataFolder.open(cluster.get(0))).hasMessageContaining("in use");
-    }
-  }
-
-  /** A mirror publishes to Kafka under its folder's id. */
-  @Test
-  @KnownBug(value = "kafka-copied-mirror-folder-repeats-alerts", fails = "not to be equal to")
-  void aCopyOfAMirrorsFolderIsAnotherMirror() throws IOException {
-    DataFolder.ofMirror(dir.resolve("first")).close();
-    Folders.copy(dir.resolve("first"), dir.resolve("copy"));
-    try (DataFolder first = DataFolder.ofMirror(dir.resolve("first"));
-        DataFolder copy = DataFolder.ofMirror(dir.resolve("copy"))) {
-      assertThat(copy.owner()).isNotEqualTo(first.owner());
     }
   }
 

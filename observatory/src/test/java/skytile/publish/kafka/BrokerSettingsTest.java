@@ -7,25 +7,30 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * An operator's broker that compacts topics and elects out-of-sync leaders by default, and allows
- * transactions of a minute.
+ * An operator's broker that compacts topics and elects out-of-sync leaders by default, and has
+ * permissions.
  */
 class BrokerSettingsTest {
-  private static final String MINUTE = "60000";
-
   @TempDir private static Path dir;
   private static StaleBroker broker;
 
@@ -41,8 +46,10 @@ class BrokerSettingsTest {
                 "true",
                 "log.flush.interval.messages",
                 "1000",
-                "transaction.max.timeout.ms",
-                MINUTE));
+                "authorizer.class.name",
+                "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                "allow.everyone.if.no.acl.found",
+                "true"));
   }
 
   @AfterAll
@@ -52,7 +59,7 @@ class BrokerSettingsTest {
 
   @Test
   void aTopicThatIsMadeKeepsAllAlertsOfAnObject() throws Exception {
-    KafkaSettings settings = settings("kept", Map.of("transaction.timeout.ms", MINUTE));
+    KafkaSettings settings = settings("kept");
     try (TestWriter _ = new TestWriter(settings).begin();
         Admin admin = settings.admin()) {
       assertThat(TopicConfigs.get(admin, "kept", "cleanup.policy")).isEqualTo("delete");
@@ -87,7 +94,7 @@ class BrokerSettingsTest {
 
   @Test
   void thePositionsOfAnEarlierReleaseAreMadeToSync() throws Exception {
-    KafkaSettings settings = settings("upgraded", Map.of("transaction.timeout.ms", MINUTE));
+    KafkaSettings settings = settings("upgraded");
     new TestWriter(settings).begin().close();
     try (Admin admin = settings.admin()) {
       ConfigResource positions = new ConfigResource(ConfigResource.Type.TOPIC, Positions.TOPIC);
@@ -112,21 +119,36 @@ class BrokerSettingsTest {
   private static void publishTo(Admin admin, String topic, Map<String, String> configs)
       throws Exception {
     admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(configs))).all().get();
-    KafkaSettings settings = settings(topic, Map.of("transaction.timeout.ms", MINUTE));
+    KafkaSettings settings = settings(topic);
     try (TestWriter writer = new TestWriter(settings).begin()) {
       writer.publishNext();
     }
   }
 
   @Test
-  void aTimeoutThatTheBrokersRefuseHaltsAndNamesTheCure() {
-    assertThat(TestWriter.refusal(new TestWriter(settings("refused", Map.of()))))
-        .contains("transaction.max.timeout.ms");
+  void aTopicThatMayNotBeReadHaltsAtOnceAndNamesTheCure() throws Exception {
+    ResourcePattern topic = new ResourcePattern(ResourceType.TOPIC, "unread", PatternType.LITERAL);
+    List<AclBinding> allButRead =
+        List.of(
+            new AclBinding(
+                topic,
+                new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW)),
+            new AclBinding(
+                topic,
+                new AccessControlEntry("User:*", "*", AclOperation.READ, AclPermissionType.DENY)));
+    try (Admin admin = Admin.create(broker.access())) {
+      admin.createAcls(allButRead).all().get();
+      while (admin.describeAcls(AclBindingFilter.ANY).values().get().size() < allButRead.size()) {
+        Thread.sleep(10);
+      }
+    }
+    assertThat(TestWriter.refusal(new TestWriter(settings("unread"))))
+        .contains("'unread'", "Allow it Read");
   }
 
   @Test
   void anExistingCompactedTopicHaltsUntilItIsCured() throws Exception {
-    KafkaSettings settings = settings("theirs", Map.of("transaction.timeout.ms", MINUTE));
+    KafkaSettings settings = settings("theirs");
     try (Admin admin = settings.admin()) {
       admin.createTopics(List.of(new NewTopic("theirs", 1, (short) 1))).all().get();
       for (String policy : List.of("compact", "delete,compact")) {
@@ -142,8 +164,8 @@ class BrokerSettingsTest {
     assertThat(TopicReader.read(broker.access(), "theirs")).containsOnlyKeys(1L);
   }
 
-  private static KafkaSettings settings(String topic, Map<String, String> client) {
-    List<Topic> topics = List.of(new Topic(topic, Optional.empty()));
-    return new KafkaSettings(UUID.randomUUID(), broker.address(), client, topics, 1, 1);
+  private static KafkaSettings settings(String topic) {
+    List<Topic> topics = List.of(Topic.unfiltered(topic));
+    return new KafkaSettings(UUID.randomUUID(), broker.address(), Map.of(), topics, 1, 1);
   }
 }

@@ -14,7 +14,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
@@ -26,7 +26,6 @@ import skytile.client.Reply;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.exposure.Ids;
-import skytile.node.settings.Setting;
 
 class KafkaEndToEndTest {
   private static final int FIRST = 201;
@@ -39,9 +38,7 @@ class KafkaEndToEndTest {
   @BeforeAll
   static void start() throws Exception {
     Path client =
-        Files.writeString(
-            dir.resolve("client.properties"),
-            "transaction.timeout.ms=77000\ntransactional.id=mine\nacks=0\n");
+        Files.writeString(dir.resolve("client.properties"), "transactional.id=mine\nacks=0\n");
     kafka =
         KafkaCluster.start(
             dir,
@@ -88,8 +85,8 @@ class KafkaEndToEndTest {
     assertThat(halted.keySet())
         .containsAll(first.keySet().stream().limit(before).toList())
         .noneMatch(object -> object >= refused && partitionOf(object) == partitionOf(refused));
-    int epoch = transaction().producerEpoch(); // an attempt raises it by under 5
-    kafka.awaitStatus(_ -> transaction().producerEpoch() > epoch + 8);
+    long stored = storedPositions(); // an attempt stores under 6
+    kafka.awaitStatus(_ -> storedPositions() > stored + 12);
     assertThat(kafka.read("alerts")).as("further attempts repeat nothing").isEqualTo(halted);
     awaitMetric("skytile_kafka_state{state=\"halted\"} 1.0");
     awaitMetric("skytile_kafka_stopped 1.0");
@@ -112,9 +109,9 @@ class KafkaEndToEndTest {
   }
 
   @Test
-  void theClientFileTunesTheProducerButCannotUndoItsFencing() throws Exception {
+  void theClientFileCannotAskForTransactions() throws Exception {
     kafka.awaitStatus(status -> !status.at("/kafka/topics").isEmpty());
-    assertThat(transaction().transactionTimeoutMs()).isEqualTo(77_000);
+    assertThat(admin.listTransactions().all().get()).isEmpty();
   }
 
   @Test
@@ -149,11 +146,11 @@ class KafkaEndToEndTest {
         % 8;
   }
 
-  private static TransactionDescription transaction() {
-    String id = "skytile-" + kafka.cluster().local().node(0).settings().get(Setting.CLUSTER_ID);
+  private static long storedPositions() {
     return admin
-        .describeTransactions(List.of(id))
-        .description(id)
+        .listOffsets(Map.of(Positions.PARTITION, OffsetSpec.latest()))
+        .partitionResult(Positions.PARTITION)
+        .thenApply(end -> end.offset())
         .toCompletionStage()
         .toCompletableFuture()
         .join();

@@ -3,11 +3,14 @@ package skytile.publish.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -22,15 +25,31 @@ import skytile.world.LongRun;
 /** A cluster finds the position that release 1 stored under another cluster's id. */
 @LongRun
 class OlderTopicEndToEndTest {
+  private static final int GZIP = 1;
+
+  /** From the attributes of the first batch, as a broker stores it. */
+  private static int compressionOfAlerts(Path dir) throws IOException {
+    Path segment = Path.of("alerts-0", "0".repeat(20) + ".log");
+    try (Stream<Path> files = Files.walk(dir.resolve("kafka"))) {
+      return Files.readAllBytes(files.filter(it -> it.endsWith(segment)).findAny().orElseThrow())[
+              22]
+          & 7;
+    }
+  }
+
   @Test
   void itGoesOnOnlyIfTheTopicEndsWithItsOwnAlerts(@TempDir Path dir) throws Exception {
-    try (KafkaCluster kafka = KafkaCluster.start(dir, 1, Map.of("kafka-partitions", "1"));
+    Path client = Files.writeString(dir.resolve("client.properties"), "compression.type=gzip\n");
+    Map<String, String> settings =
+        Map.of("kafka-partitions", "1", "kafka-client-file", client.toString());
+    try (KafkaCluster kafka = KafkaCluster.start(dir, 1, settings);
         Admin admin = Admin.create(kafka.access());
         var producer =
             new KafkaProducer<>(
                 kafka.access(), new ByteArraySerializer(), new ByteArraySerializer())) {
       kafka.save(SteadyLoad.exposure(1));
       kafka.awaitComplete(1);
+      assertThat(compressionOfAlerts(dir)).as("by the client file").isEqualTo(GZIP);
       var first = kafka.read("alerts").entrySet().iterator().next();
       ByteBuffer alert = first.getValue().getFirst();
       byte[] ours =

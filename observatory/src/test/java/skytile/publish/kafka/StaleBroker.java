@@ -21,8 +21,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.IORunnable;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
-import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -42,11 +43,7 @@ import skytile.broker.Broker;
 final class StaleBroker implements AutoCloseable {
   private static final InetAddress HERE = InetAddress.getLoopbackAddress();
   private static final Set<ApiKeys> AGED =
-      Set.of(
-          ApiKeys.LIST_OFFSETS,
-          ApiKeys.METADATA,
-          ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
-          ApiKeys.END_TXN);
+      Set.of(ApiKeys.LIST_OFFSETS, ApiKeys.METADATA, ApiKeys.DESCRIBE_TOPIC_PARTITIONS);
 
   private final ServerSocket relay = new ServerSocket(0, 0, HERE);
   private final int port;
@@ -57,7 +54,6 @@ final class StaleBroker implements AutoCloseable {
   private final AtomicInteger emptyListings = new AtomicInteger();
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private volatile boolean isStale;
-  private volatile boolean stallsCommits;
   private Broker broker;
 
   StaleBroker(Path folder, Map<String, String> settings) throws IOException {
@@ -93,11 +89,6 @@ final class StaleBroker implements AutoCloseable {
 
   void setStale(boolean stale) {
     isStale = stale;
-  }
-
-  /** Answers each commit as a coordinator does that cannot write its own log. */
-  void stallCommits(boolean stalls) {
-    stallsCommits = stalls;
   }
 
   /** Says that it has no topics, to so many of the next requests for them all. */
@@ -166,8 +157,10 @@ final class StaleBroker implements AutoCloseable {
 
   /** Restarts as after a power cut that has left only so many of those bytes. */
   void restartWith(String topic, long size) throws IOException {
-    broker.stop();
-    broker.awaitStop();
+    whileStopped(() -> cut(topic, size));
+  }
+
+  private void cut(String topic, long size) throws IOException {
     Path log = log(topic);
     try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw");
         Stream<Path> others = Files.list(log.getParent())) {
@@ -177,6 +170,25 @@ final class StaleBroker implements AutoCloseable {
       }
     }
     Files.delete(folder.resolve("data/.kafka_cleanshutdown"));
+  }
+
+  /** Restarts with all its files as {@link #snapshot} found them. */
+  void restore(Path snapshot) throws IOException {
+    whileStopped(
+        () -> {
+          PathUtils.deleteDirectory(folder);
+          PathUtils.copyDirectory(snapshot, folder);
+        });
+  }
+
+  void snapshot(Path to) throws IOException {
+    whileStopped(() -> PathUtils.copyDirectory(folder, to));
+  }
+
+  private void whileStopped(IORunnable change) throws IOException {
+    broker.stop();
+    broker.awaitStop();
+    change.run();
     broker = Broker.start(folder, cluster, properties);
   }
 
@@ -241,8 +253,6 @@ final class StaleBroker implements AutoCloseable {
       case DescribeTopicPartitionsResponseData some when takeOne(deniedDescriptions) ->
           some.topics()
               .forEach(each -> each.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()));
-      case EndTxnResponseData commit when stallsCommits ->
-          commit.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code());
       default -> {}
     }
     ResponseHeader header = question.toResponseHeader();

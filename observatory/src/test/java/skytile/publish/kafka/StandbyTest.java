@@ -1,33 +1,29 @@
 package skytile.publish.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
-import java.time.InstantSource;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.publish.kafka.KafkaStatus.State;
-import skytile.world.Unavailable;
 
 /** Two publishers of one survey on the same broker. Each test's first topic is the shared one. */
 @Timeout(90)
@@ -36,7 +32,7 @@ class StandbyTest {
   private static StaleBroker broker;
 
   private final AtomicLong nanos = new AtomicLong();
-  private final Rivals rivals = new Rivals(nanos::get);
+  private final Map<UUID, Tenure> tenures = new HashMap<>();
 
   @BeforeAll
   static void start() throws Exception {
@@ -86,74 +82,116 @@ class StandbyTest {
   }
 
   @Test
-  void oneThatDiedInATransactionHoldsNobodyUntilThatExpires() throws Exception {
-    KafkaSettings old = settings("open");
-    KafkaSettings dead = settings("open");
-    new TestWriter(old).begin().close();
-    new TestWriter(dead).begin().close();
-    try (TestWriter standby = writer(old, 1).begin();
-        var producer = dead.positionProducer(KafkaSettings.transactionalId(dead.cluster(), 0))) {
-      producer.initTransactions();
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>(Positions.TOPIC, new byte[1], new byte[1])).get();
-      assertThat(isSilentAfterALongWait(standby)).isTrue();
-      try (TestWriter heir = writer(old, 1).begin()) {
-        heir.publishNext();
-      }
-    }
-    assertHasOnce("open", 1);
-  }
-
-  @Test
-  void aThirdThatDiedInATransactionCostsALivePublisherNothing() throws Exception {
+  void aTransactionThatAnEarlierReleaseLeftOpenHidesNothingAndDelaysNobody() throws Exception {
     KafkaSettings old = displaced("hidden");
-    try (TestWriter live = new TestWriter(settings("hidden")).begin();
-        TestWriter standby = writer(old, 2).begin();
-        var _ = openTransaction(settings("hidden-third"))) {
-      live.publishNext();
-      assertThat(isSilentAfterALongWait(standby)).as("as far as it can read").isTrue();
-      try (TestWriter next = beginPastAStall(old, 2)) {
-        assertThat(next.writer.writes("hidden")).isFalse();
+    try (EarlierRelease dead = new EarlierRelease(settings("unmet"), "")) {
+      dead.leaveOpen();
+      try (TestWriter live = new TestWriter(settings("hidden")).begin();
+          TestWriter standby = writer(old, 2).begin()) {
+        live.publishNext();
+        awaitThrough(standby, 2);
+        assertThat(isSilentAfterALongWait(standby)).isFalse();
         live.publishNext();
       }
     }
     assertHasOnce("hidden", 3);
   }
 
-  @Test
-  void aNewWriterEndsTheTransactionOfADeadPublisherThatItNeverMet() throws Exception {
-    KafkaSettings survivor = settings("survivor");
-    try (TestWriter first = new TestWriter(survivor).begin()) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoCopiesOfOneFolderOnlyOneWrites(boolean isHalfway) throws Exception {
+    String topic = "copied-" + isHalfway;
+    KafkaSettings settings = settings(topic);
+    try (TestWriter first = ofNodeZero(settings).begin();
+        TestWriter copy = ofNodeZero(settings)) {
+      first.lastDecided = 0; // so that each digest covers one exposure
       first.publishNext();
+      if (isHalfway) {
+        first.send(2, Ids.alertId(2, 0), TestWriter.SMALL);
+        assertThat(copy.begin().writer.writes(topic)).isFalse();
+        first.complete(2);
+        awaitThrough(copy, 2);
+        assertThat(isSilentAfter(copy, Rivals.SILENCE_OF_SAME_FOLDER)).isFalse();
+        first.publishNext();
+      } else {
+        copy.begin().publishNext();
+        assertThatThrownBy(first::publishNext).isInstanceOf(Positions.Displaced.class);
+        try (TestWriter again = first.next().begin()) {
+          assertThat(again.writer.writes(topic)).isFalse();
+          copy.publishNext();
+        }
+      }
     }
-    try (var dead = openTransaction(settings("unmet"));
-        TestWriter next = beginPastAStall(survivor, 2)) {
-      next.publishNext();
-      assertThatThrownBy(dead::commitTransaction).isInstanceOf(KafkaException.class);
-    }
-    assertHasOnce("survivor", 2);
+    assertHasOnce(topic, 3);
   }
 
   @Test
-  void aTransactionIsLeftAloneIfAnEarlierOneHoldsUpTheReading() throws Exception {
-    KafkaSettings live = settings("spared");
-    try (Topics topics = new Topics(live);
-        Admin admin = live.admin()) {
-      topics.provide();
-      try (var dead = openTransaction(settings("spared"))) {
-        long end =
-            admin
-                .listOffsets(Map.of(Positions.PARTITION, OffsetSpec.latest()))
-                .partitionResult(Positions.PARTITION)
-                .get()
-                .offset();
-        try (var sound = openTransaction(live)) {
-          topics.fenceIfInTheWay(Set.of(live.cluster()));
-          topics.endTransactionsBefore(end);
-          sound.commitTransaction();
-        }
-        assertThatThrownBy(dead::commitTransaction).isInstanceOf(KafkaException.class);
+  void aNodeThatDiedHalfwayWaitsOnlyBrieflyForItsFormerSelf() throws Exception {
+    KafkaSettings settings = settings("reborn");
+    try (TestWriter dead = ofNodeZero(settings).begin()) {
+      dead.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
+      dead.checkpoint();
+    }
+    try (TestWriter reborn = ofNodeZero(settings).begin()) {
+      assertThat(isSilentAfter(reborn, Rivals.SILENCE_OF_SAME_FOLDER)).isTrue();
+      try (TestWriter next = reborn.next().begin()) {
+        assertThat(next.position().lastAlert()).isEqualTo(Ids.alertId(1, 0));
       }
+    }
+  }
+
+  @Test
+  void twoPublishersDoNotTakeATopicThatHasNotBegunFromEachOther() throws Exception {
+    try (TestWriter first = lagging(settings("unbegun"), -1).begin();
+        TestWriter second = lagging(settings("unbegun"), -1).begin();
+        TestWriter again = first.next().begin()) {
+      assertThat(second.position().digest()).isNull();
+      assertThat(again.writer.writes("unbegun")).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherNodeOfTheClusterIsARivalOnlyIfThisOneHasLedThroughout(boolean hasLed)
+      throws Exception {
+    KafkaSettings settings = settings("led-" + hasLed);
+    writer(settings, 0).begin().close();
+    new TestWriter(settings).begin().close();
+    if (!hasLed) {
+      tenures.get(settings.cluster()).interrupt();
+    }
+    try (TestWriter again = writer(settings, 0).begin()) {
+      assertThat(again.writer.writes("led-" + hasLed)).isEqualTo(!hasLed);
+    }
+  }
+
+  @Test
+  void aStandbySeesALossAndMendsItIfThePublisherIsGone() throws Exception {
+    KafkaSettings old = displaced("lossy");
+    long synced = broker.size("lossy");
+    try (TestWriter gone = new TestWriter(settings("lossy")).begin()) {
+      gone.publishNext();
+    }
+    try (TestWriter standby = writer(old, 2).begin()) {
+      assertThat(state(standby)).isEqualTo(State.PUBLISHING);
+      broker.restartWith("lossy", synced);
+      assertThat(standby.awaitFailure()).isInstanceOf(InDoubt.class);
+    }
+    try (TestWriter heir = TestWriter.believing(old).begin()) {
+      heir.publishNext();
+    }
+    assertHasOnce("lossy", 2);
+  }
+
+  @Test
+  void aStandbyHaltsAtAGapThatRelease3HasStored() throws Exception {
+    KafkaSettings old = displaced("gapped");
+    KafkaSettings theirs = settings("gapped");
+    try (TestWriter live = new TestWriter(theirs).begin();
+        TestWriter standby = writer(old, 1).begin();
+        EarlierRelease seer = new EarlierRelease(theirs, "")) {
+      seer.storeGap("gapped", live.position());
+      assertThatThrownBy(() -> awaitThrough(standby, 2)).hasMessageContaining("after the gap");
     }
   }
 
@@ -178,11 +216,11 @@ class StandbyTest {
   @Test
   void eachOfTwoPublishersFillsTheTopicThatOnlyItHas() throws Exception {
     KafkaSettings one = settings("both", "ones");
-    try (TestWriter fenced = writer(one, 1).begin();
+    try (TestWriter first = writer(one, 1).begin();
         TestWriter other = new TestWriter(settings("both", "others")).begin();
         TestWriter next = writer(one, 1)) {
-      assertThatThrownBy(fenced::publishNext).isInstanceOf(KafkaException.class);
-      next.beginAfter(fenced);
+      assertThatThrownBy(first::publishNext).isInstanceOf(Positions.Displaced.class);
+      next.begin();
       for (int exposure = 1; exposure <= 3; exposure++) {
         other.publishNext();
         publish(other, "others", exposure);
@@ -242,52 +280,9 @@ class StandbyTest {
         Admin admin = old.admin()) {
       admin.deleteTopics(List.of("deleted")).all().get();
       assertThat(standby.awaitFailure()).isInstanceOf(TopicWatch.Replaced.class);
-      assertThatThrownBy(() -> next.beginAfter(standby)).isInstanceOf(TopicWatch.Replaced.class);
+      assertThatThrownBy(next::begin).isInstanceOf(TopicWatch.Replaced.class);
       assertThat(admin.listTopics().names().get()).doesNotContain("deleted");
     }
-  }
-
-  /** The loser's claim lies between the winner's first record and that of their common topic. */
-  @Test
-  void aClaimGivesWayOnlyToOneThatNamesATopicOfItsOwn() throws Exception {
-    KafkaSettings settings = settings("claimed", "unclaimed");
-    try (TestWriter writer = new TestWriter(settings).begin();
-        Topics topics = new Topics(settings);
-        Positions ours = new Positions(settings, new BrokerTime(InstantSource.system()), () -> {});
-        var theirs = settings.positionProducer("theirs")) {
-      ours.fence();
-      Positions.Reading basis = ours.read(topics);
-      theirs.initTransactions();
-      theirs.beginTransaction();
-      theirs
-          .send(
-              new ProducerRecord<>(Positions.TOPIC, bytes("_claim"), bytes("[\"x\",\"claimed\"]")))
-          .get();
-      theirs.commitTransaction();
-      assertThatThrownBy(() -> ours.claim(Map.of("claimed", writer.position()), basis))
-          .isInstanceOf(Unavailable.class);
-      ours.claim(Map.of("unclaimed", writer.writer.position("unclaimed")), basis);
-    }
-  }
-
-  private static Producer<byte[], byte[]> openTransaction(KafkaSettings of) throws Exception {
-    var producer = of.positionProducer(KafkaSettings.transactionalId(of.cluster(), 0));
-    producer.initTransactions();
-    producer.beginTransaction();
-    producer.send(new ProducerRecord<>(Positions.TOPIC, new byte[1], new byte[1])).get();
-    return producer;
-  }
-
-  /** The first attempt waits in vain, and the second must not. */
-  private TestWriter beginPastAStall(KafkaSettings settings, long lastDecided) throws Exception {
-    try (TestWriter stalled = writer(settings, lastDecided)) {
-      assertThatThrownBy(stalled::begin).hasMessageContaining("cannot be read to its end");
-    }
-    return writer(settings, lastDecided).begin();
-  }
-
-  private static byte[] bytes(String text) {
-    return text.getBytes(UTF_8);
   }
 
   /** A cluster that published one exposure, before another took the topic. */
@@ -301,8 +296,16 @@ class StandbyTest {
   }
 
   private TestWriter writer(KafkaSettings settings, long lastDecided) {
-    TestWriter writer = new TestWriter(settings, rivals, InstantSource.system());
+    Tenure tenure =
+        tenures.computeIfAbsent(settings.cluster(), _ -> TestWriter.tenure(settings, nanos::get));
+    TestWriter writer = new TestWriter(settings, tenure);
     writer.lastDecided = lastDecided;
+    return writer;
+  }
+
+  private TestWriter ofNodeZero(KafkaSettings settings) {
+    TestWriter writer = new TestWriter(settings, new Tenure(settings.cluster(), 0, nanos::get));
+    writer.lastDecided = 3;
     return writer;
   }
 
@@ -313,7 +316,11 @@ class StandbyTest {
   }
 
   private boolean isSilentAfterALongWait(TestWriter standby) throws Exception {
-    nanos.addAndGet(Rivals.SILENCE.toNanos());
+    return isSilentAfter(standby, Rivals.SILENCE);
+  }
+
+  private boolean isSilentAfter(TestWriter standby, Duration wait) throws Exception {
+    nanos.addAndGet(wait.toNanos());
     return standby.writer.findsAnotherSilent();
   }
 
@@ -349,7 +356,7 @@ class StandbyTest {
   }
 
   private static KafkaSettings settings(UUID cluster, String... names) {
-    List<Topic> topics = Stream.of(names).map(name -> new Topic(name, Optional.empty())).toList();
+    List<Topic> topics = Stream.of(names).map(name -> Topic.unfiltered(name)).toList();
     return new KafkaSettings(cluster, broker.address(), Map.of(), topics, 1, 1);
   }
 }

@@ -21,10 +21,10 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -84,12 +84,18 @@ class TakeOverTest {
   }
 
   @Test
-  void itGoesOnFromTheLastCommitThoughABrokerTellsAnOldEnd() throws Exception {
+  void aBrokerThatTellsAnOldEndIsNotBelievedAndNothingRepeats() throws Exception {
     KafkaSettings settings = settings("stale");
     publishNext(settings, InstantSource.system());
     broker.setStale(true);
-    publishNext(settings, InstantSource.system());
+    TestWriter misled = new TestWriter(settings);
+    try (misled) {
+      assertThatThrownBy(misled::begin).isInstanceOf(InDoubt.class);
+    }
     broker.setStale(false);
+    try (TestWriter next = misled.next().begin()) {
+      next.publishNext();
+    }
     assertHasTwoExposuresOnce("stale");
   }
 
@@ -116,12 +122,12 @@ class TakeOverTest {
   }
 
   @Test
-  void aFencedPublisherSendsNoNewExposureAndStoresNoPosition() throws Exception {
+  void aDisplacedPublisherSendsNoNewExposureAndStoresNoPosition() throws Exception {
     KafkaSettings settings = settings("fenced");
     try (TestWriter old = new TestWriter(settings).begin()) {
       old.publishNext();
       try (TestWriter successor = new TestWriter(settings).begin()) {
-        assertThatThrownBy(old::publishNext).isInstanceOf(KafkaException.class);
+        assertThatThrownBy(old::publishNext).isInstanceOf(Positions.Displaced.class);
         assertThat(successor.position().completeThrough()).isEqualTo(1);
       }
     }
@@ -129,7 +135,7 @@ class TakeOverTest {
   }
 
   @Test
-  void aDeposedLeaderDoesNotFenceItsSuccessor() throws Exception {
+  void aDeposedLeaderDoesNotDisplaceItsSuccessor() throws Exception {
     KafkaSettings settings = settings("deposed");
     try (TestWriter successor = new TestWriter(settings).begin();
         TestWriter old = new TestWriter(settings)) {
@@ -192,7 +198,7 @@ class TakeOverTest {
     KafkaSettings settings = settings("older");
     String topicId;
     try (Topics topics = new Topics(settings)) {
-      topicId = topics.provide().iterator().next().topicId().toString();
+      topicId = topics.provide().values().iterator().next().topicId().toString();
     }
     String position =
         """
@@ -208,12 +214,15 @@ class TakeOverTest {
       old.send(olderAlert(1)).get();
       old.send(new ProducerRecord<>(Positions.TOPIC, bytes("older"), bytes(position))).get();
       old.commitTransaction();
-      assertThat(TestWriter.refusal(new TestWriter(settings("older"))))
-          .contains("another cluster's");
       old.beginTransaction();
       old.send(olderAlert(2)).get();
 
-      new TestWriter(settings).begin().close();
+      TestWriter stranger = new TestWriter(settings("older"));
+      stranger.hasEveryAlert = false;
+      assertThat(TestWriter.refusal(stranger)).contains("another cluster's");
+      try (TestWriter upgraded = new TestWriter(settings).begin()) {
+        upgraded.publishNext();
+      }
       assertThatThrownBy(old::commitTransaction).isInstanceOf(KafkaException.class);
     }
     publishNext(settings("older"), InstantSource.system()); // as a restored cluster
@@ -227,7 +236,7 @@ class TakeOverTest {
   }
 
   @Test
-  void aRestoredClusterGoesOnOnceItHasTheSameExposuresAndFencesItsAncestor() throws Exception {
+  void aRestoredClusterGoesOnOnceItHasTheSameExposuresAndDisplacesItsAncestor() throws Exception {
     try (TestWriter ancestor = new TestWriter(settings("restored")).begin()) {
       ancestor.publishNext();
       TestWriter behind = new TestWriter(settings("restored"));
@@ -235,7 +244,7 @@ class TakeOverTest {
       assertThat(TestWriter.refusal(behind)).contains("exposure 1", "send the lost exposures");
 
       publishNext(settings("restored"), InstantSource.system());
-      assertThatThrownBy(ancestor::publishNext).isInstanceOf(KafkaException.class);
+      assertThatThrownBy(ancestor::publishNext).isInstanceOf(Positions.Displaced.class);
     }
     assertHasTwoExposuresOnce("restored");
   }
@@ -311,23 +320,27 @@ class TakeOverTest {
     Random random = new Random(seed);
     List<Long> stream =
         LongStream.range(0, 2000).mapToObj(i -> Ids.alertId(1 + i / 500, (int) i)).toList();
+    LongUnaryOperator objectOf =
+        alertId -> (alertId - Ids.alertId(Ids.exposureOf(alertId), 0)) % 500 / 10;
     KafkaSettings settings = TestWriter.settings(broker.address(), "random" + seed, 3);
     Map<TestWriter, Integer> next = new LinkedHashMap<>();
+    int writers = 0;
     try {
       while (!next.containsValue(stream.size())) {
         if (next.isEmpty() || random.nextInt(300) == 0) {
           TestWriter successor = new TestWriter(settings).begin();
+          writers++;
           next.put(successor, stream.indexOf(successor.position().lastAlert()) + 1);
         }
         TestWriter writer = List.copyOf(next.keySet()).get(random.nextInt(next.size()));
         long alertId = stream.get(next.merge(writer, 1, Integer::sum) - 1);
         boolean dies = random.nextInt(500) == 0;
         try {
-          writer.send(alertId % 11, alertId, 1000);
+          writer.send(objectOf.applyAsLong(alertId), alertId, 1000);
           if (random.nextInt(60) == 0 || alertId == stream.getLast()) {
             writer.checkpoint();
           }
-        } catch (KafkaException | ExecutionException fenced) {
+        } catch (Unavailable displaced) {
           dies = true;
         }
         if (dies) {
@@ -339,15 +352,93 @@ class TakeOverTest {
       next.keySet().forEach(TestWriter::close);
     }
     Map<Long, List<ByteBuffer>> all = TopicReader.read(broker.access(), "random" + seed);
-    assertThat(all.values().stream().mapToInt(List::size).sum()).isGreaterThan(stream.size());
+    assertThat(writers).isGreaterThan(3);
     assertThat(TopicReader.firsts(all))
         .isEqualTo(
             stream.stream()
                 .collect(
                     groupingBy(
-                        id -> id % 11,
+                        objectOf::applyAsLong,
                         mapping(
                             id -> ByteBuffer.wrap(TestWriter.value(id, 1000), 5, 995), toList()))));
+  }
+
+  @Test
+  void aCrashRepeatsNothingThatThePartitionsHold() throws Exception {
+    KafkaSettings settings = TestWriter.settings(broker.address(), "crashed", 3);
+    try (TestWriter crashed = new TestWriter(settings).begin()) {
+      sendRows(crashed, 0, 10);
+      crashed.checkpoint();
+      sendRows(crashed, 10, 20);
+      while (TopicReader.read(broker.access(), "crashed").size() < 20) {
+        Thread.sleep(10);
+      }
+    }
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      assertThat(next.position().lastAlert()).isEqualTo(Ids.alertId(1, 9));
+      sendRows(next, 10, 30);
+      next.complete(1);
+    }
+    assertThat(TopicReader.read(broker.access(), "crashed"))
+        .hasSize(30)
+        .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+  }
+
+  @Test
+  void aFilterThatChangesAfterACrashIsNotTakenForAGap() throws Exception {
+    KafkaSettings narrow = settings("widened");
+    try (TestWriter crashed = new TestWriter(narrow).begin()) {
+      sendRows(crashed, 1, 2);
+      while (TopicReader.read(broker.access(), "widened").isEmpty()) {
+        Thread.sleep(10);
+      }
+    }
+    List<Topic> topics = List.of(Topic.parse("widened: snr > 1"));
+    try (TestWriter wide =
+        new TestWriter(
+                new KafkaSettings(narrow.cluster(), narrow.brokers(), Map.of(), topics, 1, 1))
+            .begin()) {
+      sendRows(wide, 0, 3);
+      wide.complete(1);
+      assertThat(wide.position().filter()).isEqualTo(topics.getFirst().filterId());
+    }
+    assertThat(TopicReader.read(broker.access(), "widened")).containsOnlyKeys(1L, 2L);
+  }
+
+  /** It must be fenced under its spare id too, and its open transaction must hold nobody up. */
+  @Test
+  void aPublisherOfRelease3IsStoppedUnderAnyOfItsIds() throws Exception {
+    KafkaSettings ancestor = settings("spare");
+    try (TestWriter first = new TestWriter(ancestor).begin();
+        EarlierRelease old = new EarlierRelease(ancestor, "-1")) {
+      first.publishNext();
+      old.store("spare", first.position());
+      old.leaveOpen();
+      publishNext(settings("spare"), InstantSource.system());
+      assertThatThrownBy(old::commit).isInstanceOf(KafkaException.class);
+    }
+    assertHasTwoExposuresOnce("spare");
+  }
+
+  @Test
+  void aPublisherGivesWayToOneOfRelease3AndLaterGoesOnFromItsPosition() throws Exception {
+    KafkaSettings settings = settings("mixed");
+    try (TestWriter first = new TestWriter(settings).begin();
+        EarlierRelease old = new EarlierRelease(settings, "")) {
+      first.publishNext();
+      old.store("mixed", first.position());
+      assertThatThrownBy(first::publishNext).isInstanceOf(Positions.Displaced.class);
+      try (TestWriter next = first.next().begin()) {
+        next.publishNext();
+      }
+    }
+    assertHasTwoExposuresOnce("mixed");
+  }
+
+  private static void sendRows(TestWriter writer, int from, int to) throws Exception {
+    for (int row = from; row < to; row++) {
+      writer.send(row, Ids.alertId(1, row), TestWriter.SMALL);
+    }
   }
 
   private static ProducerRecord<byte[], byte[]> olderAlert(long exposureId) {

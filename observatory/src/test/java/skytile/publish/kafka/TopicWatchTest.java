@@ -1,21 +1,23 @@
 package skytile.publish.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,10 +25,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Ids;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 /** What befalls a topic under a running publisher, or between two. */
@@ -65,7 +67,7 @@ class TopicWatchTest {
       broker.restartWith("short", synced);
       assertThatThrownBy(writer::publishNext).hasMessageContaining("has lost");
     }
-    try (TestWriter next = new TestWriter(settings).begin()) {
+    try (TestWriter next = TestWriter.believing(settings).begin()) {
       assertThat(next.position().completeThrough()).isEqualTo(1);
       assertThat(next.position().digestAsOf()).isEqualTo(3);
       next.publishNext();
@@ -76,167 +78,213 @@ class TopicWatchTest {
         .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
   }
 
-  @Test
-  void anAlertThatLandsAfterAGapHaltsEveryLaterPublisher() throws Exception {
-    KafkaSettings settings = settings("gap");
+  /** Its writer has died before it could see that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAlertThatLandsAfterAGapHaltsEveryLaterPublisher(boolean wasCheckpointed) throws Exception {
+    String topic = "gap-" + wasCheckpointed;
+    KafkaSettings settings = settings(topic);
+    long synced;
     try (TestWriter writer = new TestWriter(settings).begin()) {
       writer.publishNext();
-      long synced = broker.size("gap");
-      writer.send(20, Ids.alertId(2, 0), TestWriter.SMALL);
-      writer.checkpoint();
-      broker.setStale(true); // so that the write comes before the watch has seen the loss
-      broker.restartWith("gap", synced);
-      writer.send(21, Ids.alertId(2, 1), TestWriter.SMALL);
-      assertThatThrownBy(writer::checkpoint).hasMessageContaining("has lost");
+      synced = broker.size(topic);
+      writer.send(2, Ids.alertId(2, 0), TestWriter.SMALL);
+      if (wasCheckpointed) {
+        writer.checkpoint();
+      }
+      while (broker.size(topic) == synced) {
+        Thread.sleep(10);
+      }
     }
-    broker.setStale(false);
-    assertThat(TestWriter.refusal(new TestWriter(settings))).contains("'gap'", "after the gap");
-  }
+    broker.restartWith(topic, synced);
+    sendAlert(topic, 3, Ids.alertId(2, 1));
 
-  /** A fence keeps the writer from storing the gap, as its death would. */
-  @Test
-  @KnownBug(value = "kafka-gap-unseen-on-an-unsynced-topic", fails = "actual not to be null")
-  void aGapHaltsThePublisherAfterOneThatDiedAsItSawIt() throws Exception {
-    KafkaSettings settings = settings("unsynced");
-    try (TestWriter writer = new TestWriter(settings).begin()) {
-      writer.publishNext();
-      long synced = broker.size("unsynced");
-      writer.send(20, Ids.alertId(2, 0), TestWriter.SMALL);
-      writer.checkpoint();
-      fence(settings);
-      broker.setStale(true);
-      broker.restartWith("unsynced", synced);
-      writer.send(21, Ids.alertId(2, 1), TestWriter.SMALL);
-      var _ = catchThrowable(writer::checkpoint);
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      assertThat(next.position().exposureId()).isEqualTo(1);
+      assertThatThrownBy(next::publishNext).isInstanceOf(Tail.Gap.class);
     }
-    broker.setStale(false);
-    assertThat(TestWriter.refusal(new TestWriter(settings))).contains("after the gap");
+    assertThat(TestWriter.refusal(new TestWriter(settings)))
+        .contains("'" + topic + "'", "after the gap");
   }
 
   @Test
-  @KnownBug(value = "kafka-loss-before-the-upgrade-unseen", fails = "2L to be less than: 2L")
+  void aRecordThatLandsAtAnotherOffsetEndsTheWriterAndAStrangersIsPassedOver() throws Exception {
+    TestWriter first = new TestWriter(settings("strange")).begin();
+    try (first) {
+      first.publishNext();
+      send(new ProducerRecord<>("strange", null, new byte[1]));
+      assertThatThrownBy(first::publishNext).isInstanceOf(InDoubt.class);
+    }
+    try (TestWriter next = first.next().begin()) {
+      next.publishNext();
+      next.publishNext();
+      assertThat(next.position().ends()).containsExactly(new PartitionEnd(4, Ids.alertId(3, 0)));
+    }
+  }
+
+  @Test
   void aTopicIsFilledAgainIfItLostAlertsUnderAnEarlierRelease() throws Exception {
     KafkaSettings settings = settings("endless");
     long synced;
     try (TestWriter writer = new TestWriter(settings).begin();
-        Positions earlier =
-            new Positions(settings, new BrokerTime(InstantSource.system()), () -> {})) {
+        EarlierRelease earlier = new EarlierRelease(settings, "")) {
       writer.publishNext();
       synced = broker.size("endless");
       writer.publishNext();
-      earlier.fence();
-      earlier.write(Map.of("endless", writer.position().withEnds(null)));
+      earlier.store("endless", writer.position().withEnds(null));
     }
     broker.restartWith("endless", synced);
 
     try (TestWriter next = new TestWriter(settings).begin()) {
-      assertThat(next.position().completeThrough()).isLessThan(2);
+      publishThrough(next, 2);
     }
+    assertHasOnce("endless", 1L, 2L);
   }
 
   @Test
-  void aTransactionThatTheBrokersHaveForgottenHoldsNoPublisherForGood(@TempDir Path other)
-      throws Exception {
-    try (StaleBroker cut = new StaleBroker(other, Map.of())) {
-      KafkaSettings settings = TestWriter.settings(cut.address(), "forgotten", 1);
-      try (TestWriter writer = new TestWriter(settings).begin()) {
-        writer.publishNext();
-      }
-      leaveOpen(settings);
-      cut.restartWith("__transaction_state", 0);
+  void aTombstoneHasTheWholeTopicComparedWhichFindsAnOldHole() throws Exception {
+    KafkaSettings settings = settings("holed");
+    try (TestWriter writer = new TestWriter(settings).begin()) {
+      writer.publishNext();
+      writer.complete(2);
+      writer.publishNext();
+    }
+    removePosition("holed", null);
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      assertThatThrownBy(() -> publishThrough(next, 3)).hasMessageContaining("after the gap");
+    }
+  }
 
-      assertThat(failuresBeforePublishing(settings)).anyMatch(it -> it.contains("to its end"));
-      assertThat(TopicReader.read(cut.access(), "forgotten"))
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = {"oops", "{}"})
+  void aSoundTopicGoesOnWithoutItsPosition(@Nullable String junk) throws Exception {
+    String topic = "removed-" + Objects.toString(junk).length() + (junk == null);
+    KafkaSettings settings = TestWriter.settings(broker.address(), topic, 2);
+    try (TestWriter writer = new TestWriter(settings).begin()) {
+      publishThrough(writer, 12);
+    }
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(4))).all().get();
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+    int kept = TopicReader.read(broker.access(), topic).size();
+    removePosition(topic, junk);
+
+    TestWriter stranger = new TestWriter(settings);
+    stranger.hasEveryAlert = false;
+    assertThat(TestWriter.refusal(stranger)).contains("another cluster's");
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      assertThat(next.position().partitions()).isEqualTo(2);
+      publishThrough(next, 13);
+    }
+    assertThat(TopicReader.read(broker.access(), topic))
+        .hasSize(kept + 1)
+        .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+  }
+
+  @Test
+  void brokersThatReturnFromASnapshotAreNotCalledCompleteAndAreFilledAgain(@TempDir Path other)
+      throws Exception {
+    try (StaleBroker restored = new StaleBroker(other.resolve("live"), Map.of())) {
+      TestWriter first =
+          new TestWriter(TestWriter.settings(restored.address(), "restored", 1)).begin();
+      try (first) {
+        first.publishNext();
+        restored.snapshot(other.resolve("snapshot"));
+        first.publishNext();
+        restored.restore(other.resolve("snapshot"));
+        first.health.failed(first.awaitFailure());
+        assertThat(first.health.status().topics()).isEmpty();
+      }
+      try (TestWriter next = first.next().begin()) {
+        publishThrough(next, 2);
+      }
+      assertThat(TopicReader.read(restored.access(), "restored"))
           .containsOnlyKeys(1L, 2L)
           .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
     }
   }
 
-  /** The coordinator's log goes back into a transaction, whose marker the partition refuses. */
+  /** Compaction would otherwise keep the loser's, and an earlier release would go on from it. */
   @Test
-  void aTransactionThatTheBrokersCannotEndHoldsNoPublisherForGood(@TempDir Path other)
-      throws Exception {
-    try (StaleBroker cut = new StaleBroker(other, Map.of())) {
-      KafkaSettings settings = TestWriter.settings(cut.address(), "unended", 1);
-      stickFirstId(cut, settings);
-      try (Admin operator = settings.admin()) {
-        assertThat(operator.listTransactions().all().get())
-            .anyMatch(it -> it.transactionalId().equals("skytile-" + settings.cluster() + "-1"));
+  void aPositionThatDoesNotCountIsCoveredByOneThatDoes() throws Exception {
+    KafkaSettings settings = settings("buried");
+    try (TestWriter writer = new TestWriter(settings).begin();
+        Positions late = positions(settings);
+        Positions reader = positions(settings)) {
+      TopicPosition early = writer.position();
+      late.read();
+      writer.publishNext();
+      assertThatThrownBy(() -> late.write(Map.of("buried", early)))
+          .isInstanceOf(Positions.Displaced.class);
+      reader.read();
+      assertThat(reader.isBuried("buried")).isTrue();
+      while (reader.isBuried("buried")) {
+        assertThat(writer.writer.findsAnotherSilent()).isFalse();
+        reader.follow();
       }
-      try (TestWriter same = new TestWriter(settings).begin();
-          TestWriter restored = new TestWriter(TestWriter.settings(cut.address(), "unended", 1))) {
-        restored.begin().publishNext();
-        assertThatThrownBy(same::publishNext).isInstanceOf(KafkaException.class);
-      }
-      assertThat(TopicReader.read(cut.access(), "unended"))
-          .containsOnlyKeys(1L, 2L, 3L)
-          .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
-    }
-  }
-
-  @Test
-  void aStuckIdIsWaitedForOnceAndUsedAgainWhenItComesFree(@TempDir Path other) throws Exception {
-    try (StaleBroker cut = new StaleBroker(other, Map.of())) {
-      KafkaSettings settings = TestWriter.settings(cut.address(), "again", 1);
-      stickFirstId(cut, settings);
-      StuckIds stuck = new StuckIds();
-      try (TestWriter first = new TestWriter(settings).begin(stuck);
-          TestWriter next = new TestWriter(settings).begin(stuck)) {
-        assertThat(next.confirmations).as("one for each wait").isEqualTo(first.confirmations - 1);
-        assertThatThrownBy(first::publishNext).isInstanceOf(KafkaException.class);
-      }
-
-      cut.restartWith("__transaction_state", 0);
-      var _ = failuresBeforePublishing(settings);
-      try (TestWriter unaware = new TestWriter(settings).begin();
-          TestWriter aware = new TestWriter(settings).begin(stuck)) {
-        assertThatThrownBy(unaware::publishNext).isInstanceOf(KafkaException.class);
-        aware.publishNext();
-      }
-    }
-  }
-
-  /** Publishes two exposures, the second under the next id. */
-  private static void stickFirstId(StaleBroker cut, KafkaSettings settings) throws Exception {
-    new TestWriter(settings).begin().close();
-    leaveOpen(settings);
-    long synced = cut.size("__transaction_state");
-    try (TestWriter writer = new TestWriter(settings).begin()) {
+      assertThat(reader.newestFirst("buried").getFirst()).isEqualTo(writer.position());
       writer.publishNext();
     }
-    leaveOpen(settings);
-    cut.restartWith("__transaction_state", synced);
-
-    var _ = failuresBeforePublishing(settings);
   }
 
-  private static void leaveOpen(KafkaSettings settings) throws Exception {
-    Producer<byte[], byte[]> open =
-        settings.positionProducer(KafkaSettings.transactionalId(settings.cluster(), 0));
-    open.initTransactions();
-    open.beginTransaction();
-    open.send(new ProducerRecord<>(Positions.TOPIC, new byte[1], new byte[1])).get();
-    open.close(Duration.ZERO);
-  }
-
-  /** Tries as a leader does, until one more exposure is published. */
-  private static List<String> failuresBeforePublishing(KafkaSettings settings) {
-    long endNanos = System.nanoTime() + Duration.ofSeconds(90).toNanos();
-    List<String> failures = new ArrayList<>();
-    while (true) {
-      try (TestWriter next = new TestWriter(settings)) {
-        Throwable failure = catchThrowable(() -> next.begin().publishNext());
-        if (failure == null) {
-          return failures;
+  @Test
+  void theTrialOfALeaderFailsIfOnlyTheBrokerWithThePositionsIsAway(@TempDir Path other)
+      throws Exception {
+    try (StaleBroker sound = new StaleBroker(other.resolve("sound"), Map.of());
+        Admin operator = Admin.create(sound.access());
+        Topics topics = new Topics(TestWriter.settings(sound.address(), "near", 1))) {
+      try (var _ = sound.new Second(other.resolve("away"))) {
+        operator
+            .createTopics(
+                List.of(
+                    new NewTopic("near", Map.of(0, List.of(0))),
+                    new NewTopic(Positions.TOPIC, Map.of(0, List.of(1)))))
+            .all()
+            .get();
+        while (operator.listTopics().names().get().size() < 2) {
+          Thread.sleep(10);
         }
-        failures.add(failure.toString());
-        assertThat(System.nanoTime() - endNanos).as("after %s", failures).isNegative();
+        topics.reachLeaders();
       }
+      assertThatThrownBy(topics::reachLeaders).isInstanceOf(ExecutionException.class);
     }
   }
 
-  private static void fence(KafkaSettings settings) throws Exception {
-    admin.fenceProducers(List.of(KafkaSettings.transactionalId(settings.cluster(), 0))).all().get();
+  private static Positions positions(KafkaSettings settings) {
+    return new Positions(settings, new BrokerTime(InstantSource.system()), () -> {}, (_, _) -> {});
+  }
+
+  private static void publishThrough(TestWriter writer, long exposureId) throws Exception {
+    while (writer.position().completeThrough() < exposureId) {
+      writer.publishNext();
+    }
+  }
+
+  private static void removePosition(String topic, @Nullable String junk) throws Exception {
+    send(
+        new ProducerRecord<>(
+            Positions.TOPIC, topic.getBytes(UTF_8), junk == null ? null : junk.getBytes(UTF_8)));
+  }
+
+  private static void sendAlert(String topic, long objectId, long alertId) throws Exception {
+    send(
+        new ProducerRecord<>(
+            topic, TestWriter.key(objectId), TestWriter.value(alertId, TestWriter.SMALL)));
+  }
+
+  private static void send(ProducerRecord<byte[], byte[]> record) throws Exception {
+    try (Producer<byte[], byte[]> producer = settings(record.topic()).positionProducer()) {
+      producer.send(record).get();
+    }
+  }
+
+  private static void assertHasOnce(String topic, Long... objects) {
+    assertThat(TopicReader.read(broker.access(), topic))
+        .containsOnlyKeys(objects)
+        .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
   }
 
   @Test
@@ -287,60 +335,29 @@ class TopicWatchTest {
     }
   }
 
-  /** Only new clients get past it, so the writer must end, within a request's 15 s or so. */
-  @Test
-  void aCommitThatIsStuckIsNotWaitedForUntilItsTransactionExpires() throws Exception {
-    try (TestWriter writer = new TestWriter(settings("stuck")).begin()) {
-      broker.stallCommits(true);
-      Thread publisher =
-          Thread.startVirtualThread(new FutureTask<>(() -> catchThrowable(writer::publishNext)));
-      try {
-        assertThat(publisher.join(Duration.ofSeconds(20))).as("the writer has ended").isTrue();
-      } finally {
-        broker.stallCommits(false);
-        publisher.join();
-      }
-    }
-  }
-
-  /** A fence fails the commit, as a coordinator does that has lost its controller. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aCommitThatFailsRepeatsNothingUnderTheSameLeader(boolean isOfADigest) throws Exception {
-    String topic = "uncommitted-" + isOfADigest;
+  void aPositionThatIsNotStoredRepeatsNothing(boolean isOfADigest) throws Exception {
+    String topic = "unstored-" + isOfADigest;
     KafkaSettings settings = settings(topic);
     TestWriter first = new TestWriter(settings).begin();
     try (first) {
       first.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
-      fence(settings);
+      try (Positions other = positions(settings)) {
+        other.read();
+        other.write(Map.of(topic, first.position()));
+      }
       assertThatThrownBy(
-          isOfADigest
-              ? () -> first.send(2, Ids.alertId(2, 0), TestWriter.SMALL)
-              : first::checkpoint);
+              isOfADigest
+                  ? () -> first.send(2, Ids.alertId(2, 0), TestWriter.SMALL)
+                  : first::checkpoint)
+          .isInstanceOf(Positions.Displaced.class);
     }
 
-    try (TestWriter next = new TestWriter(settings).beginAfter(first)) {
-      assertThat(next.position().lastAlert()).isEqualTo(Ids.alertId(1, 0));
+    try (TestWriter next = first.next().begin()) {
+      publishThrough(next, 2);
     }
-    assertThat(TopicReader.read(broker.access(), topic)).containsOnlyKeys(1L);
-  }
-
-  @Test
-  void whatALeaderRemembersGivesWayToAPositionThatWasStoredSince() throws Exception {
-    KafkaSettings settings = settings("overtaken");
-    TestWriter first = new TestWriter(settings).begin();
-    try (first;
-        TestWriter other = new TestWriter(settings)) {
-      first.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
-      first.send(2, Ids.alertId(1, 1), TestWriter.SMALL);
-      other.begin().send(1, Ids.alertId(1, 0), TestWriter.SMALL);
-      other.checkpoint();
-      assertThatThrownBy(first::checkpoint);
-    }
-
-    try (TestWriter next = new TestWriter(settings).beginAfter(first)) {
-      assertThat(next.position().lastAlert()).isEqualTo(Ids.alertId(1, 0));
-    }
+    assertHasOnce(topic, 1L, 2L);
   }
 
   private static int leaderOf(Admin operator, String topic) throws Exception {
@@ -377,7 +394,7 @@ class TopicWatchTest {
       admin.deleteTopics(List.of(Positions.TOPIC)).all().get();
       assertThat(first.awaitFailure()).isInstanceOf(Unavailable.class);
     }
-    try (TestWriter next = new TestWriter(settings).beginAfter(first)) {
+    try (TestWriter next = first.next().begin()) {
       next.publishNext();
       TopicConfigs.setPolicy(admin, Positions.TOPIC, "delete");
       assertThat(next.awaitFailure()).hasMessageContaining("cleanup.policy=compact");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -60,11 +59,11 @@ class TopicsTest {
   }
 
   private static List<String> provide(String name) throws Exception {
-    List<Topic> wanted = List.of(new Topic(name, Optional.empty()));
+    List<Topic> wanted = List.of(Topic.unfiltered(name));
     try (Topics topics =
         new Topics(
             new KafkaSettings(UUID.randomUUID(), broker.address(), Map.of(), wanted, 1, 1))) {
-      return topics.provide().stream().map(TopicDescription::name).toList();
+      return topics.provide().values().stream().map(TopicDescription::name).toList();
     }
   }
 }

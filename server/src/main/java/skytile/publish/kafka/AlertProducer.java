@@ -10,7 +10,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.utils.Utils;
-import skytile.world.Unavailable;
 
 /**
  * Sends alerts outside any transaction, and leaves no hole in a partition.
@@ -19,6 +18,8 @@ import skytile.world.Unavailable;
  * flight for each partition, and closes itself in the callback of the first failure, which runs
  * before the next batch can leave. So each partition gets a prefix of what was sent to it.
  * Idempotence alone would not do: a broker that has no state for a producer takes any sequence.
+ *
+ * <p>A record that lands anywhere but at its partition's known end is a failure too.
  */
 final class AlertProducer implements AutoCloseable {
   /** Half the producer's buffer, so that backpressure waits here and no send times out there. */
@@ -62,11 +63,15 @@ final class AlertProducer implements AutoCloseable {
     this.onAcknowledged = onAcknowledged;
   }
 
-  /** Picks among the topic's first partitions as Kafka's Java client does. It waits for room. */
-  void send(TopicSubscriber.Alert alert, int partitions, long millis) throws InterruptedException {
+  /** Picks among the topic's first partitions as Kafka's Java client does. */
+  static int partitionOf(TopicSubscriber.Alert alert, int partitions) {
+    return Utils.toPositive(Utils.murmur2(alert.key())) % partitions;
+  }
+
+  /** It waits for room. */
+  void send(TopicSubscriber.Alert alert, int partition, long millis) throws InterruptedException {
     int bytes = Math.min(alert.value().length, MAX_UNACKNOWLEDGED_BYTES);
     takeRoom(bytes);
-    int partition = Utils.toPositive(Utils.murmur2(alert.key())) % partitions;
     String topic = alert.topic();
     long alertId = alert.alertId();
     try {
@@ -75,7 +80,7 @@ final class AlertProducer implements AutoCloseable {
               new ProducerRecord<>(topic, partition, millis, alert.key(), alert.value()),
               (written, why) -> {
                 if (why == null) {
-                  acknowledge(written);
+                  acknowledge(written, alertId);
                 } else {
                   fail(new SendFailed(topic, alertId, why));
                 }
@@ -106,12 +111,12 @@ final class AlertProducer implements AutoCloseable {
     producer.close(Duration.ZERO);
   }
 
-  private void acknowledge(RecordMetadata written) {
+  private void acknowledge(RecordMetadata written, long alertId) {
     String topic = written.topic();
-    if (!written.hasOffset() || ends.acknowledge(topic, written.partition(), written.offset())) {
+    if (ends.acknowledge(topic, written.partition(), written.offset(), alertId)) {
       onAcknowledged.accept(topic);
     } else {
-      fail(new Unavailable("topic '" + topic + "' has lost alerts while others were being sent"));
+      fail(InDoubt.hasMoved(topic));
     }
   }
 

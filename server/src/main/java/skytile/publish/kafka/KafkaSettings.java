@@ -1,6 +1,5 @@
 package skytile.publish.kafka;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +38,6 @@ public record KafkaSettings(
   /** How long one call waits for the brokers. */
   static final int CALL_MILLIS = 5000;
 
-  static final int TRANSACTION_MILLIS = 120_000;
-
   /**
    * A broker that has lost its partitions without knowing it holds each request to its limit, and
    * names no new leader. A client learns of one only when its metadata has aged.
@@ -52,12 +49,12 @@ public record KafkaSettings(
   /** Under the mebibyte that a topic takes by default. */
   private static final int MAX_BATCH_BYTES = 1_000_000;
 
-  private static final int SIZED_BY_THE_KERNEL = -1;
+  /** Each partition's {@link Tail} may hold this much, or one batch. */
+  private static final int FETCH_BYTES = 256 << 10;
 
-  /** A cluster has the first of its ids that the brokers are not stuck on. */
-  static String transactionalId(UUID cluster, int stuckIds) {
-    return "skytile-" + cluster + (stuckIds == 0 ? "" : "-" + stuckIds);
-  }
+  private static final int POSITION_WAIT_MILLIS = 500;
+
+  private static final int SIZED_BY_THE_KERNEL = -1;
 
   /**
    * {@link AlertProducer} says why one request is in flight.
@@ -73,7 +70,6 @@ public record KafkaSettings(
                 ProducerConfig.BUFFER_MEMORY_CONFIG, MAX_RECORD_BYTES,
                 ProducerConfig.SEND_BUFFER_CONFIG, SIZED_BY_THE_KERNEL),
             Map.of(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1));
-    properties.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
     return producer(properties);
   }
 
@@ -83,32 +79,48 @@ public record KafkaSettings(
     return set == null ? MAX_RECORD_BYTES : Integer.parseInt(set.strip());
   }
 
-  /** How long the brokers get for a request, unless the operator has changed that. */
-  Duration requestLimit() {
-    String set = clientProperties.get(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
-    return Duration.ofMillis(set == null ? REQUEST_MILLIS : Integer.parseInt(set.strip()));
-  }
-
-  Producer<byte[], byte[]> positionProducer(String transactionalId) {
+  Producer<byte[], byte[]> positionProducer() {
     return producer(
         properties(
-            Map.of(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS),
+            Map.of(),
             Map.of(
-                ProducerConfig.TRANSACTIONAL_ID_CONFIG,
-                transactionalId,
+                ProducerConfig.LINGER_MS_CONFIG,
+                0,
                 ProducerConfig.CLIENT_ID_CONFIG,
                 "skytile-positions")));
   }
 
-  Consumer<byte[], byte[]> consumer() {
+  /**
+   * It reads past the open transactions of earlier releases. They wrote a position only once it was
+   * true, so one that they never committed does no harm.
+   */
+  Consumer<byte[], byte[]> positionConsumer() {
+    return consumer("read_uncommitted", POSITION_WAIT_MILLIS);
+  }
+
+  /** It is asked only for records that are there, so a fetch need not wait. */
+  Consumer<byte[], byte[]> alertConsumer() {
+    return consumer("read_committed", 1);
+  }
+
+  /** An offset that a partition no longer has is an error, and no reason to read elsewhere. */
+  private Consumer<byte[], byte[]> consumer(String isolation, int waitMillis) {
     return new KafkaConsumer<>(
         properties(
-            Map.of(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20), // closing waits for a last fetch
+            Map.of(),
             Map.of(
+                ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
+                waitMillis,
+                ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
+                FETCH_BYTES,
+                ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
+                Integer.MAX_VALUE,
+                ConsumerConfig.RECEIVE_BUFFER_CONFIG,
+                SIZED_BY_THE_KERNEL,
                 ConsumerConfig.ISOLATION_LEVEL_CONFIG,
-                "read_committed",
+                isolation,
                 ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
-                "earliest",
+                "none",
                 ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG,
                 false,
                 ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG,
@@ -128,6 +140,7 @@ public record KafkaSettings(
   }
 
   private static Producer<byte[], byte[]> producer(Map<String, Object> properties) {
+    properties.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
     properties.putIfAbsent(ProducerConfig.MAX_BLOCK_MS_CONFIG, CALL_MILLIS);
     properties.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
     properties.put(ProducerConfig.ACKS_CONFIG, "all");

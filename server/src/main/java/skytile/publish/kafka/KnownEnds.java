@@ -2,57 +2,50 @@ package skytile.publish.kafka;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
-/** Each partition's end, as far as the brokers have acknowledged. Thread-safe. */
+/** What a writer knows of each partition, from reading it and from acknowledgments. Thread-safe. */
 final class KnownEnds {
-  private final Map<String, List<PartitionEnd>> byTopic = new HashMap<>();
-  private final Set<String> withGaps = new HashSet<>();
+  /**
+   * @param passed the ends of the records that the writer has come to
+   * @param next the offsets that its next records must get
+   */
+  private record Ends(List<PartitionEnd> passed, List<Long> next) {}
 
-  synchronized void begin(String topic, List<PartitionEnd> ends) {
-    byTopic.put(topic, new ArrayList<>(ends));
+  private final Map<String, Ends> byTopic = new HashMap<>();
+
+  synchronized void begin(String topic, List<PartitionEnd> passed, List<Long> next) {
+    byTopic.put(topic, new Ends(new ArrayList<>(passed), new ArrayList<>(next)));
   }
 
-  synchronized boolean has(String topic) {
-    return byTopic.containsKey(topic);
+  synchronized List<PartitionEnd> passed(String topic) {
+    return List.copyOf(ends(topic).passed());
   }
 
-  synchronized List<PartitionEnd> of(String topic) {
-    return List.copyOf(ends(topic));
+  /** Of a topic that is not known, none. */
+  synchronized List<Long> next(String topic) {
+    return byTopic.containsKey(topic) ? List.copyOf(ends(topic).next()) : List.of();
   }
 
-  /** False if the record has taken the place of an acknowledged one, and so follows a gap. */
-  synchronized boolean acknowledge(String topic, int partition, long offset) {
-    PartitionEnd known = ends(topic).get(partition);
-    if (offset < known.offset()) {
-      withGaps.add(topic);
+  /** The alert was there already. */
+  synchronized void found(String topic, int partition, long offset, long alertId) {
+    ends(topic).passed().set(partition, new PartitionEnd(offset + 1, alertId));
+  }
+
+  /** False if the brokers have lost records before this one, or have some of another writer's. */
+  synchronized boolean acknowledge(String topic, int partition, long offset, long alertId) {
+    List<Long> next = ends(topic).next();
+    if (offset != next.get(partition)) {
       return false;
     }
-    ends(topic).set(partition, new PartitionEnd(offset + 1, known.epoch()));
+    next.set(partition, offset + 1);
+    found(topic, partition, offset, alertId);
     return true;
   }
 
-  synchronized boolean hasGap(String topic) {
-    return withGaps.contains(topic);
-  }
-
-  /** Takes only the epochs, since an end may count records whose acknowledgment is on its way. */
-  synchronized void hear(String topic, List<PartitionEnd> told) {
-    List<PartitionEnd> ends = ends(topic);
-    for (int partition = 0; partition < ends.size(); partition++) {
-      PartitionEnd known = ends.get(partition);
-      PartitionEnd answer = told.get(partition);
-      if (answer.offset() >= known.offset() && answer.epoch() > known.epoch()) {
-        ends.set(partition, new PartitionEnd(known.offset(), answer.epoch()));
-      }
-    }
-  }
-
-  private List<PartitionEnd> ends(String topic) {
+  private Ends ends(String topic) {
     return Objects.requireNonNull(byTopic.get(topic));
   }
 }

@@ -4,28 +4,23 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Where a partition ends. Its fields are a stored format.
- *
- * <p>A broker that has lost a partition without knowing it tells an old end, but with an old epoch.
- * Records are lost only in a restart or an election, and either raises the epoch. So only a lower
- * end with a higher epoch shows a loss.
+ * Where a partition ended at some position. Its fields are a stored format.
  *
  * @param offset of the next record
- * @param epoch of the last leader that was seen to hold all records
+ * @param lastAlert the record before that, which tells whether the offsets have been used again; or
+ *     0 if it is not known
  */
-record PartitionEnd(long offset, int epoch) {
-  /** Whether the brokers' answer shows that some partition has lost records. */
-  static boolean showLoss(List<PartitionEnd> known, List<PartitionEnd> told) {
-    return IntStream.range(0, known.size())
-        .anyMatch(
-            i ->
-                told.get(i).offset < known.get(i).offset && told.get(i).epoch > known.get(i).epoch);
+record PartitionEnd(long offset, long lastAlert) {
+  static List<PartitionEnd> at(List<Long> offsets) {
+    return offsets.stream().map(offset -> new PartitionEnd(offset, 0)).toList();
   }
 
-  /** Takes in those of the brokers' answers that are not behind. */
-  static List<PartitionEnd> updated(List<PartitionEnd> known, List<PartitionEnd> told) {
-    return IntStream.range(0, known.size())
-        .mapToObj(i -> told.get(i).offset < known.get(i).offset ? known.get(i) : told.get(i))
-        .toList();
+  static List<Long> offsets(List<PartitionEnd> ends) {
+    return ends.stream().map(PartitionEnd::offset).toList();
+  }
+
+  /** Whether the brokers tell of a partition that ends before it is known to. */
+  static boolean isAnyShort(List<Long> known, List<Long> told) {
+    return IntStream.range(0, known.size()).anyMatch(i -> told.get(i) < known.get(i));
   }
 }

@@ -3,252 +3,202 @@ package skytile.publish.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.Consumer;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InvalidTimestampException;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /**
  * The compacted topic that holds each topic's {@link TopicPosition}, as JSON. A consumer group's
  * offsets would not do: brokers forget them after an idle week.
  *
- * <p>It alone is written in transactions, under one transactional id for the whole cluster. So once
- * {@link #fence} returns, no earlier publisher can store a position. Other clusters have other ids,
- * so between them the topic's order decides: see {@link #claim}.
+ * <p>Its order decides who writes to a topic, by the rule of {@link CountedPositions}. A writer
+ * follows it throughout, and reads each of its own records back. So no transaction is needed, and
+ * nothing that a dead writer leaves can hold up another.
  */
 final class Positions implements AutoCloseable {
   static final String TOPIC = "skytile-positions";
+  static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
 
   private static final Logger LOG = LoggerFactory.getLogger(Positions.class);
 
-  /** No topic may have these names. */
+  /** No topic may have this name. */
   private static final String MARK = "_mark";
 
-  private static final String CLAIM = "_claim";
+  /** A consumer can stay for good with a broker that has lost the partition without knowing it. */
+  private static final Duration STALL = Duration.ofMillis(KafkaSettings.CALL_MILLIS);
 
-  static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
-  private static final Duration POLL = Duration.ofMillis(20);
-  static final Duration STALL = Duration.ofSeconds(15);
+  private static final String SEEN = "seen";
+  private static final long LEAD_CHECK_MILLIS = 200;
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-  /** Of each topic, for going back after a loss. Compaction may leave fewer. */
-  static final int POSITIONS_KEPT = 1024;
-
-  /** The positions of the topics that are published to, as committed before an offset. */
-  record Reading(long end, Map<String, Deque<byte[]>> byTopic) {
-    Optional<TopicPosition> last(String topic) throws IOException {
-      Deque<byte[]> all = byTopic.get(topic);
-      return all == null ? Optional.empty() : Optional.of(parse(all.getLast()));
-    }
-
-    List<TopicPosition> newestFirst(String topic) throws IOException {
-      List<TopicPosition> positions = new ArrayList<>();
-      for (byte[] json : byTopic.getOrDefault(topic, new ArrayDeque<>())) {
-        positions.add(parse(json));
-      }
-      return positions.reversed();
-    }
-
-    /** The topics that have a position or a claim in it. */
-    Set<String> touched() throws IOException {
-      Set<String> names = new HashSet<>(byTopic.keySet());
-      for (byte[] json : byTopic.getOrDefault(CLAIM, new ArrayDeque<>())) {
-        names.addAll(List.of(JSON.readValue(json, String[].class)));
-      }
-      return names;
+  /** Another writer has stored a position of a topic that this one has, or has just claimed. */
+  static final class Displaced extends Unavailable {
+    Displaced(String topic) {
+      super("another publisher has taken topic '" + topic + "'");
     }
   }
 
-  private static final class Stalled extends Unavailable {
-    Stalled() {
-      super("topic '" + TOPIC + "' cannot be read to its end");
-    }
-  }
-
-  private final KafkaSettings settings;
   private final BrokerTime time;
   private final Runnable requireLead;
-  private Producer<byte[], byte[]> producer;
-  private int stuckIds;
+  private final BiConsumer<String, TopicPosition> onCounted;
+  private final Producer<byte[], byte[]> producer;
+  private final LogReader reader;
+  private final Map<String, CountedPositions> byTopic = new HashMap<>();
 
-  Positions(KafkaSettings settings, BrokerTime time, Runnable requireLead) {
-    this.settings = settings;
+  /** The offset of this writer's last record, for each topic that it has stored. */
+  private final Map<String, Long> written = new HashMap<>();
+
+  /** All records before this offset have been taken in. */
+  private long seen;
+
+  /**
+   * @param requireLead runs throughout each wait, and ends it by throwing
+   * @param onCounted is given each position that counts, with its topic
+   */
+  Positions(
+      KafkaSettings settings,
+      BrokerTime time,
+      Runnable requireLead,
+      BiConsumer<String, TopicPosition> onCounted) {
     this.time = time;
     this.requireLead = requireLead;
-    producer = settings.positionProducer(transactionalId());
+    this.onCounted = onCounted;
+    settings.topics().forEach(topic -> byTopic.put(topic.name(), new CountedPositions()));
+    reader = new LogReader(settings.positionConsumer(), STALL, requireLead);
+    try {
+      producer = settings.positionProducer();
+    } catch (RuntimeException badProperty) {
+      reader.close();
+      throw badProperty;
+    }
   }
 
   /**
-   * Fences under the first of the cluster's ids that works. Nobody can store a position under one
-   * that is stuck, and every leader passes over the same ones.
+   * Reads the topic to its end, which it finds by writing a mark there. A broker that has lost its
+   * partition without knowing it still tells an old end, but cannot take a record.
    */
-  void fence(Topics topics, SurveyView survey, StuckIds stuck)
-      throws ExecutionException, InterruptedException {
-    while (stuck.isStillStuck(topics, transactionalId())
-        || !fenceUnlessStuck(topics, survey, stuck)) {
-      LOG.warn(
-          "the brokers cannot end a transaction of {}, so another id is used", transactionalId());
-      close();
-      stuckIds++;
-      producer = settings.positionProducer(transactionalId());
-    }
+  void read() throws ExecutionException, InterruptedException {
+    long mark = await(send(MARK, "{}"));
+    reader.seekToBeginning(PARTITION);
+    readThrough(mark);
   }
 
-  private boolean fenceUnlessStuck(Topics topics, SurveyView survey, StuckIds stuck)
-      throws ExecutionException, InterruptedException {
-    survey.confirmLead();
-    try {
-      fence();
-      return true;
-    } catch (TimeoutException slow) {
-      if (!stuck.provesStuck(topics, transactionalId())) {
-        throw slow;
-      }
-      return false;
-    }
+  /** Takes in what has come, without waiting for the brokers. Throws {@link Displaced}. */
+  void follow() {
+    reader.poll().forEach(this::takeIn);
+    requireKept();
   }
 
-  private String transactionalId() {
-    return KafkaSettings.transactionalId(settings.cluster(), stuckIds);
+  /** Those that count, as far as the topic has been read. */
+  List<TopicPosition> newestFirst(String topic) {
+    return of(topic).newestFirst();
+  }
+
+  /** True also if a tombstone has removed its position. */
+  boolean hasRecordOf(String topic) {
+    return of(topic).offset() >= 0;
+  }
+
+  /** Whether the topic's last record is one that does not count. */
+  boolean isBuried(String topic) {
+    return of(topic).isBuried();
   }
 
   /**
-   * Also settles the earlier publisher's last transaction, which may hold an old release's alerts.
+   * Returns once they are stored, and count. Throws {@link Displaced} if another writer has stored
+   * one of these topics since this one last read, or has taken any of its others.
    */
-  void fence() {
-    try {
-      producer.initTransactions();
-    } catch (KafkaException failure) {
-      // The client gives this refusal neither a type nor a cause.
-      if (String.valueOf(failure.getMessage())
-          .contains(Errors.INVALID_TRANSACTION_TIMEOUT.message())) {
-        throw new BadInput(
-            "the brokers refuse the publisher's transaction.timeout.ms, which is %s by default."
-                    .formatted(KafkaSettings.TRANSACTION_MILLIS)
-                + " Raise their transaction.max.timeout.ms, or lower it in kafka-client-file");
-      }
-      throw failure;
-    }
-  }
-
-  Reading read(Topics topics) throws ExecutionException, InterruptedException {
-    long end = end(topics);
-    try {
-      return read(0, end);
-    } catch (Stalled stalled) {
-      topics.endTransactionsBefore(end);
-      throw stalled;
-    }
-  }
-
-  /** Returns once they are committed. */
   void write(Map<String, TopicPosition> positions) throws ExecutionException, InterruptedException {
-    producer.beginTransaction();
-    sendAll(positions);
-    awaitCommit();
-  }
-
-  /**
-   * The same, unless another cluster has claimed one of the topics, or stored a position of it,
-   * since that reading. Of two that claim at once, the later in the topic waits for the outcome of
-   * the earlier, and so sees its first record, which names all that it claims.
-   */
-  void claim(Map<String, TopicPosition> positions, Reading basis)
-      throws ExecutionException, InterruptedException, IOException {
-    if (positions.isEmpty()) {
-      return;
-    }
-    producer.beginTransaction();
-    Future<RecordMetadata> first = send(CLAIM, JSON.writeValueAsString(positions.keySet()));
-    awaitAnswer(first);
-    if (!Collections.disjoint(
-        read(basis.end(), first.get().offset()).touched(), positions.keySet())) {
-      producer.abortTransaction();
-      throw new Unavailable("another cluster is writing to the same topics");
-    }
-    sendAll(positions);
-    awaitCommit();
-  }
-
-  static String keyOf(ConsumerRecord<byte[], byte[]> record) {
-    return new String(record.key(), UTF_8);
-  }
-
-  static TopicPosition parse(byte[] json) throws IOException {
-    return JSON.readValue(json, TopicPosition.class);
-  }
-
-  private void sendAll(Map<String, TopicPosition> positions)
-      throws ExecutionException, InterruptedException {
-    for (Topic topic : settings.topics()) {
-      TopicPosition position = positions.get(topic.name());
-      if (position != null) {
-        Future<RecordMetadata> sent = send(topic.name(), JSON.valueToTree(position).toString());
-        if (sent.isDone()) {
-          sent.get(); // or each of the rest would wait its own time for absent brokers
-        }
+    requireKept();
+    Map<String, Future<RecordMetadata>> sent = new HashMap<>();
+    for (var position : positions.entrySet()) {
+      ObjectNode json = JSON.valueToTree(position.getValue());
+      Future<RecordMetadata> one = send(position.getKey(), json.put(SEEN, seen).toString());
+      if (one.isDone()) {
+        one.get(); // or each of the rest would wait its own time for absent brokers
       }
+      sent.put(position.getKey(), one);
     }
+    long last = -1;
+    for (var one : sent.entrySet()) {
+      long offset = await(one.getValue());
+      if (offset < seen) {
+        throw InDoubt.hasMoved(TOPIC);
+      }
+      written.put(one.getKey(), offset);
+      last = Math.max(last, offset);
+    }
+    readThrough(last);
+    requireKept();
   }
 
-  /** Leaves an open transaction for the next publisher's fencing to abort. */
   @Override
   public void close() {
     producer.close(Duration.ZERO);
+    reader.close();
   }
 
-  /**
-   * Finds the topic's end by writing a mark there. A broker that has lost its partition without
-   * knowing it still tells an old end, but cannot take a record.
-   */
-  private long end(Topics topics) throws ExecutionException, InterruptedException {
-    try {
-      return commitMark(topics);
-    } catch (ExecutionException failure) {
-      if (!(failure.getCause() instanceof InvalidTimestampException)) {
-        throw failure;
-      }
-      producer.abortTransaction();
-      return commitMark(topics);
+  private CountedPositions of(String topic) {
+    return Objects.requireNonNull(byTopic.get(topic));
+  }
+
+  private void requireKept() {
+    written.forEach(
+        (topic, offset) -> {
+          if (of(topic).offset() != offset) {
+            throw new Displaced(topic);
+          }
+        });
+  }
+
+  private void readThrough(long offset) {
+    while (reader.position() <= offset) {
+      reader.nextBefore(offset + 1).forEach(this::takeIn);
     }
   }
 
-  /** Also learns the brokers' time, since even a mark that they refuse opens a transaction. */
-  private long commitMark(Topics topics) throws ExecutionException, InterruptedException {
-    producer.beginTransaction();
-    Future<RecordMetadata> written = send(MARK, "{}");
-    awaitAnswer(written);
-    topics.transactionStartMillis(transactionalId()).ifPresent(time::set);
-    long offset = written.get().offset();
-    awaitCommit();
-    return offset;
+  private void takeIn(ConsumerRecord<byte[], byte[]> record) {
+    seen = record.offset() + 1;
+    String topic = record.key() == null ? "" : new String(record.key(), UTF_8);
+    if (!byTopic.containsKey(topic)) {
+      return;
+    }
+    OptionalLong basis = OptionalLong.empty();
+    Optional<TopicPosition> position = Optional.empty();
+    if (record.value() != null) {
+      try {
+        JsonNode json = JSON.readTree(record.value());
+        position = Optional.ofNullable(JSON.treeToValue(json, TopicPosition.class));
+        basis = json.has(SEEN) ? OptionalLong.of(json.get(SEEN).asLong()) : basis;
+      } catch (IOException _) {
+        LOG.warn("offset {} of '{}' is no position, and counts as a tombstone", seen - 1, TOPIC);
+      }
+    }
+    if (of(topic).add(record.offset(), basis, position)) {
+      position.ifPresent(counted -> onCounted.accept(topic, counted));
+    }
   }
 
   private Future<RecordMetadata> send(String key, String json) {
@@ -261,63 +211,14 @@ final class Positions implements AutoCloseable {
             json.getBytes(UTF_8)));
   }
 
-  /** Returns once the record is written or refused, which the producer's own limit ensures. */
-  private void awaitAnswer(Future<RecordMetadata> sent) throws InterruptedException {
-    while (!sent.isDone()) {
-      requireLead.run();
-      TimeUnit.MILLISECONDS.sleep(1);
-    }
-  }
-
-  /**
-   * A commit that timed out is still under way, and may be waited for again. But one that is stuck
-   * on a stale broker would last until its transaction expires, and new clients get past that.
-   */
-  private void awaitCommit() {
-    long endNanos = System.nanoTime() + settings.requestLimit().toNanos();
+  /** The record's offset. The producer's own limit ends the wait, if nothing else does. */
+  private long await(Future<RecordMetadata> sent) throws ExecutionException, InterruptedException {
     while (true) {
       try {
-        producer.commitTransaction();
-        return;
-      } catch (TimeoutException slow) {
-        if (System.nanoTime() - endNanos >= 0) {
-          throw slow;
-        }
+        return sent.get(LEAD_CHECK_MILLIS, TimeUnit.MILLISECONDS).offset();
+      } catch (TimeoutException _) {
         requireLead.run();
       }
     }
-  }
-
-  /**
-   * Reads all between two offsets. The log's stable end could lie before our last commit, behind an
-   * open transaction of someone else's.
-   */
-  private Reading read(long from, long end) {
-    Map<String, Deque<byte[]>> stored = new HashMap<>();
-    List<String> names = settings.topics().stream().map(Topic::name).toList();
-    Duration call = Duration.ofMillis(KafkaSettings.CALL_MILLIS);
-    try (Consumer<byte[], byte[]> consumer = settings.consumer()) {
-      consumer.assign(List.of(PARTITION));
-      consumer.seek(PARTITION, from);
-      long heardNanos = System.nanoTime();
-      while (consumer.position(PARTITION, call) < end) {
-        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
-          String name = keyOf(record);
-          if (record.offset() < end && (names.contains(name) || name.equals(CLAIM))) {
-            Deque<byte[]> ofTopic = stored.computeIfAbsent(name, _ -> new ArrayDeque<>());
-            ofTopic.addLast(record.value());
-            if (ofTopic.size() > POSITIONS_KEPT) {
-              ofTopic.removeFirst();
-            }
-          }
-          heardNanos = System.nanoTime();
-        }
-        requireLead.run();
-        if (System.nanoTime() - heardNanos > STALL.toNanos()) {
-          throw new Stalled();
-        }
-      }
-    }
-    return new Reading(end, stored);
   }
 }

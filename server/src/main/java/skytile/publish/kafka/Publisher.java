@@ -1,6 +1,5 @@
 package skytile.publish.kafka;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -49,15 +48,8 @@ public final class Publisher {
   private final PublisherHealth health;
   private final SurveyView view = new View();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-  private final StuckIds stuckIds = new StuckIds();
-  private final Rivals rivals = new Rivals(System::nanoTime);
+  private final Tenure tenure;
   private volatile boolean isStopping;
-
-  /** The ids of the topics that this leader has published to, by name, until it is refused. */
-  private Map<String, String> topicIds = Map.of();
-
-  /** Where this leader's last writer left the topics. */
-  private Map<String, Remembered> remembered = Map.of();
 
   /** The node that was last heard to lead, until this one has relieved it. */
   private int predecessor = -1;
@@ -71,6 +63,7 @@ public final class Publisher {
     this.ledger = ledger;
     this.lookups = lookups;
     streams = lookups.streams();
+    tenure = new Tenure(settings.cluster(), peers.self(), System::nanoTime);
     health = new PublisherHealth(settings.topics(), this::leads, System::nanoTime);
   }
 
@@ -115,14 +108,16 @@ public final class Publisher {
         awaitPredecessor();
         pause = attempt();
       }
+      if (!leadsMajority()) {
+        tenure.interrupt();
+      }
       int leader = ledger.lastStatus().leader();
       if (leader != peers.self()) {
         health.offDuty();
       }
       if (leader != peers.self() && leader >= 0) {
         predecessor = leader;
-        topicIds = Map.of();
-        remembered = Map.of();
+        tenure.end();
       }
       long end = System.nanoTime() + pause.toNanos();
       // The last steps of a closed subscription give back the chunks that it held.
@@ -135,8 +130,8 @@ public final class Publisher {
   }
 
   /**
-   * Lets the last leader make its last checkpoint before it is fenced, so that no hand-over repeats
-   * alerts. It names no topics once it is off duty, or if it does not answer.
+   * Lets the last leader make its last checkpoint before it is displaced, so that no hand-over
+   * repeats alerts. It names no topics once it is off duty, or if it does not answer.
    */
   private void awaitPredecessor() {
     long end = System.nanoTime() + STOP_LIMIT.toNanos();
@@ -170,19 +165,15 @@ public final class Publisher {
   private Duration attempt() {
     Map<String, OpenStream> open = new HashMap<>();
     try (TopicWriter writer =
-        new TopicWriter(settings, view, health, rivals, InstantSource.system())) {
-      topicIds = writer.begin(topicIds, remembered, stuckIds);
-      try {
-        publish(writer, open);
-      } finally {
-        remembered = writer.remembered();
-      }
+        new TopicWriter(settings, view, health, tenure, InstantSource.system())) {
+      writer.begin();
+      publish(writer, open);
       return TICK;
-    } catch (ExecutionException | InterruptedException | IOException | RuntimeException failure) {
+    } catch (ExecutionException | InterruptedException | RuntimeException failure) {
       health.failed(failure);
       // The remedy for other refusals may be to delete the topic, which then begins again.
       if (isHalted() && ExceptionUtils.indexOfType(failure, TopicWatch.Replaced.class) < 0) {
-        topicIds = Map.of();
+        tenure.setTopicIds(Map.of());
       }
       return isHalted() ? RETRY_WHEN_HALTED : TICK;
     } finally {
@@ -195,7 +186,7 @@ public final class Publisher {
    * silent publisher's is taken.
    */
   private void publish(TopicWriter writer, Map<String, OpenStream> open)
-      throws ExecutionException, InterruptedException, IOException {
+      throws ExecutionException, InterruptedException {
     Queue<TopicSubscriber.Event> events = new ArrayDeque<>();
     for (Topic topic : settings.topics()) {
       if (!writer.writes(topic.name())) {
@@ -203,7 +194,7 @@ public final class Publisher {
       }
       Selection.Bounds rest = writer.position(topic.name()).rest();
       OpenStream stream =
-          streams.open(new Selection(rest, StreamPart.WHOLE, topic.filter(), true)).get();
+          streams.openToStay(new Selection(rest, StreamPart.WHOLE, topic.filter(), true)).get();
       open.put(topic.name(), stream);
       stream.deliverTo(new TopicSubscriber(topic.name(), stream, events), steps::add);
     }
@@ -287,7 +278,7 @@ public final class Publisher {
     public boolean hasAlert(long alertId, byte[] value)
         throws ExecutionException, InterruptedException {
       Optional<Lookups.Alert> ours = lookups.alert(alertId).get();
-      return ours.isPresent() && OlderTopics.isRecordOf(ours.get(), value);
+      return ours.isPresent() && HeldAlert.isRecordOf(ours.get(), value);
     }
 
     @Override

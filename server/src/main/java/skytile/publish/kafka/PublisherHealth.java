@@ -188,8 +188,8 @@ final class PublisherHealth {
         problem = "topic '%s' refuses alert %s: %s".formatted(send.topic, send.alertId, problem);
       }
     }
-    if (refusal.filter(BadInput.class::isInstance).isPresent()) {
-      positions.clear(); // a topic that is refused may no longer hold what its position says
+    if (failure instanceof InDoubt || refusal.filter(BadInput.class::isInstance).isPresent()) {
+      positions.clear(); // a topic may no longer hold what its position says
     }
     setback = new Condition(refusal.isPresent() ? State.HALTED : State.WAITING, problem);
     unrecovered.addAll(topics);

@@ -6,21 +6,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 
 /**
  * Decides when a topic may be taken from another cluster or mirror. It outlives a writer.
  *
  * <p>A publisher that is new to a topic takes it at once if it finds it at rest, as a restored
- * cluster does. That repeats nothing, since the other cannot begin an exposure once it is fenced.
+ * cluster does. That repeats nothing, since the other cannot begin an exposure after that.
  * Otherwise the other may be alive, and keeps the topic until it has owed it alerts for {@link
  * #SILENCE} without storing a new position. An idle publisher stores none, and owes none.
+ *
+ * <p>An earlier process of the same node has usually died, but may run on in a copy of its folder.
+ * It gets {@link #SILENCE_OF_SAME_FOLDER} to show that, and is then a publisher like any other.
  */
 final class Rivals {
   static final Duration SILENCE = Duration.ofSeconds(20);
+  static final Duration SILENCE_OF_SAME_FOLDER = Duration.ofSeconds(2);
 
   /** What is known of one topic. */
   private static final class Seen {
@@ -29,7 +31,6 @@ final class Rivals {
 
     TopicPosition last;
     OptionalLong owedSinceNanos = OptionalLong.empty();
-    boolean isReported;
 
     Seen(TopicPosition first) {
       this.first = first;
@@ -37,10 +38,12 @@ final class Rivals {
     }
   }
 
+  private final UUID cluster;
   private final LongSupplier nanoTime;
   private final Map<String, Seen> seen = new HashMap<>();
 
-  Rivals(LongSupplier nanoTime) {
+  Rivals(UUID cluster, LongSupplier nanoTime) {
+    this.cluster = cluster;
     this.nanoTime = nanoTime;
   }
 
@@ -61,10 +64,9 @@ final class Rivals {
 
   void hear(String topic, TopicPosition theirs) {
     Seen known = of(topic);
-    // A publisher that fails at each attempt still claims anew, with other ends.
-    if (!theirs.withEnds(null).equals(known.last.withEnds(null))) {
+    // A publisher that fails at each attempt still claims anew.
+    if (!progressOf(theirs).equals(progressOf(known.last))) {
       known.owedSinceNanos = OptionalLong.empty();
-      known.isReported = false;
     }
     known.last = theirs;
   }
@@ -84,22 +86,13 @@ final class Rivals {
     if (known.owedSinceNanos.isEmpty()) {
       known.owedSinceNanos = OptionalLong.of(nanoTime.getAsLong());
     }
-    return hasOwedLong(known);
+    boolean isProbablyDead = known.last.cluster().equals(cluster) && known.first.equals(known.last);
+    return nanoTime.getAsLong() - known.owedSinceNanos.getAsLong()
+        >= (isProbablyDead ? SILENCE_OF_SAME_FOLDER : SILENCE).toNanos();
   }
 
-  /** The clusters that have fallen silent, each once for a silence. */
-  Set<UUID> newlySilent() {
-    Set<Seen> silent =
-        seen.values().stream()
-            .filter(known -> !known.isReported && hasOwedLong(known))
-            .collect(Collectors.toSet());
-    silent.forEach(known -> known.isReported = true);
-    return silent.stream().map(known -> known.last.cluster()).collect(Collectors.toSet());
-  }
-
-  private boolean hasOwedLong(Seen known) {
-    return known.owedSinceNanos.stream()
-        .anyMatch(since -> nanoTime.getAsLong() - since >= SILENCE.toNanos());
+  private static TopicPosition progressOf(TopicPosition position) {
+    return position.withEnds(null).withFilter(null);
   }
 
   private Seen of(String topic) {

@@ -1,7 +1,5 @@
 package skytile.publish.kafka;
 
-import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -9,10 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,23 +15,21 @@ import org.slf4j.LoggerFactory;
  * survey's progress only once its digest has been compared. What is read here may be stale, so it
  * can call for a take-over but never decides one.
  */
-final class Standby implements AutoCloseable {
+final class Standby {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
 
-  private final KafkaSettings settings;
   private final SurveyView survey;
   private final Rivals rivals;
+  private final KnownEnds ends;
   private final Map<String, TopicPosition> compared = new HashMap<>();
 
   /** Oldest first. They wait for this survey to reach them. */
   private final Map<String, Deque<TopicPosition>> ahead = new HashMap<>();
 
-  private @Nullable Consumer<byte[], byte[]> tail;
-
-  Standby(KafkaSettings settings, SurveyView survey, Rivals rivals) {
-    this.settings = settings;
+  Standby(SurveyView survey, Rivals rivals, KnownEnds ends) {
     this.survey = survey;
     this.rivals = rivals;
+    this.ends = ends;
   }
 
   /**
@@ -45,24 +37,17 @@ final class Standby implements AutoCloseable {
    *
    * @param first by which this publisher first knew the topic. The survey must have reached it
    */
-  void leave(String topic, TopicPosition first, Positions.Reading reading)
-      throws ExecutionException, InterruptedException, IOException {
+  void leave(String topic, TopicPosition first, List<TopicPosition> newestFirst)
+      throws ExecutionException, InterruptedException {
     new OwnHistory(survey).requireSame(topic, first);
     compared.put(topic, first);
     ahead.put(topic, new ArrayDeque<>());
-    for (TopicPosition position : reading.newestFirst(topic).reversed()) {
-      queue(topic, position);
-    }
+    newestFirst.reversed().forEach(position -> queue(topic, position));
     compare(topic);
-    if (tail == null) {
-      tail = settings.consumer();
-      tail.assign(List.of(Positions.PARTITION));
-      tail.seek(Positions.PARTITION, reading.end());
-    }
     LOG.warn(
-        "{} publishes topic '{}' too, so this publisher stands by for it",
-        reading.last(topic).orElseThrow().cluster(),
-        topic);
+        "topic '{}' was last written by another process, of {}, so this publisher stands by for it",
+        topic,
+        newestFirst.getFirst().cluster());
   }
 
   /** How far each of its topics is known to have come with this survey's alerts. */
@@ -70,19 +55,16 @@ final class Standby implements AutoCloseable {
     return Map.copyOf(compared);
   }
 
-  /** Takes in what has come, without waiting for the brokers. */
-  void follow() throws ExecutionException, InterruptedException, IOException {
-    if (tail == null) {
-      return;
+  /** Takes in a position of any topic. */
+  void hear(String topic, TopicPosition position) {
+    if (compared.containsKey(topic)) {
+      rivals.hear(topic, position);
+      queue(topic, position);
     }
-    for (ConsumerRecord<byte[], byte[]> record : tail.poll(Duration.ZERO)) {
-      String topic = Positions.keyOf(record);
-      if (compared.containsKey(topic)) {
-        TopicPosition position = Positions.parse(record.value());
-        rivals.hear(topic, position);
-        queue(topic, position);
-      }
-    }
+  }
+
+  /** Compares the positions that the survey has reached by now. */
+  void compare() throws ExecutionException, InterruptedException {
     for (String topic : ahead.keySet()) {
       compare(topic);
     }
@@ -94,25 +76,23 @@ final class Standby implements AutoCloseable {
         > 0;
   }
 
-  @Override
-  public void close() {
-    if (tail != null) {
-      tail.close(CloseOptions.timeout(Duration.ZERO));
-    }
-  }
-
   private void queue(String topic, TopicPosition position) {
     Deque<TopicPosition> waiting = Objects.requireNonNull(ahead.get(topic));
     if (position.topicId().equals(Objects.requireNonNull(compared.get(topic)).topicId())) {
-      if (waiting.size() == Positions.POSITIONS_KEPT) {
+      if (waiting.size() == CountedPositions.KEPT) {
         waiting.removeLast();
       }
       waiting.addLast(position);
+      List<PartitionEnd> theirs = Objects.requireNonNullElse(position.ends(), List.of());
+      ends.begin(topic, theirs, PartitionEnd.offsets(theirs)); // so the watch sees a loss there too
     }
   }
 
   private void compare(String topic) throws ExecutionException, InterruptedException {
     Deque<TopicPosition> waiting = Objects.requireNonNull(ahead.get(topic));
+    if (!waiting.isEmpty()) {
+      waiting.getLast().requireNoGap(topic);
+    }
     TopicPosition reached = null;
     while (!waiting.isEmpty() && waiting.getFirst().digestAsOf() <= survey.lastDecided()) {
       reached = waiting.removeFirst();

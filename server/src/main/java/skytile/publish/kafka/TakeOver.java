@@ -2,191 +2,145 @@ package skytile.publish.kafka;
 
 import static skytile.publish.kafka.OwnHistory.BEGIN_AGAIN;
 
-import java.io.IOException;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import skytile.exposure.HistoryDigest;
 import skytile.world.BadInput;
 
 /**
- * Finds where a new publisher goes on. It fences the earlier ones before it trusts a position, and
- * accepts a topic only if this survey's history is the one that the topic's alerts came from, and
- * only as far as the brokers still hold them. A topic that another cluster may keep, as {@link
- * Rivals} decides, goes to the standby.
- *
- * @param remembered what this leader last knew, which outlives the loss of the stored positions
+ * Decides which topics a new writer takes, and claims them. It accepts a topic only if this
+ * survey's history is the one that the topic's alerts came from. One that another publisher may
+ * keep, as {@link Rivals} decides, goes to the standby.
  */
 record TakeOver(
     KafkaSettings settings,
     SurveyView survey,
     Positions stored,
     Topics topics,
-    Map<String, Remembered> remembered,
-    Rivals rivals,
+    LogReader reader,
+    Tenure tenure,
     Standby standby) {
-  private static final Logger LOG = LoggerFactory.getLogger(TakeOver.class);
 
   /**
-   * Stores as this cluster's the position of each topic that it takes. Throws {@link BadInput} to
-   * refuse.
+   * Where the writer begins in a topic.
+   *
+   * @param ends of the partitions, where their tails end
    */
-  Map<String, TopicPosition> claim(Collection<TopicDescription> described)
-      throws ExecutionException, InterruptedException, IOException {
-    // One that died in a transaction would hold up the reading, and has been waited for already.
-    topics.fenceIfInTheWay(rivals.newlySilent());
-    Positions.Reading reading = stored.read(topics);
-    Map<String, List<PartitionEnd>> ends = topics.ends(described);
-    Map<String, TopicPosition> positions = new HashMap<>();
-    for (TopicDescription topic : described) {
-      String name = topic.name();
-      List<PartitionEnd> told = Objects.requireNonNull(ends.get(name));
-      TopicPosition last = last(name, reading);
-      if (last == null || !leaves(topic, last, reading)) {
-        TopicPosition position = ofThisHistory(topic, last, told);
-        positions.put(
-            name, asHeld(name, position, told.subList(0, position.partitions()), reading));
+  record Claim(TopicPosition position, List<Tail> tails, List<Long> ends) {}
+
+  /** Throws {@link BadInput} to refuse. */
+  Map<String, Claim> claim(Map<String, TopicDescription> described)
+      throws ExecutionException, InterruptedException {
+    stored.read();
+    // After the reading, so that a claim of a leader that is deposed from here on does not count.
+    survey.confirmLead();
+    Map<String, Resumption> held = resumptions(described);
+    Map<String, List<TopicPosition>> taken = new HashMap<>();
+    for (Resumption topic : held.values()) {
+      List<TopicPosition> positions = positionsOf(topic);
+      if (positions.isEmpty() || !leaves(topic, positions)) {
+        taken.put(topic.topic().name(), positions);
       }
     }
-    List<UUID> predecessors =
-        positions.values().stream()
+    Set<UUID> unaware =
+        taken.values().stream()
+            .flatMap(positions -> positions.stream().limit(1))
+            .filter(last -> last.writer() == null)
             .map(TopicPosition::cluster)
-            .filter(cluster -> !cluster.equals(settings.cluster()))
-            .distinct()
-            .toList();
-    if (!predecessors.isEmpty()) {
-      // The cluster that this one was restored from may still run. If it moves on, the claim fails.
-      topics.fence(predecessors);
+            .collect(Collectors.toSet());
+    if (!unaware.isEmpty()) {
+      topics.fenceEarlierReleases(unaware);
+      held = resumptions(described);
     }
-    positions.replaceAll((_, position) -> position.writtenBy(settings.cluster()));
-    stored.claim(positions, reading);
+
+    Map<String, TopicPosition> positions = new HashMap<>();
+    Map<String, Claim> claims = new HashMap<>();
+    for (var topic : taken.entrySet()) {
+      Resumption resumption = Objects.requireNonNull(held.get(topic.getKey()));
+      TopicPosition position = tenure.sign(resumption.from(topic.getValue()));
+      positions.put(topic.getKey(), position);
+      claims.put(
+          topic.getKey(), new Claim(position, resumption.tails(position), resumption.ends()));
+    }
+    stored.write(positions);
+    tenure.noteStored(positions);
+    tenure.endDoubt();
     for (String name : positions.keySet()) {
       topics.syncIfMadeEarlier(name);
     }
     topics.syncIfMadeEarlier(Positions.TOPIC);
-    return positions;
+    return claims;
   }
 
-  /** Gives the topic to the standby if it is another's to keep. */
-  private boolean leaves(TopicDescription topic, TopicPosition last, Positions.Reading reading)
-      throws ExecutionException, InterruptedException, IOException {
-    String name = topic.name();
-    if (last.cluster().equals(settings.cluster())
-        || !last.topicId().equals(Topics.idOf(topic))
-        || last.digest() == null
-        || last.hasGap()) {
-      return false;
+  private Map<String, Resumption> resumptions(Map<String, TopicDescription> described)
+      throws ExecutionException, InterruptedException {
+    Map<String, List<Long>> starts = topics.starts(described.values());
+    Map<String, List<Long>> ends = topics.ends(described.values());
+    Map<String, Resumption> byName = new HashMap<>();
+    for (Topic topic : settings.topics()) {
+      String name = topic.name();
+      byName.put(
+          name,
+          new Resumption(
+              settings,
+              survey,
+              reader,
+              topic,
+              Objects.requireNonNull(described.get(name)),
+              Objects.requireNonNull(starts.get(name)),
+              Objects.requireNonNull(ends.get(name))));
     }
-    Optional<TopicPosition> ours =
-        Stream.concat(
-                Stream.ofNullable(remembered.get(name)).map(Remembered::stored),
-                reading.newestFirst(name).stream())
-            .filter(each -> each.cluster().equals(settings.cluster()))
-            .filter(each -> each.topicId().equals(last.topicId()))
-            .findFirst();
-    TopicPosition first = rivals.meet(name, last, ours);
-    if (rivals.mayTake(name, survey.lastDecided())) {
-      return false;
-    }
-    standby.leave(name, first, reading);
-    return true;
+    return byName;
   }
 
-  /** Also stores a gap that the last writer saw, and could not store itself. */
-  private @Nullable TopicPosition last(String name, Positions.Reading reading)
-      throws ExecutionException, InterruptedException, IOException {
-    Remembered memory = remembered.get(name);
-    if (memory == null) {
-      return reading.last(name).orElse(null);
-    }
-    TopicPosition known = memory.stored();
-    TopicPosition last = memory.advance(reading.last(name).orElse(known));
-    if (known.hasGap() && !last.hasGap() && known.topicId().equals(last.topicId())) {
-      last = last.withGap();
-      stored.write(Map.of(name, last));
-    }
-    return last;
-  }
-
-  /** Goes back if partitions have become shorter. Each is still a prefix, so order is kept. */
-  private static TopicPosition asHeld(
-      String name, TopicPosition last, List<PartitionEnd> told, Positions.Reading reading)
-      throws IOException {
+  /** The newest first, and none of a deleted topic of the same name. */
+  private List<TopicPosition> positionsOf(Resumption topic)
+      throws ExecutionException, InterruptedException {
+    String name = topic.topic().name();
+    List<TopicPosition> all =
+        stored.hasRecordOf(name)
+            ? stored.newestFirst(name)
+            : tenure.lastStored(name).stream().toList();
+    String topicId = Topics.idOf(topic.described());
+    List<TopicPosition> own = all.stream().takeWhile(it -> it.topicId().equals(topicId)).toList();
     BadInput.require(
-        !last.hasGap(),
-        "the brokers lost alerts of topic '%s', and later ones lie after the gap. Warn its consumers, and %s"
+        all.isEmpty() || !own.isEmpty() || !topics.isBare(topic.described()),
+        "topic '%s' was deleted, and is back with one replica and no settings, as brokers make it by themselves: %s"
             .formatted(name, BEGIN_AGAIN));
-    if (last.ends() == null) {
-      return last.withEnds(told);
-    }
-    if (!PartitionEnd.showLoss(last.ends(), told)) {
-      return last.withEnds(PartitionEnd.updated(last.ends(), told));
-    }
-    TopicPosition least = last;
-    for (TopicPosition earlier : reading.newestFirst(name)) {
-      // One that is past a later one was given up, and its offsets have been used again.
-      if (earlier.topicId().equals(last.topicId()) && !earlier.isPast(least)) {
-        least = earlier;
-        if (earlier.ends() != null && !PartitionEnd.showLoss(earlier.ends(), told)) {
-          LOG.warn(
-              "topic '{}' has lost alerts, and is filled again after exposure {}",
-              name,
-              earlier.completeThrough());
-          return last.movedTo(earlier).withEnds(PartitionEnd.updated(earlier.ends(), told));
-        }
+    return own;
+  }
+
+  /** Gives the topic to the standby if it is another's to keep, and refuses another history's. */
+  private boolean leaves(Resumption topic, List<TopicPosition> positions)
+      throws ExecutionException, InterruptedException {
+    String name = topic.topic().name();
+    TopicPosition last = positions.getFirst();
+    if (topic.isShortOf(last)) {
+      tenure.requireLongShort(name); // and then whoever comes first mends it
+    } else if (tenure.isRivals(name, last) && !last.isUnproved()) {
+      Optional<TopicPosition> ours =
+          tenure
+              .lastStored(name)
+              .filter(each -> each.topicId().equals(last.topicId()))
+              .or(
+                  () ->
+                      positions.stream()
+                          .filter(each -> each.cluster().equals(settings.cluster()))
+                          .findFirst());
+      TopicPosition first = tenure.rivals.meet(name, last, ours);
+      if (!tenure.rivals.mayTake(name, survey.lastDecided())) {
+        standby.leave(name, first, positions);
+        return true;
       }
     }
-    throw new BadInput(
-        "the brokers lost alerts of topic '%s', from before its oldest stored position. Warn its consumers, and %s"
-            .formatted(name, BEGIN_AGAIN));
-  }
-
-  private TopicPosition ofThisHistory(
-      TopicDescription topic, @Nullable TopicPosition last, List<PartitionEnd> told)
-      throws ExecutionException, InterruptedException, IOException {
-    String name = topic.name();
-    String topicId = topic.topicId().toString();
-    boolean isEmpty = told.stream().allMatch(end -> end.offset() == 0);
-    if (last == null || !last.topicId().equals(topicId)) {
-      BadInput.require(
-          isEmpty,
-          "topic '%s' has records but no position in '%s', so alerts could repeat there: %s"
-              .formatted(name, Positions.TOPIC, BEGIN_AGAIN));
-      BadInput.require(
-          last == null || !topics.isBare(topic),
-          "topic '%s' was deleted, and is back with one replica and no settings, as brokers make it by themselves: %s"
-              .formatted(name, BEGIN_AGAIN));
-      return stamp(
-          TopicPosition.first(settings.cluster(), topicId, told.size(), settings.fromExposure()));
-    }
-    if (last.digest() == null && (isEmpty || last.cluster().equals(settings.cluster()))) {
-      return stamp(last);
-    }
-    if (last.digest() == null) {
-      HistoryDigest ours = new OwnHistory(survey).requireReached(name, last.exposureId());
-      BadInput.require(
-          new OlderTopics(settings, survey).endsWithOurAlerts(name, last.partitions()),
-          "topic '%s' is another cluster's, and does not end with this survey's alerts: %s"
-              .formatted(name, BEGIN_AGAIN));
-      return last.withDigest(last.exposureId(), ours);
-    }
     new OwnHistory(survey).requireSame(name, last);
-    return last;
-  }
-
-  private TopicPosition stamp(TopicPosition position)
-      throws ExecutionException, InterruptedException {
-    long asOf = position.exposureId();
-    return survey.digestAsOf(asOf).map(ours -> position.withDigest(asOf, ours)).orElse(position);
+    return false;
   }
 }

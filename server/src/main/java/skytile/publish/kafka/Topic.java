@@ -1,19 +1,30 @@
 package skytile.publish.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.world.BadInput;
 
-/** A Kafka topic, and which alerts go to it. */
-public record Topic(String name, Optional<Filter> filter) {
-  public static final Topic ALL_ALERTS = new Topic("alerts", Optional.empty());
+/**
+ * A Kafka topic, and which alerts go to it.
+ *
+ * @param filterId tells its filter from one that it had earlier
+ */
+public record Topic(String name, Optional<Filter> filter, String filterId) {
+  public static final Topic ALL_ALERTS = unfiltered("alerts");
 
   /** Kafka's own rule, less a leading underscore or dot, which marks its internal topics. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
+
+  static Topic unfiltered(String name) {
+    return new Topic(name, Optional.empty(), "");
+  }
 
   /** These, after the topic that is always there. */
   public static List<Topic> withAllAlerts(List<Topic> filtered) {
@@ -31,7 +42,9 @@ public record Topic(String name, Optional<Filter> filter) {
       throw new BadInput("the Kafka topic '" + name + "' is taken: give the filter another name");
     }
     try {
-      return new Topic(name, Optional.of(Where.parse(halves[1].strip())));
+      String condition = halves[1].strip();
+      String id = UUID.nameUUIDFromBytes(condition.getBytes(UTF_8)).toString();
+      return new Topic(name, Optional.of(Where.parse(condition)), id);
     } catch (BadInput mistake) {
       throw new BadInput("the filter of Kafka topic '" + name + "': " + mistake.getMessage());
     }

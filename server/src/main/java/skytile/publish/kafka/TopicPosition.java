@@ -1,6 +1,7 @@
 package skytile.publish.kafka;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.HistoryDigest;
@@ -10,7 +11,8 @@ import skytile.publish.stream.Selection;
 /**
  * How far a topic has come. Its fields are a stored format.
  *
- * @param cluster the one that wrote it, whose publisher a successor must fence
+ * @param cluster the one that wrote it
+ * @param writer and its process; or null in an earlier release's
  * @param topicId Kafka's, which tells a topic from a deleted one of the same name
  * @param partitions as many as the topic had at first. Adding more must not move an object
  * @param completeThrough the topic has all its alerts up to this exposure
@@ -19,10 +21,13 @@ import skytile.publish.stream.Selection;
  * @param digest of the survey's history up to that exposure. It is null in an older release's
  *     position, and in a new topic's while the survey has yet to reach its start
  * @param ends of the partitions, before which those alerts lie; or null in an older release's
+ * @param filter the {@link Topic#filterId} that chose all records past those ends, or {@link
+ *     #UNKNOWN_FILTER}; or null in an earlier release's
  * @param hasGap alerts were written after earlier ones of their partition had been lost
  */
 record TopicPosition(
     UUID cluster,
+    Tenure.@Nullable Writer writer,
     String topicId,
     int partitions,
     long completeThrough,
@@ -30,12 +35,19 @@ record TopicPosition(
     long digestAsOf,
     @Nullable String digest,
     @Nullable List<PartitionEnd> ends,
+    @Nullable String filter,
     boolean hasGap) {
+  static final String UNKNOWN_FILTER = "unknown";
+
+  TopicPosition {
+    Objects.requireNonNull(cluster);
+    Objects.requireNonNull(topicId);
+  }
 
   /** Of a topic that has no alerts yet. */
   static TopicPosition first(UUID cluster, String topicId, int partitions, long fromExposure) {
     return new TopicPosition(
-        cluster, topicId, partitions, fromExposure - 1, 0, 0, null, null, false);
+        cluster, null, topicId, partitions, fromExposure - 1, 0, 0, null, null, null, false);
   }
 
   TopicPosition completed(long exposureId) {
@@ -48,7 +60,7 @@ record TopicPosition(
 
   /** It keeps its digest, since consumers may have read what lay between. */
   TopicPosition movedTo(TopicPosition other) {
-    return at(other.completeThrough, other.lastAlert).withEnds(other.ends);
+    return at(other.completeThrough, other.lastAlert).withEnds(other.ends).withFilter(other.filter);
   }
 
   boolean isPast(TopicPosition other) {
@@ -58,28 +70,109 @@ record TopicPosition(
 
   private TopicPosition at(long through, long alertId) {
     return new TopicPosition(
-        cluster, topicId, partitions, through, alertId, digestAsOf, digest, ends, hasGap);
+        cluster,
+        writer,
+        topicId,
+        partitions,
+        through,
+        alertId,
+        digestAsOf,
+        digest,
+        ends,
+        filter,
+        hasGap);
   }
 
   TopicPosition withDigest(long asOf, HistoryDigest history) {
     String text = history.toString();
     return new TopicPosition(
-        cluster, topicId, partitions, completeThrough, lastAlert, asOf, text, ends, hasGap);
+        cluster,
+        writer,
+        topicId,
+        partitions,
+        completeThrough,
+        lastAlert,
+        asOf,
+        text,
+        ends,
+        filter,
+        hasGap);
   }
 
-  TopicPosition writtenBy(UUID writer) {
+  TopicPosition writtenBy(UUID by, Tenure.@Nullable Writer process) {
     return new TopicPosition(
-        writer, topicId, partitions, completeThrough, lastAlert, digestAsOf, digest, ends, hasGap);
+        by,
+        process,
+        topicId,
+        partitions,
+        completeThrough,
+        lastAlert,
+        digestAsOf,
+        digest,
+        ends,
+        filter,
+        hasGap);
   }
 
   TopicPosition withEnds(@Nullable List<PartitionEnd> now) {
     return new TopicPosition(
-        cluster, topicId, partitions, completeThrough, lastAlert, digestAsOf, digest, now, hasGap);
+        cluster,
+        writer,
+        topicId,
+        partitions,
+        completeThrough,
+        lastAlert,
+        digestAsOf,
+        digest,
+        now,
+        filter,
+        hasGap);
+  }
+
+  TopicPosition withFilter(@Nullable String id) {
+    return new TopicPosition(
+        cluster,
+        writer,
+        topicId,
+        partitions,
+        completeThrough,
+        lastAlert,
+        digestAsOf,
+        digest,
+        ends,
+        id,
+        hasGap);
   }
 
   TopicPosition withGap() {
     return new TopicPosition(
-        cluster, topicId, partitions, completeThrough, lastAlert, digestAsOf, digest, ends, true);
+        cluster,
+        writer,
+        topicId,
+        partitions,
+        completeThrough,
+        lastAlert,
+        digestAsOf,
+        digest,
+        ends,
+        filter,
+        true);
+  }
+
+  /** Whether it does not say whose alerts the topic has, as that of release 1 does not. */
+  boolean isUnproved() {
+    return digest == null && writer == null;
+  }
+
+  /** An earlier release's is taken to have it. */
+  boolean hasFilterOf(Topic topic) {
+    return filter == null || filter.equals(topic.filterId());
+  }
+
+  void requireNoGap(String topic) {
+    if (hasGap) {
+      throw new Tail.Gap(topic);
+    }
   }
 
   /**

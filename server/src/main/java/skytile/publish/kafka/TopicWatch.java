@@ -133,15 +133,13 @@ final class TopicWatch implements AutoCloseable {
     List<TopicDescription> described = requireSame(ids);
     topics.requireLossless(described);
     topics.requireLastingPositions();
-    Map<String, List<PartitionEnd>> before = new HashMap<>();
-    described.removeIf(topic -> !ends.has(topic.name())); // its own publisher knows its ends
-    described.forEach(topic -> before.put(topic.name(), ends.of(topic.name())));
+    Map<String, List<Long>> before = new HashMap<>();
+    described.forEach(topic -> before.put(topic.name(), ends.next(topic.name())));
     for (var told : topics.ends(described).entrySet()) {
-      String name = told.getKey();
-      if (PartitionEnd.showLoss(Objects.requireNonNull(before.get(name)), told.getValue())) {
-        throw new Unavailable("topic '" + name + "' has lost its last alerts");
+      if (PartitionEnd.isAnyShort(
+          Objects.requireNonNull(before.get(told.getKey())), told.getValue())) {
+        throw InDoubt.isShort(told.getKey());
       }
-      ends.hear(name, told.getValue());
     }
   }
 

@@ -1,14 +1,15 @@
 package skytile.publish.kafka;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +23,23 @@ import skytile.world.Unavailable;
  * Writes alerts to their topics, and checkpoints the topics' positions. After any failure it is
  * closed, and another takes over from the stored positions.
  *
- * <p>Why no alert is lost, and each object's first come in order: a position is stored only once
- * all before it is acknowledged, and {@link AlertProducer} leaves no hole after it. So every
- * writer, even a deposed one, sends an alert only when all earlier ones of its partition are there.
- * A failure repeats what was sent since the last checkpoint, unless only its commit failed and this
- * leader goes on: see {@link Remembered}.
+ * <p>Why no alert is lost or repeated, and each object's come in order: a writer sends a partition
+ * only what comes after its {@link Tail}, {@link AlertProducer} leaves no hole, and each record
+ * must land at the offset after the last. So the writer knows every record of its partitions. One
+ * that is deposed without knowing it can repeat one batch of each, and then both writers end.
  *
  * <p>Why a topic never mixes two histories: an exposure's digest is stored before any of its alerts
- * is sent. That write also stops a writer that has been fenced.
+ * is sent. That write also stops a writer that has been displaced.
  *
- * <p>Why a loss on the brokers shows: a position holds its partitions' ends, which the watch and
- * each take-over compare with the brokers', and each acknowledgment must lie past.
+ * <p>Why a loss on the brokers shows: it makes a partition short, which the watch sees, or moves a
+ * record's offset. Either ends the writer, and the next one reads what is there.
  */
 final class TopicWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicWriter.class);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
+
+  /** For one fetch of alerts, which may be a single record of many megabytes. */
+  private static final Duration READ_LIMIT = Duration.ofSeconds(30);
 
   /** In a backlog one stored digest covers this many ids, so that small exposures share a write. */
   private static final int DIGEST_SPAN = 64;
@@ -49,17 +52,18 @@ final class TopicWriter implements AutoCloseable {
   private final Topics topics;
   private final KnownEnds ends = new KnownEnds();
   private final TopicWatch watch;
-  private final Rivals rivals;
+  private final Tenure tenure;
+  private final LogReader reader;
   private final Standby standby;
 
   /** Of the topics that it has taken. */
   private final Map<String, TopicPosition> positions = new HashMap<>();
 
+  /** Of their partitions. */
+  private final Map<String, List<Tail>> tails = new HashMap<>();
+
   /** The topics that have moved since the last checkpoint, and where to. */
   private final Map<String, TopicPosition> pending = new HashMap<>();
-
-  /** Those of the pending positions that lack only their commit. */
-  private final Map<String, TopicPosition> acknowledged = new HashMap<>();
 
   /** The topics that stand before an alert that is too large. This writer adds no more to them. */
   private final Set<String> held = new HashSet<>();
@@ -75,52 +79,48 @@ final class TopicWriter implements AutoCloseable {
       KafkaSettings settings,
       SurveyView survey,
       PublisherHealth health,
-      Rivals rivals,
+      Tenure tenure,
       InstantSource ownClock) {
     this.settings = settings;
     this.survey = survey;
     this.health = health;
-    this.rivals = rivals;
-    standby = new Standby(settings, survey, rivals);
+    this.tenure = tenure;
+    standby = new Standby(survey, tenure.rivals, ends);
     time = new BrokerTime(ownClock);
-    stored = new Positions(settings, time, this::requireLeadAndTopics);
+    stored = new Positions(settings, time, this::requireLeadAndTopics, standby::hear);
     try {
       topics = new Topics(settings);
     } catch (RuntimeException badProperty) {
       stored.close();
       throw badProperty;
     }
+    reader = new LogReader(settings.alertConsumer(), READ_LIMIT, this::requireLeadAndTopics);
     watch = new TopicWatch(topics, ends);
   }
 
-  /**
-   * Takes over from whoever published before.
-   *
-   * @param inUse the ids of the topics that this process was just publishing to, by their names
-   * @param remembered the {@link #remembered} of this leader's last writer
-   * @param stuck shared by all of this process's writers
-   * @return the ids of the topics now, also of those that it stands by for
-   */
-  Map<String, String> begin(
-      Map<String, String> inUse, Map<String, Remembered> remembered, StuckIds stuck)
-      throws ExecutionException, InterruptedException, IOException {
-    stored.fence(topics, survey, stuck);
-    watch.requireSame(inUse);
-    positions.putAll(
-        new TakeOver(settings, survey, stored, topics, remembered, rivals, standby)
-            .claim(topics.provide()));
+  /** Takes over from whoever published before. */
+  void begin() throws ExecutionException, InterruptedException {
+    survey.confirmLead();
+    watch.requireSame(tenure.topicIds());
+    Map<String, TopicDescription> described = topics.provide();
+    topics.nowMillis().ifPresent(time::set);
     Map<String, String> ids = new HashMap<>();
-    positions.forEach(
-        (name, position) -> {
-          ids.put(name, position.topicId());
-          ends.begin(name, Objects.requireNonNull(position.ends()));
-        });
+    new TakeOver(settings, survey, stored, topics, reader, tenure, standby)
+        .claim(described)
+        .forEach(
+            (name, claim) -> {
+              TopicPosition position = claim.position();
+              positions.put(name, position);
+              tails.put(name, claim.tails());
+              ids.put(name, position.topicId());
+              ends.begin(name, Objects.requireNonNull(position.ends()), claim.ends());
+            });
     standby.positions().forEach((name, position) -> ids.put(name, position.topicId()));
+    tenure.setTopicIds(ids);
     watch.watch(ids);
     openProducer();
     health.resumed(positions);
     health.standsBy(standby.positions());
-    return ids;
   }
 
   /** False for a topic that it leaves to another publisher. */
@@ -129,12 +129,18 @@ final class TopicWriter implements AutoCloseable {
   }
 
   /** Hears of the other publishers, and says whether the next writer should take a topic. */
-  boolean findsAnotherSilent() throws ExecutionException, InterruptedException, IOException {
+  boolean findsAnotherSilent() throws ExecutionException, InterruptedException {
     try {
-      standby.follow();
+      stored.follow();
+      standby.compare();
     } catch (ExecutionException | RuntimeException failure) {
-      checkpoint(); // its own topics are sound, and must repeat nothing
+      producer().flush(); // so that the next writer finds all that is on its way
       throw failure;
+    }
+    Map<String, TopicPosition> buried = new HashMap<>(positions);
+    buried.keySet().removeIf(name -> !stored.isBuried(name));
+    if (!buried.isEmpty()) {
+      store(buried);
     }
     health.standsBy(standby.positions());
     return standby.hasTopicToTake();
@@ -143,22 +149,6 @@ final class TopicWriter implements AutoCloseable {
   /** As it is stored. */
   TopicPosition position(String topic) {
     return Objects.requireNonNull(positions.get(topic));
-  }
-
-  /** Of no topic before it has begun. */
-  Map<String, Remembered> remembered() {
-    Map<String, Remembered> left = new HashMap<>();
-    positions()
-        .forEach(
-            (name, at) -> left.put(name, new Remembered(at, acknowledged.getOrDefault(name, at))));
-    return left;
-  }
-
-  /** As they are stored, and with any gap that has been seen since. */
-  private Map<String, TopicPosition> positions() {
-    Map<String, TopicPosition> known = new HashMap<>(positions);
-    known.replaceAll((name, position) -> ends.hasGap(name) ? position.withGap() : position);
-    return known;
   }
 
   boolean isHeld(String topic) {
@@ -217,9 +207,11 @@ final class TopicWriter implements AutoCloseable {
     if (pending.isEmpty()) {
       return;
     }
-    awaitAcknowledged();
+    producer().flush();
+    for (Topic topic : settings.topics()) {
+      pending.computeIfPresent(topic.name(), (_, position) -> asAcknowledged(topic, position));
+    }
     store(pending);
-    acknowledged.clear();
     health.checkpointed(pending, pendingAlerts);
     pending.clear();
     pendingAlerts = 0;
@@ -232,30 +224,20 @@ final class TopicWriter implements AutoCloseable {
     if (producer != null) {
       producer.close();
     }
-    storeGaps();
-    standby.close();
+    reader.close();
     topics.close();
     stored.close();
   }
 
-  private void awaitAcknowledged() throws InterruptedException {
-    producer().flush();
-    pending.replaceAll((name, position) -> position.withEnds(ends.of(name)));
-    acknowledged.putAll(pending);
+  private TopicPosition asAcknowledged(Topic topic, TopicPosition position) {
+    TopicPosition ended = position.withEnds(ends.passed(topic.name()));
+    return tailsOf(topic.name()).stream().allMatch(Tail::isPassed)
+        ? ended.withFilter(topic.filterId())
+        : ended;
   }
 
-  /** Nothing else shows a gap once later alerts have used its offsets. */
-  private void storeGaps() {
-    Map<String, TopicPosition> withGaps = positions();
-    withGaps.values().removeIf(position -> !position.hasGap());
-    if (!withGaps.isEmpty()) {
-      try {
-        stored.write(withGaps);
-      } catch (ExecutionException | InterruptedException | RuntimeException failure) {
-        LOG.error(
-            "the brokers lost alerts of {}, which is not stored yet", withGaps.keySet(), failure);
-      }
-    }
+  private List<Tail> tailsOf(String topic) {
+    return Objects.requireNonNull(tails.get(topic));
   }
 
   private void addAlone(TopicSubscriber.Alert alert)
@@ -284,9 +266,27 @@ final class TopicWriter implements AutoCloseable {
   private void send(TopicSubscriber.Alert alert) throws ExecutionException, InterruptedException {
     storeDigest(alert.topic(), Ids.exposureOf(alert.alertId()));
     TopicPosition position = position(alert.topic());
-    producer().send(alert, position.partitions(), time.millis());
+    int partition = AlertProducer.partitionOf(alert, position.partitions());
+    if (!isThere(alert, partition)) {
+      producer().send(alert, partition, time.millis());
+    }
     move(alert.topic(), position.after(alert.alertId()));
     pendingAlerts++;
+  }
+
+  private boolean isThere(TopicSubscriber.Alert alert, int partition)
+      throws ExecutionException, InterruptedException {
+    String topic = alert.topic();
+    Tail tail = tailsOf(topic).get(partition);
+    try {
+      return !tail.isPassed()
+          && tail.covers(alert, offset -> ends.found(topic, partition, offset, alert.alertId()));
+    } catch (Tail.Gap gap) {
+      checkpoint();
+      LOG.error("partition {} of topic '{}' lacks alert {}", partition, topic, alert.alertId());
+      store(Map.of(topic, position(topic).withGap())); // or retention would end the halt
+      throw gap;
+    }
   }
 
   private void openProducer() {
@@ -338,12 +338,7 @@ final class TopicWriter implements AutoCloseable {
     extended.keySet().removeAll(held);
     extended.values().removeIf(position -> position.digestAsOf() >= asOf);
     extended.replaceAll((_, position) -> position.withDigest(asOf, digest));
-    try {
-      store(extended);
-    } catch (ExecutionException | KafkaException failure) {
-      awaitAcknowledged(); // so that the next writer need not repeat what is on its way
-      throw failure;
-    }
+    store(extended);
     health.advanced(topic);
     for (String name : extended.keySet()) {
       pending.computeIfPresent(name, (_, position) -> position.withDigest(asOf, digest));
@@ -353,7 +348,14 @@ final class TopicWriter implements AutoCloseable {
 
   private void store(Map<String, TopicPosition> changed)
       throws ExecutionException, InterruptedException {
-    stored.write(changed);
+    try {
+      stored.follow(); // a record that cannot count is better not written
+      stored.write(changed);
+    } catch (ExecutionException | KafkaException | Positions.Displaced failure) {
+      producer().flush(); // so that the next writer finds all that is on its way
+      throw failure;
+    }
+    tenure.noteStored(changed);
     positions.putAll(changed);
   }
 }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
@@ -24,18 +23,18 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeMetadataQuorumOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.admin.TransactionDescription;
-import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
@@ -52,6 +51,7 @@ final class Topics implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
   private static final int REPLICAS = 3;
   private static final int PAUSE_MILLIS = 100;
+  private static final int CLOCK_MILLIS = 2000;
 
   /** Only closed segments are compacted, and every new publisher reads what is left. */
   private static final int POSITION_SEGMENT_BYTES = 1 << 20;
@@ -69,7 +69,7 @@ final class Topics implements AutoCloseable {
    * Makes the topics that are missing, and describes those for alerts. Any broker may answer, and
    * some hear of a new topic a moment after others.
    */
-  Collection<TopicDescription> provide() throws ExecutionException, InterruptedException {
+  Map<String, TopicDescription> provide() throws ExecutionException, InterruptedException {
     for (int waited = 0; ; waited += PAUSE_MILLIS) {
       try {
         return provideOnce();
@@ -85,7 +85,7 @@ final class Topics implements AutoCloseable {
     }
   }
 
-  private Collection<TopicDescription> provideOnce()
+  private Map<String, TopicDescription> provideOnce()
       throws ExecutionException, InterruptedException {
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     Set<String> existing = admin.listTopics().names().get();
@@ -98,11 +98,11 @@ final class Topics implements AutoCloseable {
             .toList();
     admin.createTopics(missing).all().get();
     missing.forEach(made -> LOG.info("made Kafka topic {}, replicas: {}", made.name(), replicas));
-    Collection<TopicDescription> described = new ArrayList<>();
-    for (KafkaFuture<TopicDescription> topic : describe(names).values()) {
-      described.add(topic.get());
+    Map<String, TopicDescription> described = new HashMap<>();
+    for (var topic : describe(names).entrySet()) {
+      described.put(topic.getKey(), topic.getValue().get());
     }
-    requireLossless(described);
+    requireLossless(described.values());
     positionsId =
         idOf(Objects.requireNonNull(describe(List.of(Positions.TOPIC)).get(Positions.TOPIC)).get());
     requireLastingPositions();
@@ -121,7 +121,11 @@ final class Topics implements AutoCloseable {
   /** As any one broker knows them. */
   Map<String, KafkaFuture<TopicDescription>> describe(Collection<String> names) {
     return admin
-        .describeTopics(names, new DescribeTopicsOptions().timeoutMs(KafkaSettings.CALL_MILLIS))
+        .describeTopics(
+            names,
+            new DescribeTopicsOptions()
+                .includeAuthorizedOperations(true)
+                .timeoutMs(KafkaSettings.CALL_MILLIS))
         .topicNameValues();
   }
 
@@ -204,6 +208,11 @@ final class Topics implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     var configs = configs(topics.stream().map(TopicDescription::name).toList());
     for (TopicDescription topic : topics) {
+      BadInput.require(
+          topic.authorizedOperations() == null
+              || topic.authorizedOperations().contains(AclOperation.READ),
+          "the publisher may not check what topic '%s' holds. Allow it Read"
+              .formatted(topic.name()));
       Config config;
       try {
         config = Objects.requireNonNull(configs.get(resource(topic.name()))).get();
@@ -255,93 +264,44 @@ final class Topics implements AutoCloseable {
     return entry != null && Strings.CI.contains(entry.value(), word);
   }
 
-  /** Stops these clusters' publishers from storing another position. */
-  void fence(Collection<UUID> clusters) throws ExecutionException, InterruptedException {
+  /** Stops these clusters' publishers of earlier releases from beginning another exposure. */
+  void fenceEarlierReleases(Set<UUID> clusters) throws ExecutionException, InterruptedException {
     for (UUID cluster : clusters) {
-      int stuckIds = 0;
-      while (!fenceUnlessStuck(KafkaSettings.transactionalId(cluster, stuckIds))) {
-        stuckIds++;
+      try {
+        TransactionalWriters.fence(admin, cluster);
+      } catch (ExecutionException failure) {
+        if (!cluster.equals(settings.cluster())) {
+          throw failure;
+        }
+        // A deposed leader has this history, and stops by itself.
+        LOG.warn("the last publisher is not fenced: {}", failure.getMessage());
       }
     }
   }
 
-  private boolean fenceUnlessStuck(String id) throws ExecutionException, InterruptedException {
-    int limitMillis = (int) settings.requestLimit().toMillis();
+  /** The time of the brokers' controller, if the publisher may ask for it. */
+  OptionalLong nowMillis() throws InterruptedException {
     try {
-      admin
-          .fenceProducers(List.of(id), new FenceProducersOptions().timeoutMs(limitMillis))
-          .all()
-          .get();
-      return true;
-    } catch (ExecutionException failure) {
-      if (stuck(id).isEmpty()) {
-        throw failure;
-      }
-      return false;
-    }
-  }
-
-  Optional<OrphanedTransactions.Stuck> stuck(String transactionalId) throws InterruptedException {
-    return OrphanedTransactions.stuck(admin, Positions.PARTITION, transactionalId);
-  }
-
-  /**
-   * Fences the one of these clusters that has the positions' earliest open transaction. The others
-   * may only seem silent, since no reader gets past that to what they have stored.
-   */
-  void fenceIfInTheWay(Set<UUID> silent) throws ExecutionException, InterruptedException {
-    if (silent.isEmpty()) {
-      return;
-    }
-    List<String> ids;
-    try {
-      ids = OpenTransactions.idsOfEarliest(admin, Positions.PARTITION);
-    } catch (ExecutionException failure) {
-      if (failure.getCause() instanceof UnsupportedVersionException) {
-        fence(silent); // before Kafka 3
-        return;
-      }
-      throw failure;
-    }
-    for (String id : ids) {
-      if (silent.stream().anyMatch(each -> id.startsWith(KafkaSettings.transactionalId(each, 0)))) {
-        var _ = fenceUnlessStuck(id);
-      }
-    }
-  }
-
-  /**
-   * For a reading that has stalled before its mark. A transaction that began before the mark has
-   * been open for the whole stall, and a sound publisher's lasts a few round trips. A fence is safe
-   * even if that one lives: its next writer goes on from what was acknowledged.
-   */
-  void endTransactionsBefore(long mark) throws ExecutionException, InterruptedException {
-    for (String id : OpenTransactions.idsBefore(admin, Positions.PARTITION, mark)) {
-      LOG.warn("{} has left a transaction open in '{}', and is fenced", id, Positions.TOPIC);
-      var _ = fenceUnlessStuck(id);
-    }
-    OrphanedTransactions.abort(admin, Positions.PARTITION, mark);
-  }
-
-  /** When the publisher's open transaction began, by the brokers' clock. */
-  OptionalLong transactionStartMillis(String id) throws ExecutionException, InterruptedException {
-    try {
-      TransactionDescription told = admin.describeTransactions(List.of(id)).description(id).get();
-      return told.state() == TransactionState.ONGOING
-          ? told.transactionStartTimeMs()
-          : OptionalLong.empty();
-    } catch (ExecutionException failure) {
-      if (failure.getCause() instanceof UnsupportedVersionException) {
-        return OptionalLong.empty(); // before Kafka 3
-      }
-      throw failure;
+      QuorumInfo quorum =
+          admin
+              .describeMetadataQuorum(new DescribeMetadataQuorumOptions().timeoutMs(CLOCK_MILLIS))
+              .quorumInfo()
+              .get();
+      return quorum.voters().stream()
+          .filter(voter -> voter.replicaId() == quorum.leaderId())
+          .flatMapToLong(leader -> leader.lastCaughtUpTimestamp().stream())
+          .findAny();
+    } catch (ExecutionException _) {
+      return OptionalLong.empty();
     }
   }
 
   /** Asks a question of every broker that leads a part of those topics that exist. */
   void reachLeaders() throws ExecutionException, InterruptedException {
     List<TopicDescription> existing = new ArrayList<>();
-    for (var topic : describe(settings.topics().stream().map(Topic::name).toList()).values()) {
+    List<String> names = new ArrayList<>(List.of(Positions.TOPIC));
+    settings.topics().forEach(topic -> names.add(topic.name()));
+    for (var topic : describe(names).values()) {
       try {
         existing.add(topic.get());
       } catch (ExecutionException failure) {
@@ -353,8 +313,19 @@ final class Topics implements AutoCloseable {
     var _ = ends(existing);
   }
 
-  /** Each topic's, in the order of its partitions. */
-  Map<String, List<PartitionEnd>> ends(Collection<TopicDescription> topics)
+  /** The oldest offsets of each topic, in the order of its partitions. */
+  Map<String, List<Long>> starts(Collection<TopicDescription> topics)
+      throws ExecutionException, InterruptedException {
+    return offsets(topics, OffsetSpec.earliest());
+  }
+
+  /** Their next offsets. */
+  Map<String, List<Long>> ends(Collection<TopicDescription> topics)
+      throws ExecutionException, InterruptedException {
+    return offsets(topics, OffsetSpec.latest());
+  }
+
+  private Map<String, List<Long>> offsets(Collection<TopicDescription> topics, OffsetSpec which)
       throws ExecutionException, InterruptedException {
     List<TopicPartition> all =
         topics.stream()
@@ -365,15 +336,14 @@ final class Topics implements AutoCloseable {
             .toList();
     ListOffsetsResult told =
         admin.listOffsets(
-            all.stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())),
+            all.stream().collect(Collectors.toMap(each -> each, _ -> which)),
             new ListOffsetsOptions().timeoutMs(KafkaSettings.CALL_MILLIS));
-    Map<String, List<PartitionEnd>> ends = new HashMap<>();
+    Map<String, List<Long>> offsets = new HashMap<>();
     for (TopicPartition partition : all) {
-      var end = told.partitionResult(partition).get();
-      ends.computeIfAbsent(partition.topic(), _ -> new ArrayList<>())
-          .add(new PartitionEnd(end.offset(), end.leaderEpoch().orElse(-1)));
+      long offset = told.partitionResult(partition).get().offset();
+      offsets.computeIfAbsent(partition.topic(), _ -> new ArrayList<>()).add(offset);
     }
-    return ends;
+    return offsets;
   }
 
   @Override

@@ -55,7 +55,7 @@ final class Cursor {
 
   /** A heartbeat keeps the subscriber here, so a node that cannot serve it cuts it instead. */
   private void tick() {
-    ledger.requireFitToStream(stream.start().until());
+    stream.requireFit();
     if (!subscriber.room().isDone()) {
       ahead.letGo();
     }

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import skytile.filter.Filter;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
@@ -28,6 +29,7 @@ public final class OpenStream {
   private final Selection selection;
   private final List<Long> patch;
   private final StreamRange start;
+  private final LongConsumer requireFit;
   private final StreamSlots.Slot slot;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -44,6 +46,7 @@ public final class OpenStream {
    * Takes a slot, or throws {@link Unavailable}.
    *
    * @param ahead the ids of the first exposures from its start on
+   * @param requireFit is given where the stream ends, and throws if the node should not serve it
    */
   OpenStream(
       Streams streams,
@@ -51,7 +54,9 @@ public final class OpenStream {
       List<Long> patch,
       StreamRange start,
       List<Long> ahead,
-      Holder client) {
+      Holder client,
+      LongConsumer requireFit) {
+    this.requireFit = requireFit;
     this.streams = streams;
     this.selection = selection;
     this.patch = patch;
@@ -178,6 +183,10 @@ public final class OpenStream {
   /** The node's own streams are few, and wait for no turn: their steps may be held up for long. */
   boolean isOwn() {
     return origin().equals(Holder.NODE.origin());
+  }
+
+  void requireFit() {
+    requireFit.accept(start.until());
   }
 
   boolean isStopped() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import skytile.alert.Alerts;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.ExposureRecord;
@@ -71,10 +72,19 @@ public final class Streams implements AutoCloseable {
    */
   public CompletableFuture<OpenStream> open(Selection selection, Holder client) {
     return ResumeDigest.requireIfInDoubt(selection.bounds(), ledger)
-        .thenCompose(_ -> openTrusted(selection, client));
+        .thenCompose(_ -> openTrusted(selection, client, ledger::requireFitToStream));
   }
 
-  private CompletableFuture<OpenStream> openTrusted(Selection selection, Holder client) {
+  /**
+   * For a subscriber inside this node, which cannot move to another. It goes on while the node's
+   * own shards lag, since other replicas serve it.
+   */
+  public CompletableFuture<OpenStream> openToStay(Selection selection) {
+    return openTrusted(selection, Holder.NODE, ledger::requireInTouch);
+  }
+
+  private CompletableFuture<OpenStream> openTrusted(
+      Selection selection, Holder client, LongConsumer requireFit) {
     List<Long> patch = selection.filter().map(ListScope::patchOf).orElse(List.of());
     return StreamRange.resolve(selection.bounds(), ledger, owners)
         .thenCompose(
@@ -82,8 +92,9 @@ public final class Streams implements AutoCloseable {
                 exposuresAhead(start)
                     .thenApply(
                         ahead -> {
-                          ledger.requireFitToStream(start.until());
-                          return new OpenStream(this, selection, patch, start, ahead, client);
+                          requireFit.accept(start.until());
+                          return new OpenStream(
+                              this, selection, patch, start, ahead, client, requireFit);
                         }));
   }
 
@@ -91,7 +102,7 @@ public final class Streams implements AutoCloseable {
    * The same for the node's own use, which no client can evict, and which checks its own history.
    */
   public CompletableFuture<OpenStream> open(Selection selection) {
-    return openTrusted(selection, Holder.NODE);
+    return openTrusted(selection, Holder.NODE, ledger::requireFitToStream);
   }
 
   private CompletableFuture<List<Long>> exposuresAhead(StreamRange start) {

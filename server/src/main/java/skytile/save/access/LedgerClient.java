@@ -51,6 +51,11 @@ public interface LedgerClient {
    */
   void requireFitToStream(long until);
 
+  /** The same, but a node passes whose shards lag while other replicas can serve it. */
+  default void requireInTouch(long until) {
+    requireFitToStream(until);
+  }
+
   /** Whether the cluster may have long had more than a read gives. Only a mirror's can. */
   default boolean isBehind() {
     return false;

@@ -7,7 +7,6 @@ import static skytile.publish.kafka.KafkaStatus.State.WAITING;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -21,7 +20,7 @@ class PublisherHealthTest {
   private long nanos;
   private final PublisherHealth health =
       new PublisherHealth(
-          List.of(Topic.ALL_ALERTS, new Topic("rare", Optional.empty())), () -> true, () -> nanos);
+          List.of(Topic.ALL_ALERTS, Topic.unfiltered("rare")), () -> true, () -> nanos);
 
   @BeforeEach
   void beUpToDate() {

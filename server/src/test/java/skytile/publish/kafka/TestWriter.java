@@ -1,6 +1,7 @@
 package skytile.publish.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.ByteBuffer;
@@ -9,7 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import org.apache.avro.io.BinaryData;
 import skytile.alert.Recipe;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
@@ -17,7 +22,9 @@ import skytile.world.Unavailable;
 
 /** A real {@link TopicWriter} of one topic, for a made-up survey whose node thinks it leads. */
 final class TestWriter implements SurveyView, AutoCloseable {
-  static final int SMALL = 13;
+  static final int SMALL = 16;
+
+  private static final AtomicInteger NODES = new AtomicInteger(100);
 
   final PublisherHealth health;
   LongFunction<Optional<HistoryDigest>> history = id -> Optional.of(new HistoryDigest(0, id));
@@ -25,32 +32,52 @@ final class TestWriter implements SurveyView, AutoCloseable {
   /** Only a quorum read shows it. */
   boolean isDeposed;
 
-  /** How often the lead was confirmed, which comes before each wait for a fence. */
-  int confirmations;
-
   long lastDecided;
 
+  /** Whether the brokers' last alerts are its own, as a look-up would tell. */
+  boolean hasEveryAlert = true;
+
+  private final KafkaSettings settings;
+  private final Tenure tenure;
   private final String topic;
   final TopicWriter writer;
-  private Map<String, String> topicIds = Map.of();
 
+  /** Of a node that has not published before. */
   TestWriter(KafkaSettings settings) {
     this(settings, InstantSource.system());
   }
 
   TestWriter(KafkaSettings settings, InstantSource clock) {
-    this(settings, new Rivals(System::nanoTime), clock);
+    this(settings, tenure(settings, System::nanoTime), clock);
   }
 
-  TestWriter(KafkaSettings settings, Rivals rivals, InstantSource clock) {
+  TestWriter(KafkaSettings settings, Tenure tenure) {
+    this(settings, tenure, InstantSource.system());
+  }
+
+  private TestWriter(KafkaSettings settings, Tenure tenure, InstantSource clock) {
+    this.settings = settings;
+    this.tenure = tenure;
     topic = settings.topics().getFirst().name();
     health = new PublisherHealth(settings.topics(), () -> true, System::nanoTime);
-    writer = new TopicWriter(settings, this, health, rivals, clock);
+    writer = new TopicWriter(settings, this, health, tenure, clock);
+  }
+
+  static Tenure tenure(KafkaSettings settings, LongSupplier nanoTime) {
+    return new Tenure(settings.cluster(), NODES.getAndIncrement(), nanoTime);
+  }
+
+  /** Of a node that has waited out its doubt of a short partition whenever it looks again. */
+  static TestWriter believing(KafkaSettings settings) {
+    AtomicLong nanos = new AtomicLong();
+    Tenure tenure = tenure(settings, () -> nanos.addAndGet(Tenure.DOUBT.toNanos()));
+    assertThatThrownBy(() -> tenure.requireLongShort("any")).isInstanceOf(InDoubt.class);
+    return new TestWriter(settings, tenure);
   }
 
   /** Of a new cluster. */
   static KafkaSettings settings(String brokers, String topic, int partitions) {
-    List<Topic> topics = List.of(new Topic(topic, Optional.empty()));
+    List<Topic> topics = List.of(Topic.unfiltered(topic));
     return new KafkaSettings(UUID.randomUUID(), brokers, Map.of(), topics, partitions, 1);
   }
 
@@ -70,22 +97,26 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   static byte[] value(long alertId, int bytes) {
-    return ByteBuffer.allocate(bytes).put((byte) 0).putInt(Recipe.NEWEST).putLong(alertId).array();
+    byte[] value =
+        ByteBuffer.allocate(bytes)
+            .put((byte) 0)
+            .putInt(Recipe.of(Recipe.NEWEST).schema().id())
+            .array();
+    BinaryData.encodeLong(alertId, value, TopicSubscriber.FRAME_BYTES);
+    return value;
   }
 
   TestWriter begin() throws Exception {
-    return begin(new StuckIds());
-  }
-
-  TestWriter begin(StuckIds stuck) throws Exception {
-    topicIds = writer.begin(Map.of(), Map.of(), stuck);
+    writer.begin();
     return this;
   }
 
-  /** As the next attempt of the same leader. */
-  TestWriter beginAfter(TestWriter last) throws Exception {
-    topicIds = writer.begin(last.topicIds, last.writer.remembered(), new StuckIds());
-    return this;
+  /** The next attempt of the same leader, which has not begun. */
+  TestWriter next() {
+    TestWriter next = new TestWriter(settings, tenure);
+    next.history = history;
+    next.lastDecided = lastDecided;
+    return next;
   }
 
   /** What stops it while it has nothing to send. */
@@ -128,7 +159,6 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   @Override
   public void confirmLead() {
-    confirmations++;
     if (isDeposed) {
       throw new Unavailable("no majority answers");
     }
@@ -136,7 +166,7 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   @Override
   public boolean hasAlert(long alertId, byte[] value) {
-    return false;
+    return hasEveryAlert;
   }
 
   @Override

@@ -1,0 +1,20 @@
+package skytile.publish.kafka;
+
+import skytile.world.Unavailable;
+
+/** A topic may not hold what its position says, so nothing is claimed of it until it is read. */
+final class InDoubt extends Unavailable {
+  private InDoubt(String message) {
+    super(message);
+  }
+
+  static InDoubt isShort(String topic) {
+    return new InDoubt(
+        "topic '%s' has lost its last alerts, or a broker tells an old end of it".formatted(topic));
+  }
+
+  static InDoubt hasMoved(String topic) {
+    return new InDoubt(
+        "topic '%s' has lost alerts, or has another writer's, and is being read".formatted(topic));
+  }
+}
