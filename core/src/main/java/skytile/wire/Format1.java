@@ -46,7 +46,6 @@ final class Format1 {
       LogSnapshot position:LogPosition conf:bytes state:bytes
       LogPosition term:long index:long
       HighWaterMark folder:string starts:long term:long held:LogPosition committed:LogPosition
-      Lineage exposureId:long digest:long
       BackupContents charter:Charter fromId:long register:*ExposureRecord
       """;
 

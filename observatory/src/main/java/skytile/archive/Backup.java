@@ -1,7 +1,10 @@
 package skytile.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
@@ -18,13 +22,17 @@ import skytile.save.register.RegisterSource;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.SurveySnapshot;
+import skytile.store.release1.Migration;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
 import skytile.store.shard.CorruptData;
+import skytile.store.shard.CurvePosition;
+import skytile.store.shard.Region;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
 import skytile.world.BadInput;
+import skytile.world.Bisection;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.ReadOnlyDisk;
@@ -61,7 +69,14 @@ public final class Backup implements AutoCloseable {
     contents = whole;
     lineage = contents.lineage();
     register =
-        found.base().isEmpty() ? (_, _) -> completedFuture(inline) : registerIn(folder, lineage);
+        found.base().isEmpty()
+            ? (after, _) -> completedFuture(pageOf(inline, after))
+            : registerIn(folder, lineage);
+  }
+
+  private static List<RegisterRow> pageOf(List<RegisterRow> rows, long after) {
+    int first = Bisection.first(rows.size(), row -> rows.get(row).id() > after);
+    return rows.subList(first, Math.min(rows.size(), first + RegisterStore.PAGE_ROWS));
   }
 
   private static RegisterSource registerIn(Path folder, Lineage end) {
@@ -88,8 +103,13 @@ public final class Backup implements AutoCloseable {
     snapshot.contents().write(disk);
   }
 
-  /** Its content, once each exposure's count has been checked. */
-  public SurveySnapshot snapshot() {
+  /**
+   * Its content, once every shard is proved to hold the register's history.
+   *
+   * @param destination where the content will go. The proof of a backup of release 1 takes room
+   *     beside it for a while
+   */
+  public SurveySnapshot snapshot(Path destination) {
     SurveySnapshot snapshot =
         new SurveySnapshot(
             contents,
@@ -105,8 +125,54 @@ public final class Backup implements AutoCloseable {
               }
             },
             register);
-    snapshot.checkCounts();
+    List<Lineage> positions =
+        snapshot.allShards().stream()
+            .map(shard -> read(shard, ShardStore::syncedLineage).join())
+            .toList();
+    if (!positions.stream().allMatch(Lineage::isStamped)) {
+      migrate(destination)
+          .ifPresent(
+              mismatch -> {
+                throw new CorruptData("this backup mixes two histories: " + mismatch);
+              });
+    }
     return snapshot;
+  }
+
+  private Optional<String> migrate(Path destination) {
+    Migration.Survey survey =
+        new Migration.Survey() {
+          @Override
+          public CompletableFuture<List<ExposureRecord>> exposuresAfter(long id) {
+            return id >= contents.through()
+                ? completedFuture(List.of())
+                : register
+                    .rows(id, lineage)
+                    .thenApply(rows -> rows.stream().map(it -> it.head().exposure()).toList());
+          }
+
+          @Override
+          public CompletableFuture<ShardStore.Page> page(
+              int shard, Region region, CurvePosition from) {
+            return read(shard, open -> open.page(region, from, Integer.MAX_VALUE));
+          }
+        };
+    Path beside = destination.toAbsolutePath();
+    while (!Files.isDirectory(beside)) {
+      beside = requireNonNull(beside.getParent());
+    }
+    try (var thread = Executors.newSingleThreadExecutor()) {
+      Path scratch = Files.createTempDirectory(beside, "skytile-migration-");
+      try {
+        return Migration.prove(
+                survey, contents.charter(), contents.through(), new FolderDisk(scratch), thread)
+            .join();
+      } finally {
+        Files.delete(scratch);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private <T> CompletableFuture<T> read(int shard, Function<ShardStore, T> reader) {

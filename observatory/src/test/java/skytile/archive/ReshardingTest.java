@@ -40,14 +40,22 @@ class ReshardingTest {
     Disk backupDisk = new FolderDisk(folder);
     RegisterStore register =
         RegisterStore.open(new FolderDisk(folder.resolve(RegisterStore.FOLDER)));
-    load(new Charter(order, 2, shards, 1), new SegmentStore(backupDisk), List.of(register))
-        .write(backupDisk);
+    Store source = new SegmentStore(backupDisk);
+    BackupContents contents = load(new Charter(order, 2, shards, 1), source, List.of(register));
+    contents.write(backupDisk);
+    // A backup's shards are stamped, and a load's are not.
+    for (int shard : source.shards()) {
+      try (ShardStore open = source.open(shard)) {
+        open.append(List.of(), contents.lineage());
+        open.flush();
+      }
+    }
     Store expected = new SegmentStore(new SimulatedDisk(1));
     load(wanted, expected, List.of());
 
     SimulatedDisk disk = new SimulatedDisk(2);
     try (Backup backup = new Backup(folder)) {
-      Resharding.copy(backup.snapshot(), wanted, target(wanted, new SegmentStore(disk)));
+      Resharding.copy(backup.snapshot(folder), wanted, target(wanted, new SegmentStore(disk)));
     }
     disk.powerCut();
 

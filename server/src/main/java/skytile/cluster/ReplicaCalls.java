@@ -73,6 +73,18 @@ public final class ReplicaCalls {
     return new Inquiry<R>(ReplicaCalls::holders, false, patience, request).start(shards);
   }
 
+  /** Asks a shard's replicas, and then any other member, on which a load may have put it. */
+  public <R> CompletableFuture<R> askWhoeverHas(int shard, Patience patience, Request<R> request) {
+    BiFunction<ClusterMap, Integer, List<Integer>> all =
+        (known, _) ->
+            Stream.concat(holders(known, shard).stream(), known.members().stream().map(Member::id))
+                .distinct()
+                .toList();
+    return new Inquiry<R>(all, true, patience, _ -> request)
+        .start(List.of(shard))
+        .thenApply(List::getFirst);
+  }
+
   /** Whether this node holds a replica of the shard, but not the first. */
   public boolean isLaterReplica(ClusterMap known, int shard) {
     return known.replicas().get(shard).indexOf(peers.self()) > 0;

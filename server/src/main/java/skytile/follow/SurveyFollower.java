@@ -16,7 +16,6 @@ import skytile.save.access.HeldExposures;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.SliceService;
 import skytile.save.access.Supervision;
-import skytile.save.ledger.StoredHistory;
 import skytile.save.register.RegisterKeeper;
 import skytile.store.replica.Pointings;
 import skytile.store.replica.ShardCopy;
@@ -55,7 +54,7 @@ public final class SurveyFollower {
    *
    * @param history what the shards held at the start
    */
-  public record Disks(RegisterKeeper register, Store shards, StoredHistory history) {}
+  public record Disks(RegisterKeeper register, Store shards) {}
 
   private final Peers peers;
   private final ReplicaCalls replicas;
@@ -89,7 +88,6 @@ public final class SurveyFollower {
             source.heldKeepsUp(),
             disks.register(),
             disks.shards(),
-            disks.history(),
             settings);
     pointings = new Pointings(world, peers, ledger::map, tiles.shards());
     WaitingFields waiting = new WaitingFields(world.loop(), ledger, pointings::expect);

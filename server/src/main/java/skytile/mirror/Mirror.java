@@ -124,7 +124,7 @@ public final class Mirror {
                 files,
                 new GapPages(pages, files),
                 upstream::lastSaved),
-            new SurveyFollower.Disks(register.keeper(), storage.shards(), history),
+            new SurveyFollower.Disks(register.keeper(), storage.shards()),
             config.tiles(),
             config.streams());
     Pointings pointings = follower.pointings();

@@ -159,7 +159,7 @@ public final class Services {
                 new LogFiles(stateMachine, peers, replicas),
                 ShardCopy.from(replicas),
                 () -> ledger.status().thenApply(status -> status.watermarks().lastSaved())),
-            new SurveyFollower.Disks(registerKeeper, store, history),
+            new SurveyFollower.Disks(registerKeeper, store),
             config.tiles(),
             config.streams());
     var _ = follower.pointings().listen(fieldIndex::announce);

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -28,12 +27,10 @@ import skytile.save.ledger.Admission;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
-import skytile.save.ledger.Watermarks;
 import skytile.simulation.Site.Machine;
 import skytile.sky.Position;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
-import skytile.wire.StoredFormat;
 import skytile.wire.Wire;
 import skytile.world.SimulatedDisk;
 import skytile.world.SimulatedDisk.Call;
@@ -227,22 +224,8 @@ class RegisterTest {
         IntStream.rangeClosed(1, EXPOSURES)
             .mapToObj(id -> ExposureRecord.of(Exposure.blank(id, 61_000, Band.G, 0), 1))
             .toList();
-    Watermarks watermarks = new Watermarks(EXPOSURES, EXPOSURES, EXPOSURES, 0);
-    Ledger.Snapshot snapshot =
-        new Ledger.Snapshot(
-            Optional.of(site.first),
-            watermarks,
-            old,
-            Optional.empty(),
-            Optional.empty(),
-            List.of(),
-            List.of(),
-            0,
-            List.of(),
-            Optional.empty());
     site.machines.forEach(it -> it.life.kill());
-    site.log.replaceWith(
-        Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));
+    site.useLogOfRelease1(old);
     site.machines.forEach(it -> flushEmptyShards(it));
     site.machines.forEach(it -> restart(it, disk -> disk.failAfter(steps)));
     rest(10);

@@ -17,22 +17,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
-import skytile.save.access.NodeReport;
 import skytile.save.ledger.Admission;
-import skytile.save.ledger.Lineage;
 import skytile.store.shard.OldLayouts;
-import skytile.store.shard.SegmentStore;
 import skytile.wire.Checksum;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 import skytile.world.SimulatedDisk.Call;
 
 /** What a node does with shards of another history, of no stated history, or that fail to read. */
 class ShardHistoryTest {
-  /** Three pages of the audit. */
-  private static final int LONG_SURVEY = 2010;
-
   private Site site = threeNodes();
   private final Site.Machine node = site.machines.getLast();
 
@@ -88,151 +81,14 @@ class ShardHistoryTest {
     assertThatThrownBy(() -> rest(5)).hasMessageContaining("up to 2, that the log has lost");
   }
 
+  /** Only release 1 left a shard without a digest, and it decided none of these exposures. */
   @Test
-  void anUnstampedShardOfAnotherHistoryIsFoundByItsCounts() {
-    SimulatedDisk other = unstamp(diskOfAnotherHistory());
+  void anUnstampedShardStopsItsNode() {
     node.life.kill();
-    node.disk.restore(other);
+    OldLayouts.unstamp(node.disk);
+    SimulatedDisk before = node.disk.copy();
     site.start(node);
-    assertStopsWith("exposure 2 has 100 detections in the shards, and 70 in the register", other);
-  }
-
-  @Test
-  void anUnstampedShardOfAnotherHistoryWithTheSameCountsIsFoundToo() {
-    SimulatedDisk other = unstamp(machineOfAnotherHistory(70, 1).disk.copy());
-    node.life.kill();
-    node.disk.restore(other);
-    site.start(node);
-    assertStopsWith("exposure", other);
-  }
-
-  @Test
-  void unstampedReplicasThatDisagreeServeNothingUntilOneIsTakenAway() {
-    SimulatedDisk other = machineOfAnotherHistory(70, 1).disk.copy();
-    site.machines.forEach(it -> it.life.kill());
-    node.disk.restore(other);
-    site.machines.forEach(it -> unstamp(it.disk));
-    site.machines.forEach(site::start);
-    rest(30);
-    assertThat(site.machines)
-        .allMatch(it -> it.services.shards().reports().stream().anyMatch(r -> !r.current()));
-
-    node.life.kill();
-    rest(30);
-    for (Site.Machine sound : site.machines.subList(0, 2)) {
-      assertThat(sound.services.shards().reports()).allMatch(NodeReport.Replica::current);
-    }
-  }
-
-  /** The others can only copy it, so it must not wait to be compared with them. */
-  @Test
-  void theLastReplicaOfAnUnstampedShardIsProvedAndCopied() {
-    site.close();
-    site =
-        Site.where(
-            it ->
-                it.machines.size() == 3
-                    && it.files.slackBytes() <= 4096
-                    && it.files.inlineBytes() == 0);
-    save(1, 1000);
-    save(2, 1000);
-    rest(120);
-    assertThat(site.machines).allMatch(it -> it.exposures.list().size() < 4);
-    site.machines.forEach(it -> it.life.kill());
-    unstamp(site.machines.getFirst().disk);
-    site.machines.stream().skip(1).forEach(it -> it.disk.list().forEach(it.disk::delete));
-    site.machines.forEach(site::start);
-    rest(60);
-
-    for (Site.Machine machine : site.machines) {
-      assertThat(machine.services.shards().reports())
-          .isNotEmpty()
-          .allMatch(it -> it.current() && it.applied() == 2);
-    }
-  }
-
-  @Test
-  void unstampedShardsOfAnotherHistoryOnEveryNodeAreFound() {
-    SimulatedDisk other = unstamp(machineOfAnotherHistory(70, 1).disk.copy());
-    site.machines.forEach(it -> it.life.kill());
-    site.machines.forEach(it -> it.disk.restore(other));
-    site.machines.forEach(site::start);
-    assertStopsWith("exposure", other);
-  }
-
-  @Test
-  void soAreThoseOfALongSurveyThatDiffersAtItsEnd() {
-    assertALongSurveyIsFoundToDifferAt(LONG_SURVEY);
-  }
-
-  /** Each page that is put together again may read all shards, so this one is not. */
-  @Test
-  @KnownBug(
-      value = "format-1-shard-proved-by-counts",
-      fails = "Expecting code to raise a throwable")
-  void andThoseOfOneThatDiffersOnlyInItsMiddle() {
-    assertALongSurveyIsFoundToDifferAt(1500);
-  }
-
-  private void assertALongSurveyIsFoundToDifferAt(int differing) {
-    Site own = site;
-    site = threeNodes();
-    saveTwo();
-    saveALongSurvey(differing);
-    SimulatedDisk other = unstamp(site.machines.getLast().disk.copy());
-    site.close();
-    site = own;
-    saveALongSurvey(0);
-    site.machines.forEach(it -> it.life.kill());
-    site.machines.forEach(it -> it.disk.restore(other));
-    site.machines.forEach(site::start);
-    assertStopsWith("exposure " + differing, other);
-  }
-
-  private void saveALongSurvey(int brighter) {
-    for (int id = 3; id <= LONG_SURVEY; id++) {
-      List<Admission> answers = send(id, 1, id == brighter ? 1 : 0);
-      site.timeline.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(20));
-    }
-    rest(60);
-  }
-
-  /** Each node's own shards suffice, or with more nodes than replicas its peers' must help. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void unstampedShardsAtDifferentPositionsOnAllNodesAreProvedAndStamped(int nodes) {
-    site.close();
-    site =
-        Site.where(
-            it ->
-                it.machines.size() == nodes
-                    && it.first.members().size() == nodes
-                    && it.first.charter().shards() > 2);
-    saveTwo();
-    List<SimulatedDisk> earlier = site.machines.stream().map(it -> it.disk.copy()).toList();
-    // One node cannot flush, so the log keeps the third exposure for the shard that is put back.
-    site.machines.getFirst().disk.fillUp(0);
-    save(3, 20);
-    for (Site.Machine machine : site.machines) {
-      machine.disk.heal();
-      machine.life.kill();
-      SimulatedDisk before = earlier.get(machine.member.id());
-      OldLayouts.withoutFlushFiles(before);
-      OldLayouts.withoutFlushFiles(machine.disk);
-      before.list().stream()
-          .filter(name -> name.startsWith("shard-0000"))
-          .forEach(name -> machine.disk.write(name, before.read(name).orElseThrow()));
-      unstamp(machine.disk);
-      site.start(machine);
-    }
-    rest(30);
-
-    for (Site.Machine machine : site.machines) {
-      assertThat(machine.services.shards().reports()).allMatch(NodeReport.Replica::current);
-      assertThat(new SegmentStore(machine.disk).history().shards())
-          .allMatch(Lineage::isStamped)
-          .allMatch(lineage -> lineage.exposureId() == 3);
-    }
+    assertStopsWith("was not decided by release 1", before);
   }
 
   @Test
@@ -316,24 +172,14 @@ class ShardHistoryTest {
 
   /** The same node in a like cluster, whose second exposure had 100 rows. */
   private Site.Machine machineOfAnotherHistory() {
-    return machineOfAnotherHistory(100, 0);
-  }
-
-  private Site.Machine machineOfAnotherHistory(int rows, float flux) {
     Site own = site;
     site = threeNodes();
     save(1, 50);
-    save(2, rows, flux);
+    save(2, 100);
     Site.Machine machine = site.machines.getLast();
     site.close();
     site = own;
     return machine;
-  }
-
-  /** Takes the digests out of the manifests, since format 1 had none. */
-  private static SimulatedDisk unstamp(SimulatedDisk disk) {
-    OldLayouts.unstamp(disk);
-    return disk;
   }
 
   private static void rewrite(SimulatedDisk disk, String manifest, UnaryOperator<byte[]> change) {
@@ -344,19 +190,14 @@ class ShardHistoryTest {
 
   /** Saves rows along the equator, and waits until every replica has flushed them. */
   private void save(long id, int rows) {
-    save(id, rows, 0);
-  }
-
-  private void save(long id, int rows, float flux) {
-    List<Admission> answers = send(id, rows, flux);
+    List<Admission> answers = send(id, rows);
     rest(20);
     assertThat(answers)
         .anyMatch(it -> it instanceof Admission.Saved || it instanceof Admission.AlreadySaved);
   }
 
-  private List<Admission> send(long id, int rows, float flux) {
+  private List<Admission> send(long id, int rows) {
     Exposure exposure = Exposure.blank(id, 61_000, Band.R, rows);
-    Arrays.fill(exposure.flux(), flux);
     Arrays.setAll(exposure.keys(), row -> row);
     Arrays.setAll(exposure.ra(), row -> row * 3.0 % 359.9);
     List<Admission> answers = new ArrayList<>();

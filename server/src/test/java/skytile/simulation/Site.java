@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -20,14 +21,19 @@ import skytile.cluster.Member;
 import skytile.cluster.Placement;
 import skytile.cluster.Replication;
 import skytile.control.Controller;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
 import skytile.limit.MemoryShare;
 import skytile.node.Services;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.files.FileSettings;
+import skytile.save.ledger.Ledger;
+import skytile.save.ledger.Watermarks;
 import skytile.save.register.RegisterStore;
 import skytile.store.replica.TileSettings;
 import skytile.store.shard.SegmentStore;
+import skytile.wire.StoredFormat;
+import skytile.wire.Wire;
 import skytile.world.Futures;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
@@ -192,6 +198,24 @@ final class Site {
             config.apply(machine.member));
     machine.services.start();
     started.add(machine.services);
+  }
+
+  /** Replaces the log with a snapshot that lists these exposures, as release 1 wrote one. */
+  void useLogOfRelease1(List<ExposureRecord> old) {
+    long last = old.getLast().id();
+    Watermarks watermarks = new Watermarks(last, last, last, 0);
+    Ledger.Snapshot snapshot =
+        new Ledger.Snapshot(
+            Optional.of(first),
+            watermarks,
+            old,
+            Optional.empty(),
+            Optional.empty(),
+            List.of(),
+            List.of(),
+            0, List.of(), Optional.empty());
+    log.replaceWith(
+        Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));
   }
 
   /** What a power cut would leave of a machine's register. */

@@ -75,7 +75,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
     String run() throws IOException {
       options.announce();
       try (Backup backup = new Backup(folder)) {
-        SurveySnapshot snapshot = backup.snapshot();
+        SurveySnapshot snapshot = backup.snapshot(options.place());
         BackupContents contents = snapshot.contents();
         List<Settings> nodes = options.get(settingsOf(contents.charter()));
         Charter charter = nodes.getFirst().charter();
@@ -137,7 +137,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
       }
       if (source.isPresent()) {
         try (Backup backup = new Backup(source.get())) {
-          return export(backup.snapshot());
+          return export(backup.snapshot(folder));
         }
       }
       try (Client admin = cluster.admin()) {

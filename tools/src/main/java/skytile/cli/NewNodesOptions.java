@@ -1,5 +1,6 @@
 package skytile.cli;
 
+import skytile.node.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -79,6 +80,11 @@ final class NewNodesOptions {
       }
       Preload.announce(all);
     }
+  }
+
+  /** Where the data will go, after {@link #announce}. It may not be there yet. */
+  Path place() throws IOException {
+    return settings.isPresent() ? Settings.read(settings.get()).path(Setting.DATA_DIR) : dir.orElseThrow();
   }
 
   /**

@@ -203,7 +203,7 @@ class RestoreEndToEndTest {
   }
 
   @Test
-  void anUnstampedBackupOfTwoHistoriesIsRefusedByItsCounts() {
+  void anUnstampedBackupOfTwoHistoriesIsRefused() {
     Disk disk = new FolderDisk(released);
     BackupContents whole = BackupContents.read(disk).orElseThrow();
     List<ExposureRecord> rows = whole.register();
@@ -211,7 +211,9 @@ class RestoreEndToEndTest {
     whole.sparing(0, List.of(rows.get(0), other, rows.get(2))).write(disk);
 
     assertThat(fails("restore", released, "--dir", folder.resolve("cluster")))
-        .contains("exposure 2 has 3 detections in the shards, and 5 in the register");
+        .contains("exposure 2 has other detections in the shards than in the register");
+    assertThat(fails("export", folder.resolve("export"), "--backup", released))
+        .contains("mixes two histories");
     assertThat(folder).isEmptyDirectory();
   }
 

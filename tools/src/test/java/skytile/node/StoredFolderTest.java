@@ -13,10 +13,9 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Client;
 import skytile.client.Container;
 import skytile.client.Endpoints;
@@ -43,21 +42,12 @@ class StoredFolderTest {
   private static final String SHA_256_OF_ALERTS =
       "eda8551b118c756f16333a3a5c108d1ae19dba386cd0edf175b06137d1823130";
 
-  /** The fixture has no such file. A node stops if its log gives another digest. */
-  private static final String LINEAGE = "db60993d013101000000000000b18147399415647c";
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @Test
   @Timeout(300)
-  void aFolderOfFormatOneGivesTheSameAlertsAndTakesMore(boolean hasLineage, @TempDir Path dir)
-      throws Exception {
+  void aFolderOfFormatOneGivesTheSameAlertsAndTakesMore(@TempDir Path dir) throws Exception {
     unpack(dir, Map.of());
-    if (hasLineage) {
-      Files.write(dir.resolve("node-0/stored/shards/lineage"), HexFormat.of().parseHex(LINEAGE));
-    }
     Store store = new SegmentStore(new FolderDisk(dir.resolve("node-0/stored/shards")));
     assertThat(store.history().shards()).noneMatch(Lineage::isStamped);
-    assertThat(store.history().vouchesFor(300)).isEqualTo(hasLineage);
 
     try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS);
         Client client = new Client(Endpoints.ofDirectory(dir))) {

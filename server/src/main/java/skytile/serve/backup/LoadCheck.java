@@ -22,11 +22,13 @@ import skytile.world.World;
  * Holds shards that were loaded offline against the cluster's register, before they are first used.
  * Each machine loads by itself, so one may have been given other exposures than the one that
  * founded the cluster. Shards that hold the start of the register are right, and merely behind; any
- * others stop the node. A load cannot always know its digest, so shards that pass are stamped here.
+ * others stop the node. A load cannot always know its digest, so shards that pass are stamped here,
+ * unless release 1 loaded them.
  */
 public final class LoadCheck {
   private static final Logger LOG = LoggerFactory.getLogger(LoadCheck.class);
   private static final int PAGE = 1000;
+  private static final int MOST_FAILURES = 60;
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
@@ -35,6 +37,7 @@ public final class LoadCheck {
   private final Disk folder;
   private final BackupContents loaded;
   private final CompletableFuture<Void> passed = new CompletableFuture<>();
+  private int failures;
 
   private LoadCheck(World world, LedgerClient ledger, Disk folder, BackupContents loaded) {
     this.world = world;
@@ -103,7 +106,9 @@ public final class LoadCheck {
             .digestAsOf(loaded.through())
             .thenAcceptAsync(
                 digest -> {
-                  stamp(Lineage.of(loaded.through(), digest.orElseThrow()));
+                  if (loaded.register().stream().noneMatch(row -> row.recipe() == 1)) {
+                    stamp(Lineage.of(loaded.through(), digest.orElseThrow()));
+                  }
                   folder.delete(BackupContents.FILE);
                   folder.syncFolder();
                 },
@@ -124,7 +129,11 @@ public final class LoadCheck {
           open.flush();
         }
       } catch (CorruptData | UncheckedIOException e) {
-        LOG.warn("shard {} will be proved or repaired later: {}", shard, e.getMessage());
+        // Nothing else can stamp it, so an error that may pass is given time to.
+        if (e instanceof UncheckedIOException && ++failures < MOST_FAILURES) {
+          throw e;
+        }
+        LOG.warn("shard {} must be copied from a peer: {}", shard, e.getMessage());
       }
     }
   }

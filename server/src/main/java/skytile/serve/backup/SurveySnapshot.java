@@ -11,9 +11,7 @@ import skytile.exposure.RegisterRow;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.save.register.RegisterStore;
-import skytile.store.replica.DetectionCounts;
 import skytile.store.replica.ShardCopy;
-import skytile.store.shard.CorruptData;
 import skytile.store.shard.Store;
 
 /** A whole survey as of one exposure, to be read from a running cluster or from a backup. */
@@ -53,28 +51,6 @@ public record SurveySnapshot(
             into.commit(lineage).close();
           }
         });
-  }
-
-  /** Throws {@link CorruptData} unless the shards hold as many of each exposure as the register. */
-  public void checkCounts() {
-    DetectionCounts counts = new DetectionCounts(List.of());
-    forEachRow(row -> counts.expect(row.head().exposure()));
-    forEach(
-        allShards(),
-        (shard, threads) ->
-            ShardCopy.visits(
-                    pages,
-                    threads,
-                    shard,
-                    contents.through(),
-                    visit -> counts.add(visit.exposureId(), visit.size()))
-                .join());
-    counts
-        .mismatch()
-        .ifPresent(
-            mismatch -> {
-              throw new CorruptData("this backup mixes two histories: " + mismatch);
-            });
   }
 
   public static void forEach(List<Integer> shards, BiConsumer<Integer, Executor> job) {

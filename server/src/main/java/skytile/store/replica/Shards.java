@@ -118,12 +118,6 @@ public final class Shards {
         () -> readChecked(replica, open.get(), store -> reader.apply(store, proved)), on);
   }
 
-  /** Whether only a copy can bring this node's replica to the exposure. On the control thread. */
-  boolean awaitsCopy(int shard, long exposureId) {
-    Replica replica = replicas.get(shard);
-    return replica != null && replica.needsCopy() && replica.applied() < exposureId;
-  }
-
   private <T> T readChecked(Replica replica, ShardStore store, Function<ShardStore, T> reader) {
     try {
       return checked(replica, store, reader);

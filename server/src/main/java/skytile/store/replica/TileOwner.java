@@ -10,7 +10,6 @@ import skytile.save.access.LedgerClient;
 import skytile.save.access.LocalTiles;
 import skytile.save.access.NodeReport;
 import skytile.save.access.Supervision;
-import skytile.save.ledger.StoredHistory;
 import skytile.save.register.RegisterKeeper;
 import skytile.store.shard.Store;
 import skytile.world.World;
@@ -35,7 +34,6 @@ public final class TileOwner implements LocalTiles {
       Predicate<Duration> ownLogWasLedWithin,
       RegisterKeeper register,
       Store store,
-      StoredHistory history,
       TileSettings settings) {
     shards = new Shards(world.loop(), register);
     register.onChange(shards::changed);
@@ -55,7 +53,8 @@ public final class TileOwner implements LocalTiles {
             shards,
             settings.maxUnflushedBytes(),
             heartbeat::isLastReplica);
-    HistoryProofs proofs = new HistoryProofs(peers, world, ledger, replicas, shards, history);
+    HistoryProofs proofs =
+        new HistoryProofs(peers, world, ledger, replicas, shards, store.scratch());
     heartbeat.onAnswer(() -> heartbeat.map().filter(_ -> started).ifPresent(assignments::follow));
     ledger.decided().onAdvance(() -> maintenance.onDecided(ledger.decided().last()));
     ledger.decided().onAdvance(proofs::advance);
@@ -66,8 +65,7 @@ public final class TileOwner implements LocalTiles {
     shards.onChange(follower::advance);
     shards.onChange(heartbeat::reportSoon);
     AnchorService.serve(world, peers, shards);
-    RegisterAudit.serve(world, peers, shards);
-    ReplicaComparison.serve(world, peers, shards);
+    UnprovedSurvey.serve(world, peers, shards);
     ShardPages.serve(world, peers, shards);
   }
 

@@ -13,12 +13,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
-import skytile.wire.Envelope;
 import skytile.world.Disk;
 
 /** Shards as immutable, checksummed runs and a manifest each, in one folder. */
 public final class SegmentStore implements Store {
-  private static final String FORMAT_1_LINEAGE = "lineage";
 
   private final Disk disk;
   private final Tuning tuning;
@@ -188,11 +186,8 @@ public final class SegmentStore implements Store {
   public StoredHistory history() {
     boolean hasList = manifests.shards().isPresent();
     List<Optional<Lineage>> positions = shards().stream().map(this::readPosition).toList();
-    boolean allStamped =
-        positions.stream().allMatch(it -> it.filter(Lineage::isStamped).isPresent());
     return new StoredHistory(
         positions.stream().flatMap(Optional::stream).distinct().toList(),
-        allStamped ? Optional.empty() : format1Lineage(),
         positions.contains(Optional.<Lineage>empty()) || !hasList);
   }
 
@@ -204,12 +199,9 @@ public final class SegmentStore implements Store {
     }
   }
 
-  /** A failed read is thrown, since taking it for absence would settle for a weaker proof. */
-  private Optional<StoredHistory.Format1Lineage> format1Lineage() {
-    return disk.read(FORMAT_1_LINEAGE)
-        .flatMap(
-            bytes ->
-                Envelope.decode(StoredHistory.Format1Lineage.class, bytes, "the shards' folder"));
+  @Override
+  public Disk scratch() {
+    return disk;
   }
 
   private ShardFiles files(int shard) {

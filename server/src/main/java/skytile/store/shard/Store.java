@@ -7,6 +7,7 @@ import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
+import skytile.world.Disk;
 
 /** The shard replicas on one node's disk. Calls block. */
 public interface Store {
@@ -67,6 +68,9 @@ public interface Store {
    * each shard must still be proved when it is opened.
    */
   StoredHistory history();
+
+  /** Its folder, for passing files whose names are no shard's. */
+  Disk scratch();
 
   /**
    * A shard's whole state or a region of it, written in pages and in bounded memory. After a
