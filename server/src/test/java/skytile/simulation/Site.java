@@ -213,7 +213,9 @@ final class Site {
             Optional.empty(),
             List.of(),
             List.of(),
-            0, List.of(), Optional.empty());
+            0,
+            List.of(),
+            Optional.empty());
     log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));
   }

@@ -1,6 +1,5 @@
 package skytile.cli;
 
-import skytile.node.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import skytile.deployment.ClusterFolder;
 import skytile.deployment.FolderLock;
 import skytile.deployment.LocalSetup;
 import skytile.deployment.Refounding;
+import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.world.BadInput;
 
@@ -84,7 +84,9 @@ final class NewNodesOptions {
 
   /** Where the data will go, after {@link #announce}. It may not be there yet. */
   Path place() throws IOException {
-    return settings.isPresent() ? Settings.read(settings.get()).path(Setting.DATA_DIR) : dir.orElseThrow();
+    return settings.isPresent()
+        ? Settings.read(settings.get()).path(Setting.DATA_DIR)
+        : dir.orElseThrow();
   }
 
   /**
