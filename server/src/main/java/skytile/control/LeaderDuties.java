@@ -133,6 +133,10 @@ final class LeaderDuties {
   void hear(NodeReport report) {
     reports.add(report);
     reports.callBack(report.node());
+    // At once, so that an upgraded cluster has its new recipe by the time that it is ready.
+    if (report.featureLevel() > map().featureLevel()) {
+      raiseFeatureLevel(map());
+    }
     publish();
   }
 
@@ -265,18 +269,22 @@ final class LeaderDuties {
         .or(() -> asReported(map).map(Command.Remap::new));
   }
 
-  /** The next map, if the members' releases or settings call for a change. */
+  /** The next map, if the members' settings call for a change. */
   private Optional<ClusterMap> asReported(ClusterMap map) {
-    int level = reports.commonFeatureLevel(map);
     int replicas = Math.min(reports.commonReplicas(map), map.holders());
-    if (level > map.featureLevel()) {
-      return Optional.of(map.withFeatureLevel(level));
-    } else if (replicas > map.charter().replicas()) {
+    if (replicas > map.charter().replicas()) {
       return Optional.of(map.withReplicaCount(replicas));
     }
     return leastMemoryMib == map.leastMemoryMib()
         ? Optional.empty()
         : Optional.of(map.withLeastMemoryMib(leastMemoryMib));
+  }
+
+  private void raiseFeatureLevel(ClusterMap map) {
+    int level = reports.commonFeatureLevel(map);
+    if (level > map.featureLevel()) {
+      start(Task.REMAP, () -> stateMachine.record(new Command.Remap(map.withFeatureLevel(level))));
+    }
   }
 
   private void publish() {

@@ -59,7 +59,7 @@ class ReceiptsEndToEndTest {
       assertThat(client.save(upload(3, 10).with("previousReceipt", receipts.get(2)), PATIENCE))
           .isEqualTo(new Outcome.TooEarly(1));
       refuses(client, upload(2, 11).with("receipt", receipts.get(2)), "other content");
-      refuses(client, upload(2, 10).with("receipt", receipts.get(3)), "that of exposure 3");
+      refuses(client, upload(2, 10).with("receipt", receipts.get(3)), "receipt of exposure 3");
       assertThat(receipt(client, upload(2, 10).with("receipt", receipts.get(2))))
           .isEqualTo(receipts.get(2));
       assertThat(stream(client, 2)).isEqualTo(alerts);

@@ -3,6 +3,7 @@ package skytile.save.ledger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import skytile.cluster.FeatureLevel;
@@ -34,11 +35,18 @@ public final class OutlookService {
   private final int goOnsAtStart;
   private boolean isNoting;
 
+  /** The go-ons that this node has led after while the level was too low, and since when. */
+  private int earlyGoOns;
+
+  private Optional<Loss> early = Optional.empty();
+
   public OutlookService(
       Scheduler loop, LedgerStateMachine stateMachine, Peers peers, ReplicatedLog log) {
     this.loop = loop;
     this.stateMachine = stateMachine;
     this.goOnsAtStart = ReplicatedLog.goOns(log.termAtStart());
+    this.earlyGoOns = goOnsAtStart;
+    stateMachine.onChange(this::noteEarlyLoss);
     stateMachine.onChange(this::noteLoss);
     peers.handleOnLoop(GetOutlook.class, _ -> whenNoted(() -> completedFuture(outlook())));
     peers.handleOnLoop(AddRider.class, ask -> whenNoted(() -> add(ask.rider())));
@@ -53,9 +61,21 @@ public final class OutlookService {
 
   /** Below the level that logs losses, the go-on that this process has seen, if there is one. */
   List<Loss> unloggable() {
-    return !stateMachine.ledger().has(FeatureLevel.EDITIONS) && goOns() > goOnsAtStart
-        ? List.of(Loss.at(loop.currentTimeMillis(), 0))
-        : List.of();
+    return early.stream().toList();
+  }
+
+  /** The level may rise weeks later, and what was taken meanwhile cannot have been lost. */
+  private void noteEarlyLoss() {
+    if (stateMachine.ledger().has(FeatureLevel.EDITIONS)) {
+      early = early.filter(_ -> !stateMachine.ledger().losses().areNoted(0));
+    } else if (goOns() > earlyGoOns) {
+      earlyGoOns = goOns();
+      early = Optional.of(now());
+    }
+  }
+
+  private Loss now() {
+    return Loss.at(loop.currentTimeMillis(), 0);
   }
 
   private int goOns() {
@@ -65,7 +85,7 @@ public final class OutlookService {
   private void noteLoss() {
     if (stateMachine.leads() && isLossUnnoted() && !isNoting) {
       isNoting = true;
-      double mjd = Loss.at(loop.currentTimeMillis(), 0).mjd();
+      double mjd = early.filter(_ -> earlyGoOns == goOns()).orElseGet(this::now).mjd();
       Futures.whenDone(
           stateMachine.record(new Command.NoteLoss(goOns(), goOnsAtStart, mjd)),
           () ->

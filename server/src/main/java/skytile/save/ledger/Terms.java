@@ -34,7 +34,9 @@ public record Terms(
   private static Optional<String> otherId(String name, Optional<UploadReceipt> given, long id) {
     return given
         .filter(it -> it.exposureId() != id)
-        .map(it -> "%s is that of exposure %s, not of %s".formatted(name, it.exposureId(), id));
+        .map(
+            it ->
+                "%s is the receipt of exposure %s, not of %s".formatted(name, it.exposureId(), id));
   }
 
   /**
@@ -99,7 +101,7 @@ public record Terms(
   }
 
   public static String otherPrevious(UploadReceipt previous) {
-    return "exposure %s, or one before it, is not saved as previousReceipt names it.%spreviousReceipt="
+    return "exposure %s, or one before it, is not saved as the receipt in previousReceipt names it.%spreviousReceipt="
         .formatted(previous.exposureId(), REMEDY);
   }
 }
