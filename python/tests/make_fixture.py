@@ -125,9 +125,9 @@ def make(work, out):
         cluster.run("up", "--set=flush-seconds=86400")
         follow = [f"--url={url}", f"--port={port}", "--no-warm-up"]
         start(running, "mirror", "--dir", out / "mirror", *follow)
-        start(running, "ingest", "--watch", inbox, "--dir", cluster.folder)
+        start(running, "ingest", "--watch", inbox, "--trust-renames", "--dir", cluster.folder)
         wait_for(lambda: published(mirror) == cluster.last)
-        wait_for((inbox / ".skytile-sent.seen").exists)
+        wait_for((inbox / ".skytile-sent").exists)
 
         last = cluster.last + 3
         for exposure in range(last - 2, last + 1):
@@ -142,7 +142,6 @@ def make(work, out):
 
         cluster.kill(0)
         drop(inbox, last + 1, last + 60_001)
-        wait_for(lambda: holds(inbox / ".skytile-sent.seen", f"e{last + 1}.csv"))
     (cluster.folder / "node-0/data").rename(out / "node")
     print(f"last exposure {last}, SHA-256 of alerts {digest}, the position's next alert {in_hand}")
 

@@ -7,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -23,7 +24,12 @@ public final class Client implements AutoCloseable {
   public record Status(long lastSaved, long lastPublished, long backlog, JsonNode json) {}
 
   /** One entry of {@code /v1/exposures}. */
-  public record SavedExposure(long exposureId, double mjd, String band, int alerts) {}
+  public record SavedExposure(
+      long exposureId, double mjd, String band, int alerts, List<Integer> missingChips) {
+    public SavedExposure(long exposureId, double mjd, String band, int alerts) {
+      this(exposureId, mjd, band, alerts, List.of());
+    }
+  }
 
   private final Endpoints endpoints;
   private final HttpClient http;
@@ -52,6 +58,26 @@ public final class Client implements AutoCloseable {
   /** The same, telling a witness how each single request ended. */
   public Outcome save(Upload upload, Duration patience, Consumer<Reply> witness)
       throws InterruptedException {
+    Outcome outcome = put(upload, patience, witness);
+    if (!(outcome instanceof Outcome.Refused(int status, String message))
+        || status != 400
+        || !message.matches("(?s)unknown parameter '(previousR|r)eceipt'.*")) {
+      return outcome;
+    }
+    // A node of release 3 cannot check receipts, and must not stop the survey during an upgrade.
+    // Only an exposure that was lost could get other alerts without its own.
+    long id = upload.exposureId();
+    if (upload.parameters().containsKey(Upload.RECEIPT)
+        && exposures(id).stream().noneMatch(saved -> saved.exposureId() == id)) {
+      return new Outcome.Refused(
+          status,
+          "it was lost, and a node of release 3 cannot check its receipt; upgrade them all");
+    }
+    return put(upload.withReceipts(Optional.empty(), Optional.empty()), patience, witness);
+  }
+
+  private Outcome put(Upload upload, Duration patience, Consumer<Reply> witness)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     Duration silence = SILENCE.plusMillis(upload.body().length / SLOW_UPLOAD_BYTES_PER_MILLI);
     Function<URI, HttpRequest> put =
@@ -63,7 +89,8 @@ public final class Client implements AutoCloseable {
                 .build();
     while (true) {
       Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
-      Outcome outcome = Outcome.of(failover.ask(put, silence, left, upload::isReceipt, witness));
+      Outcome outcome =
+          Outcome.of(failover.ask(put, silence, left, upload::isAcknowledgment, witness));
       if (!(outcome instanceof Outcome.Backlogged(Duration retryAfter))
           || retryAfter.toNanos() >= deadlineNanos - System.nanoTime()) {
         return outcome;
@@ -175,7 +202,8 @@ public final class Client implements AutoCloseable {
                 each.required("exposureId").asLong(),
                 each.required("mjd").asDouble(),
                 each.required("band").asText(),
-                each.required("alerts").asInt()));
+                each.required("alerts").asInt(),
+                each.path("missingChips").valueStream().map(JsonNode::asInt).toList()));
       }
       if (!page.hasNonNull("next")) {
         return all;

@@ -2,11 +2,17 @@ package skytile.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.Optional;
 
 /** What became of an upload. A refusal speaks for its own request, not for earlier ones. */
 public sealed interface Outcome {
   /** On the disks of a majority: just now (201), or before, if this was a {@code repeat} (200). */
-  record Saved(boolean repeat, JsonNode answer) implements Outcome {}
+  record Saved(boolean repeat, JsonNode answer) implements Outcome {
+    /** For {@link Upload#withReceipts}. A node of release 3 gives none. */
+    public Optional<String> receipt() {
+      return Optional.ofNullable(answer.path(Upload.RECEIPT).textValue());
+    }
+  }
 
   /** Not saved, and sending the same again will not help: 400, 401, 409, 413 or 415. */
   record Refused(int status, String message) implements Outcome {}

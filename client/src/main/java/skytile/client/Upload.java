@@ -2,13 +2,13 @@ package skytile.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * One exposure, as it is sent.
  *
- * @param parameters the optional ones: {@code previous}, {@code chips}, {@code jump}, {@code
- *     badRows}
+ * @param parameters the optional ones, such as {@code previous} and {@code jump}
  */
 public record Upload(
     long exposureId,
@@ -19,6 +19,7 @@ public record Upload(
     Map<String, String> parameters) {
   public static final String CSV = "text/csv";
   public static final String AVRO = "application/avro";
+  static final String RECEIPT = "receipt";
 
   public Upload(long exposureId, double mjd, String band, String contentType, byte[] body) {
     this(exposureId, mjd, band, contentType, body, Map.of());
@@ -39,8 +40,22 @@ public record Upload(
     return new Upload(exposureId, mjd, band, both.contentType(), both.bytes(), parameters);
   }
 
+  /**
+   * This upload with receipts that the cluster gave, so that one which has since lost exposures
+   * saves it to give the same alerts, or refuses it.
+   *
+   * @param own if this exposure was saved before
+   * @param previous that of the exposure before it
+   */
+  public Upload withReceipts(Optional<String> own, Optional<String> previous) {
+    Map<String, String> more = new TreeMap<>(parameters);
+    more.compute(RECEIPT, (_, _) -> own.orElse(null));
+    more.compute("previousReceipt", (_, _) -> previous.orElse(null));
+    return new Upload(exposureId, mjd, band, contentType, body, more);
+  }
+
   /** Whether a reply is what a node says once it has saved this exposure. */
-  boolean isReceipt(Reply reply) {
+  boolean isAcknowledgment(Reply reply) {
     JsonNode json = reply.json();
     return json.path("exposureId").asLong() == exposureId && json.has("detections");
   }

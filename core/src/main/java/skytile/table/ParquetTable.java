@@ -70,16 +70,6 @@ final class ParquetTable implements Table {
     }
   }
 
-  /** Whether it has a footer, by a writer that cannot add rows to a file, as fastparquet can. */
-  static boolean isWrittenOnce(MemorySegment bytes) {
-    try {
-      return Objects.toString(readFooter(bytes, ReadBudget.unlimited()).getCreated_by(), "")
-          .matches("(?is)(parquet-(cpp|mr|java|rs)|duckdb|polars).*");
-    } catch (IOException | RuntimeException | StackOverflowError unfinished) {
-      return false;
-    }
-  }
-
   private ParquetTable(MemorySegment bytes, FileMetaData footer, ReadBudget budget)
       throws IOException {
     this.bytes = bytes;

@@ -31,37 +31,6 @@ public final class TableFile {
     }
   }
 
-  /**
-   * Whether the file is in a format that cannot be read until its writer has ended it: Parquet, by
-   * its footer, unless its writer can append, and VOTable, by its closing tag. FITS and gzip may
-   * always gain another part.
-   */
-  public static boolean marksItsEnd(Path file) throws IOException {
-    FileFormat format = formatOf(Files.newInputStream(file));
-    if (format == FileFormat.PARQUET) {
-      try (Arena arena = Arena.ofConfined();
-          FileChannel channel = FileChannel.open(file)) {
-        return ParquetTable.isWrittenOnce(
-            channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
-      } catch (InternalError shortenedMeanwhile) {
-        return false;
-      }
-    } else if (format == FileFormat.GZIP) {
-      try (InputStream packed = Files.newInputStream(file)) {
-        format = formatOf(Gzip.unpacking(packed));
-      } catch (IOException cutShortOrDamaged) {
-        return false;
-      }
-    }
-    return format == FileFormat.VOTABLE;
-  }
-
-  private static FileFormat formatOf(InputStream bytes) throws IOException {
-    try (bytes) {
-      return FileFormat.of(MemorySegment.ofArray(bytes.readNBytes(FileFormat.MAGIC_BYTES)));
-    }
-  }
-
   private static void read(
       Path file, String name, Mapping mapping, BiConsumer<String, Table> reader)
       throws IOException {

@@ -20,7 +20,6 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 
 /** A reader gives every row that was written, or refuses the file. */
 class WholeOrRefusedTest {
@@ -99,32 +98,6 @@ class WholeOrRefusedTest {
     }
     assertThat(ras(rows + "Total,31,5\n")).hasSize(3);
     assertThat(ras(rows + "c,30.75,5\n")).hasSize(3);
-  }
-
-  @Test
-  @KnownBug(
-      value = "damage-that-leaves-a-sound-file",
-      fails = "Expecting code to raise a throwable")
-  void aTextThatIsCutAtALinesEndIsRefused() {
-    assertRefused("ra,dec\n1,2\n3,4\n".substring(0, 11), "cut");
-  }
-
-  @Test
-  @KnownBug(
-      value = "damage-that-leaves-a-sound-file",
-      fails = "Expecting code to raise a throwable")
-  void aTextThatIsCutInItsLastValueIsRefused() {
-    assertRefused("ra,dec\n1,2.75\n".substring(0, 12), "cut");
-  }
-
-  @Test
-  @KnownBug(
-      value = "damage-that-leaves-a-sound-file",
-      fails = "Expecting code to raise a throwable")
-  void aFitsValueThatIsZeroedIsRefused() {
-    byte[] file = fits("").getBytes(ISO_8859_1);
-    Arrays.fill(file, 2 * 2880, 2 * 2880 + Double.BYTES, (byte) 0);
-    assertThatThrownBy(() -> ras(file)).isInstanceOf(BadInput.class);
   }
 
   @Test

@@ -10,49 +10,67 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One place in a watched folder's queue: a file, a folder of chip files, or files whose names
  * differ only in the chip, and after them the file of coverage that is named for them.
  *
+ * @param paths none, if only a seal has come
+ * @param seals those that lie beside the paths, whole or not
  * @param fingerprint of its paths when they were listed
  */
-record Arrival(String name, List<Path> paths, long fingerprint) {
+record Arrival(String name, List<Path> paths, List<Path> seals, long fingerprint) {
   /** The queue that these entries of a folder make, in order. */
   static List<Arrival> among(List<Path> entries) throws IOException {
-    Map<String, List<Path>> byName = new HashMap<>();
-    Map<String, String> byStem = new HashMap<>();
-    Map<String, String> missingByStem = new HashMap<>();
-    Map<Boolean, List<Path>> isCoverage =
+    // A seal keeps the place of what it seals.
+    Map<Path, List<Path>> bySealed =
         entries.stream()
-            .filter(Arrival::isSendable)
-            .sorted()
-            .collect(Collectors.partitioningBy(FileNames::isCoverage));
-    List<Path> coverage = isCoverage.getOrDefault(true, List.of());
-    for (Path path : isCoverage.getOrDefault(false, List.of())) {
-      String name = placeOf(path);
-      byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(path);
-      if (!coverage.isEmpty()) {
-        // The coverage goes with e7.fits, and not with the e7-chip2.fits.missing beside it.
-        (FileNames.isMissingChip(path) ? missingByStem : byStem)
-            .putIfAbsent(FileNames.stem(path), name);
+            .filter(path -> isSendable(path) || FileNames.isSeal(path))
+            .collect(Collectors.groupingBy(Arrival::placeHeld));
+    List<Path> places = bySealed.keySet().stream().sorted().toList();
+    Map<String, String> byStem = new HashMap<>();
+    // The coverage goes with e7.fits, and not with the e7-chip2.fits.missing beside it.
+    Stream.concat(
+            places.stream().filter(path -> !FileNames.isMissingChip(path) && isSendable(path)),
+            places.stream())
+        .filter(path -> !FileNames.isCoverage(path))
+        .forEach(path -> byStem.putIfAbsent(FileNames.stem(path), placeOf(path)));
+    Map<String, List<Path>> byName = new HashMap<>();
+    for (boolean isCoverage : List.of(false, true)) {
+      for (Path path : places) {
+        if (FileNames.isCoverage(path) == isCoverage) {
+          // Loose chips have no file or folder of their own name, but may have the seal e7.done.
+          String name =
+              isCoverage || !isSendable(path)
+                  ? byStem.getOrDefault(FileNames.stem(path), placeOf(path))
+                  : placeOf(path);
+          byName
+              .computeIfAbsent(name, _ -> new ArrayList<>())
+              .addAll(bySealed.getOrDefault(path, List.of()));
+        }
       }
-    }
-    missingByStem.forEach(byStem::putIfAbsent);
-    for (Path path : coverage) {
-      String name = byStem.getOrDefault(FileNames.stem(path), placeOf(path));
-      byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(path);
     }
     List<Arrival> queue = new ArrayList<>();
     for (String name : FileNames.inOrder(byName.keySet())) {
-      List<Path> paths = byName.getOrDefault(name, List.of());
-      if (!paths.stream().allMatch(FileNames::isMissingChip)) {
-        queue.add(new Arrival(name, paths, fingerprint(paths)));
+      List<Path> all = byName.getOrDefault(name, List.of());
+      List<Path> paths = all.stream().filter(path -> !FileNames.isSeal(path)).toList();
+      if (!all.stream().allMatch(FileNames::isMissingChip)) {
+        List<Path> seals = all.stream().filter(FileNames::isSeal).toList();
+        queue.add(new Arrival(name, paths, seals, fingerprint(paths)));
       }
     }
     return queue;
+  }
+
+  /** By its name alone, which keeps the path as the folder's listing gave it. */
+  private static Path placeHeld(Path entry) {
+    return FileNames.isSeal(entry)
+        ? entry.resolveSibling(FileNames.sealed(entry).getFileName())
+        : entry;
   }
 
   private static String placeOf(Path path) {
@@ -62,48 +80,97 @@ record Arrival(String name, List<Path> paths, long fingerprint) {
   static boolean isSendable(Path entry) {
     return !Listing.isTemporary(entry)
         && !FileNames.isSkipped(entry)
+        && !FileNames.isSeal(entry)
         && (FileNames.standsForAChip(entry) || Listing.isFolder(entry));
   }
 
+  /** For one that {@link #hasDetections}. */
   boolean isChips() {
     return Listing.isFolder(paths.getFirst()) || !name.equals(FileNames.nameOf(paths.getFirst()));
   }
 
-  /** The paths that need evidence of being finished. */
-  List<Path> written() {
-    return paths.stream().filter(path -> !FileNames.isMissingChip(path)).toList();
+  /** What {@code skytile seal} takes to seal all of it. */
+  String sealName() {
+    Path first = paths.getFirst();
+    return name.equals(FileNames.nameOf(first)) ? first.toString() : FileNames.stem(first);
   }
 
-  /** All its files, tables or not. */
-  List<Path> files() throws IOException {
-    List<Path> files = new ArrayList<>();
-    for (Path path : paths) {
-      files.addAll(Listing.below(path).named());
+  /** The seal of all of it, as against a chip's or the coverage's. */
+  Optional<Seal> ownSeal() throws IOException {
+    for (Path file : seals) {
+      Path sealed = FileNames.sealed(file);
+      boolean isOfAPart =
+          FileNames.isCoverage(sealed)
+              || FileNames.isMissingChip(sealed)
+              || FileNames.namesAChip(sealed);
+      Optional<Seal> seal = isOfAPart ? Optional.empty() : Seal.read(file);
+      if (seal.isPresent()) {
+        return seal;
+      }
     }
-    return files;
+    return Optional.empty();
+  }
+
+  List<Path> allSeals(Listing inside) {
+    return Stream.concat(seals.stream(), inside.named().stream().filter(FileNames::isSeal))
+        .toList();
+  }
+
+  List<Path> pathsAndSeals() {
+    return Stream.concat(paths.stream(), seals.stream()).toList();
+  }
+
+  /** All its files at any depth, tables or not, but for the seals beside it. */
+  Listing listing() throws IOException {
+    Listing all = new Listing(new ArrayList<>(), new ArrayList<>());
+    for (Path path : paths) {
+      Listing below = Listing.below(path);
+      all.named().addAll(below.named());
+      all.temporary().addAll(below.temporary());
+    }
+    return all;
   }
 
   /** Its tables, and the files that say that one is missing. */
   List<Path> tablesAndMissing() throws IOException {
-    return files().stream().filter(FileNames::standsForAChip).toList();
+    return listing().named().stream().filter(FileNames::standsForAChip).toList();
+  }
+
+  /** Those, its seals and its unfinished tables. A pipeline's log may go on growing. */
+  List<Path> allThatMatters() throws IOException {
+    Listing inside = listing();
+    return Stream.of(
+            inside.named().stream().filter(FileNames::standsForAChip),
+            allSeals(inside).stream(),
+            inside.temporary().stream().sorted())
+        .flatMap(files -> files)
+        .toList();
   }
 
   /** Whether it has a file of coverage, or one that says that none will come. */
   boolean hasCoverageFile() throws IOException {
-    return files().stream().anyMatch(FileNames::isCoverage);
+    return tablesAndMissing().stream().anyMatch(FileNames::isCoverage);
   }
 
-  /** Whether it has such a file, and no detections. */
-  boolean isOnlyCoverage() throws IOException {
-    List<Path> tables = tablesAndMissing();
-    return !tables.isEmpty() && tables.stream().allMatch(FileNames::isCoverage);
+  /** Whether it has a table of any chips but these. */
+  boolean hasDetections(List<Integer> except) throws IOException {
+    return tablesAndMissing().stream()
+        .anyMatch(
+            file ->
+                FileNames.isTable(file)
+                    && !FileNames.isCoverage(file)
+                    && !FileNames.isOfChips(file, except));
   }
 
-  /** When the last of its paths came or changed, by the file system's clock. */
+  long fingerprintWithout(List<Integer> chips) throws IOException {
+    return fingerprint(Parcel.of(tablesAndMissing()).without(chips).files());
+  }
+
+  /** When the last of its paths, or else seals, came or changed, by the file system's clock. */
   Instant came() throws IOException {
     Instant came = Instant.EPOCH;
-    for (Path path : paths) {
-      Instant changed = Copies.Times.of(path).changed();
+    for (Path path : paths.isEmpty() ? seals : paths) {
+      Instant changed = FileTimes.of(path).changed();
       came = changed.isAfter(came) ? changed : came;
     }
     return came;

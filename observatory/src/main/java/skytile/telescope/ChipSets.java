@@ -2,6 +2,7 @@ package skytile.telescope;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,9 +13,12 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import skytile.archive.ParquetExport;
 import skytile.client.Client;
 import skytile.exposure.Ids;
+import skytile.table.ExposureStamp;
 import skytile.telescope.FileReading.Source;
 import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
@@ -25,28 +29,52 @@ final class ChipSets {
   /** The usual chips are those with detections in so many of the last published ids. */
   private static final int RECENT_IDS = 2;
 
+  /** No camera is divided so that one file lacks only this part of its chips. */
+  private static final double QUIET_PART = 0.1;
+
+  /** Its last number is no id, even where the two happen to be equal. */
+  private static final Pattern PART =
+      Pattern.compile("(?i)(.*[^a-z])?(part|half|quad|quadrant)[-_]?[0-9]+");
+
+  /** Such as {@code e7}, {@code 20270105_0007} or {@code 20270105T0300}. */
+  private static final Pattern ONE_EXPOSURE =
+      Pattern.compile(
+          "(?i)(e|exp|exposure|visit|20[0-9]{6}[-_.])[-_]?[0-9]+|[0-9]{1,7}|.*[0-9]T[0-9]{2}[-:]?[0-9]{2}.*");
+
+  private static final String OR_AS_IT_IS =
+      "If it is whole, seal it, or send it as it is with --chips any";
+
   private final Staged staged;
   private final ChipTables chipTables;
-  private final LoneFiles loneFiles;
+  private final Predicate<List<Path>> areSealedTogether;
+  private final boolean isWatched;
+  private final boolean othersSpanFiles;
   private final Map<String, BitSet> withoutRows;
   private final Map<Integer, Integer> exposuresInTable = new HashMap<>();
+  private final Map<Path, Integer> exposuresInFolder = new HashMap<>();
 
   /** The names, apart from their last number, of which some file shows that this is no chip. */
   private final Set<String> countedNames = new HashSet<>();
 
-  ChipSets(Staged staged, List<Path> missingChips) {
-    this(staged, missingChips, false);
-  }
-
-  static ChipSets ofWatchedFile(Staged staged) {
-    return new ChipSets(staged, List.of(), true);
-  }
-
-  private ChipSets(Staged staged, List<Path> missingChips, boolean isWatched) {
+  /**
+   * Makes a judge.
+   *
+   * @param isWatched whether the file is an entry by itself, so that its folder's name says nothing
+   */
+  ChipSets(
+      Staged staged,
+      List<Path> missingChips,
+      Predicate<List<Path>> areSealedTogether,
+      boolean isWatched) {
     this.staged = staged;
+    this.areSealedTogether = areSealedTogether;
+    this.isWatched = isWatched;
+    othersSpanFiles = staged.groups().stream().anyMatch(each -> each.spansFiles);
     chipTables = staged.chipTables();
-    loneFiles = new LoneFiles(staged, isWatched);
     withoutRows = bySet(Stream.concat(staged.emptyFiles().stream(), missingChips.stream()));
+    staged.groups().stream()
+        .map(spooled -> FileNames.folderOf(staged.firstSource(spooled).file()))
+        .forEach(folder -> exposuresInFolder.merge(folder, 1, Integer::sum));
     staged.groups().stream()
         .flatMap(spooled -> spooled.tables.stream())
         .forEach(table -> exposuresInTable.merge(table, 1, Integer::sum));
@@ -76,69 +104,36 @@ final class ChipSets {
         .formatted(absent.cardinality(), which, absent.nextSetBit(0), missingName);
   }
 
-  /** Holds each to the chips that are given, or else to the usual ones and to each other's. */
+  /**
+   * Holds each exposure that is divided by chip, and has no seal as a whole, to the chips that are
+   * given, or else to the usual ones and to each other's.
+   */
   void check(List<Step> fresh, Optional<BitSet> given, Optional<Client> client)
       throws InterruptedException {
-    check(
-        fresh,
-        spooled ->
-            statesItsChips(spooled, given.isPresent()) || isChipFiles(spooled, given.isPresent()),
-        step -> loneFiles.mayBeAPart(step, given.orElseGet(BitSet::new)),
-        given,
-        client);
-  }
-
-  /**
-   * The same for a watched file that is an entry by itself. No sibling can join it, so whatever may
-   * be a part gets the advice for an unclear file.
-   */
-  void checkStated(List<Step> fresh, Optional<BitSet> given, Client client)
-      throws InterruptedException {
-    check(
-        fresh,
-        spooled -> statesItsChips(spooled, given.isPresent()),
-        step ->
-            given
-                .map(chips -> isChipFiles(step.group(), true) || loneFiles.mayBeAPart(step, chips))
-                .orElseGet(() -> loneFiles.isRaft(step.group()) || loneFiles.isNumberedPart(step)),
-        given,
-        Optional.of(client));
-  }
-
-  /** For files whose names show all the chips, but which may hold another chip or exposure. */
-  void checkContent(List<Step> fresh, BitSet named) {
+    if (given.filter(BitSet::isEmpty).isPresent()) {
+      return;
+    }
+    boolean isAsked = given.isPresent();
+    boolean comeInParts = isAsked || othersSpanFiles;
+    List<SpooledExposure> sets = new ArrayList<>();
+    List<SpooledExposure> unclear = new ArrayList<>();
     for (Step step : fresh) {
-      BitSet absent = (BitSet) named.clone();
-      absent.andNot(chipTables.notOfOthers(step.group()));
-      if (!absent.isEmpty()) {
-        throw new BadInput(
-            "%s: the file that is named for chip %s holds another chip or exposure; replace it"
-                .formatted(step.group().stamp, absent.nextSetBit(0)));
+      SpooledExposure spooled = step.group();
+      if (isSealedWhole(spooled, isAsked)) {
+        continue;
+      }
+      if (statesItsChips(spooled, isAsked) || (!isWatched && isChipFiles(spooled, isAsked))) {
+        sets.add(spooled);
+      } else if (mayBeAPart(step, comeInParts)
+          || (isWatched && isAsked && isChipFiles(spooled, true))) {
+        unclear.add(spooled);
       }
     }
-  }
-
-  private void check(
-      List<Step> fresh,
-      Predicate<SpooledExposure> isByChip,
-      Predicate<Step> mayBeAPart,
-      Optional<BitSet> given,
-      Optional<Client> client)
-      throws InterruptedException {
-    List<SpooledExposure> sets = fresh.stream().map(Step::group).filter(isByChip).toList();
-    List<SpooledExposure> unclear =
-        fresh.stream()
-            .filter(step -> hasItsOwnTables(step.group()) && !isByChip.test(step.group()))
-            .filter(mayBeAPart)
-            .map(Step::group)
-            .toList();
-    BitSet usual =
-        given.isEmpty() && client.isPresent() && !(sets.isEmpty() && unclear.isEmpty())
-            ? recent(client.get())
-            : new BitSet();
-    sets.forEach(spooled -> usual.or(spooled.chips));
-    BitSet camera = given.orElse(usual);
-    String which = given.isPresent() ? "--chips" : "chips of the last exposures";
+    if (sets.isEmpty() && unclear.isEmpty()) {
+      return;
+    }
+    BitSet camera = given.isPresent() ? given.get() : usual(sets, client);
+    String which = isAsked ? "--chips" : "chips of the last exposures";
     for (SpooledExposure spooled : sets) {
       boolean isOneFile = isOneFileOfChipTables(spooled);
       BitSet absent = absent(spooled, camera, isOneFile);
@@ -147,29 +142,125 @@ final class ChipSets {
             isOneFile
                 ? describe(absent, which, missingName(spooled, absent))
                 : describe(absent, which);
-        throw new BadInput(
-            "%s: %s; or send it as it is, with --chips any".formatted(spooled.stamp, lack));
+        throw new BadInput("%s: %s. %s".formatted(spooled.stamp, lack, OR_AS_IT_IS));
       }
     }
-    if (!unclear.isEmpty()) {
-      checkUnclear(unclear, given, usual, which);
-    }
-  }
-
-  private void checkUnclear(
-      List<SpooledExposure> unclear, Optional<BitSet> given, BitSet usual, String which) {
-    staged.groups().stream().filter(each -> each.spansFiles).forEach(each -> usual.or(each.chips));
-    BitSet camera = given.orElse(usual);
     for (SpooledExposure spooled : unclear) {
       BitSet absent = absent(spooled, camera, true);
-      if (!LoneFiles.isNearlyAll(absent, camera) && !loneFiles.isNamedAsAWhole(spooled, camera)) {
+      if (absent.cardinality() > QUIET_PART * camera.cardinality()) {
         throw new BadInput(
-            "%s: %s may be only a part of it, since %s. If it has other files, put them all into one subfolder; if its chips are merely quiet, send it with --chips any"
+            "%s: %s may be only a part of it, since %s. If it has other files, put them all into one subfolder. %s"
                 .formatted(
                     spooled.stamp,
                     staged.firstSource(spooled).file(),
-                    describe(absent, which, missingName(spooled, absent))));
+                    describe(absent, which, missingName(spooled, absent)),
+                    OR_AS_IT_IS));
       }
+    }
+  }
+
+  /** The seal of one chip's or raft's file says nothing of the others. */
+  private boolean isSealedWhole(SpooledExposure spooled, boolean isAsked) {
+    List<Path> files = staged.filesOf(spooled);
+    boolean isAPart =
+        FileNames.isRaft(files.getFirst())
+            || (isNamedAsAChip(spooled, isAsked)
+                && (isAsked || !isWatched)
+                && (FileNames.namesAChip(files.getFirst())
+                    || staged.firstSource(spooled).namesItsChip()
+                    || isInItsOwnFolder(spooled)));
+    return areSealedTogether.test(files)
+        && (files.size() > 1 || !isAPart || isSealedWithItsFolder(files.getFirst()));
+  }
+
+  private boolean isSealedWithItsFolder(Path file) {
+    return !isWatched && Files.exists(FileNames.sealOf(FileNames.folderOf(file)));
+  }
+
+  private BitSet usual(List<SpooledExposure> sets, Optional<Client> client)
+      throws InterruptedException {
+    BitSet usual = client.isPresent() ? recent(client.get()) : new BitSet();
+    staged.groups().stream()
+        .filter(each -> each.spansFiles && isSealedWhole(each, false))
+        .forEach(each -> usual.or(each.chips));
+    for (SpooledExposure spooled : usual.isEmpty() ? sets : List.<SpooledExposure>of()) {
+      Path file = staged.firstSource(spooled).file();
+      if (chipTables.of(spooled).isPresent()
+          ? spooled.spansFiles || !isOneFileOfChipTables(spooled) || isInItsOwnFolder(spooled)
+          : isInItsOwnFolder(spooled) && !ParquetExport.isShardFile(file)) {
+        throw new BadInput(
+            "%s comes as chip files, such as %s, and nothing shows that all have come: there is no seal, and no earlier exposure. Have the writer run 'skytile seal' on them, or list the camera's with --chips; or send it as it is, with --chips any"
+                .formatted(spooled.stamp, file));
+      }
+    }
+    sets.forEach(spooled -> usual.or(spooled.chips));
+    staged.groups().stream().filter(each -> each.spansFiles).forEach(each -> usual.or(each.chips));
+    return usual;
+  }
+
+  /** Whether an exposure's only file leaves room for another, since it is not named for it. */
+  private boolean mayBeAPart(Step step, boolean comeInParts) {
+    SpooledExposure spooled = step.group();
+    Source source = staged.firstSource(spooled);
+    Path file = source.file();
+    if (spooled.spansFiles || !hasItsOwnTables(spooled) || ParquetExport.isShardFile(file)) {
+      return false;
+    }
+    String band = "(?i)[-_.]" + spooled.stamp.band().letter() + "(?=[-_.]|$)|Z$";
+    String name = FileNames.bare(file).replaceAll(band, "");
+    String id = "0*(%s|%s)".formatted(step.id(), spooled.stamp.id());
+    String own = spooled.stamp.id() == ExposureStamp.NO_ID ? "[0-9]{1,4}" : id;
+    Path folder = FileNames.folderOf(file);
+    boolean isAlone = !isWatched && exposuresBeside(file) == 1;
+    boolean hasItsFolder = isAlone && ONE_EXPOSURE.matcher(FileNames.nameOf(folder)).matches();
+    if (PART.matcher(name).matches()
+        || FileNames.isRaft(file)
+        || name.matches("(?i)(.*[^a-z])?(e|exp|exposure|visit)[-_]?" + own + "[-_.].*[0-9]")
+        || (!isWatched && FileNames.namesAChip(folder))) {
+      return true;
+    } else if (name.matches("[0-9]+")) {
+      return hasItsFolder || (isAlone && (name.matches(id) ? othersSpanFiles : comeInParts));
+    } else if (name.matches("(.*[^0-9])?" + id) && !othersSpanFiles) {
+      return false;
+    }
+    return hasItsFolder
+        || (comeInParts
+            && !FileNames.countsExposures(file)
+            && (source.namesItsChip() && !othersSpanFiles
+                ? !name.matches(".*[0-9]")
+                : source.namesItsChip() || name.matches(".*[-_.][0-9]{1,3}")));
+  }
+
+  private boolean isInItsOwnFolder(SpooledExposure spooled) {
+    Path file = staged.firstSource(spooled).file();
+    return !isWatched && Staged.isInItsOwnFolder(spooled, file) && exposuresBeside(file) == 1;
+  }
+
+  private long exposuresBeside(Path file) {
+    return exposuresInFolder.getOrDefault(FileNames.folderOf(file), 0);
+  }
+
+  /**
+   * For files whose names show all the chips, but which may hold another chip or exposure.
+   *
+   * @param missing the chips that it goes without
+   */
+  static void checkContent(Staged staged, List<Step> fresh, BitSet named, List<Integer> missing) {
+    ChipTables tables = staged.chipTables();
+    for (Step step : fresh) {
+      BitSet absent = (BitSet) named.clone();
+      absent.andNot(tables.notOfOthers(step.group()));
+      if (!absent.isEmpty()) {
+        throw new BadInput(
+            "%s: the file that is named for chip %s holds another chip or exposure; replace it"
+                .formatted(step.group().stamp, absent.nextSetBit(0)));
+      }
+      BadInput.require(
+          missing.isEmpty()
+              || (fresh.size() == 1
+                  && step.group().tables.stream()
+                      .allMatch(table -> staged.sources().get(table).chips().cardinality() <= 1)),
+          "--chip-deadline needs a file for each chip, and these hold several chips or exposures");
     }
   }
 

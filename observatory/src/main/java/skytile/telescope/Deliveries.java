@@ -2,19 +2,18 @@ package skytile.telescope;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
-import skytile.client.Client.SavedExposure;
+import java.util.stream.Stream;
+import skytile.exposure.Chips;
 import skytile.table.ExposureStamp;
 import skytile.world.BadInput;
 
@@ -44,127 +43,183 @@ final class Deliveries {
     this.output = output;
   }
 
-  Delivery read(Arrival arrival, boolean withCoverage)
-      throws Hold, IOException, InterruptedException {
-    long files;
-    Instant came;
-    Staged staged;
-    try {
-      // These come first, so that a change during the reading shows later.
-      List<Path> all = arrival.tablesAndMissing();
-      files = Arrival.fingerprint(all);
-      came = arrival.came();
-      List<Path> tables = wanted(all, withCoverage);
-      BadInput.require(tables.stream().anyMatch(FileNames::isTable), "it holds no table");
-      staged = Staged.read(tables, settings, arrival.isChips(), output);
-    } catch (BadInput e) {
-      throw Hold.faultIn(arrival, e);
-    } catch (IOException e) {
-      throw Hold.waiting(arrival, e.toString());
+  /**
+   * What may have been sent of an arrival, which can since have gained a coverage or chips. None of
+   * these needs a seal, since it counts only if it has the content that the cluster or the log has.
+   */
+  List<Parcel> earlierForms(Arrival arrival) throws IOException {
+    Parcel all = Parcel.of(arrival.tablesAndMissing());
+    List<Parcel> forms = new ArrayList<>(List.of(all.without(sent.choiceFor(arrival).chips())));
+    List<Integer> marked = chipsOf(all.files().stream().filter(FileNames::isMissingChip));
+    forms.add(
+        forms
+            .getFirst()
+            .except(file -> FileNames.isTable(file) && FileNames.isOfChips(file, marked)));
+    // With no log, the cluster must be asked, and a crashed writer's file may be unreadable.
+    if (arrival.isChips() && !sent.knows(arrival.name())) {
+      Stream<Path> unsealed =
+          all.files().stream()
+              .filter(file -> FileNames.isTable(file) && !Files.exists(FileNames.sealOf(file)));
+      forms.add(all.without(chipsOf(unsealed)));
     }
+    return forms.stream()
+        .flatMap(
+            form ->
+                Stream.of(
+                    form,
+                    form.except(file -> FileNames.isCoverage(file) && FileNames.isTable(file))))
+        .filter(form -> form.files().stream().anyMatch(FileNames::isTable))
+        .distinct()
+        .toList();
+  }
+
+  private static List<Integer> chipsOf(Stream<Path> files) {
+    return files
+        .flatMapToInt(it -> FileNames.chip(it).stream())
+        .sorted()
+        .distinct()
+        .boxed()
+        .toList();
+  }
+
+  /** If its exposure is saved, it is read with the chips that the cluster has. */
+  Delivery read(Arrival arrival, Parcel parcel) throws Hold, IOException, InterruptedException {
+    Delivery delivery = new Delivery(arrival, parcel);
     try {
-      return new Delivery(arrival, withCoverage, files, came, staged, plan(arrival, staged));
-    } catch (Hold | InterruptedException | RuntimeException e) {
-      staged.close();
+      List<SpooledExposure> groups = delivery.staged.groups();
+      Optional<List<Integer>> saved =
+          groups.size() == 1
+              ? register.missingChips(groups).values().stream().findFirst()
+              : Optional.empty();
+      if (saved.isPresent() && !saved.get().equals(parcel.missingChips())) {
+        boolean hadCoverage = parcel.files().stream().anyMatch(FileNames::isCoverage);
+        Parcel asSaved =
+            Parcel.of(arrival.tablesAndMissing())
+                .except(file -> !hadCoverage && FileNames.isCoverage(file))
+                .without(saved.get());
+        Delivery first = delivery;
+        delivery = new Delivery(arrival, asSaved);
+        first.close();
+        delivery.number();
+        if (delivery.isNew()) {
+          throw Hold.forAPerson(arrival, "it is not the exposure that was saved at its time");
+        }
+      } else {
+        delivery.number();
+      }
+      return delivery;
+    } catch (Hold | IOException | InterruptedException | RuntimeException e) {
+      delivery.close();
       throw e;
-    }
-  }
-
-  private static List<Path> wanted(List<Path> files, boolean withCoverage) {
-    return files.stream().filter(file -> withCoverage || !FileNames.isCoverage(file)).toList();
-  }
-
-  private Numbering plan(Arrival arrival, Staged staged) throws Hold, InterruptedException {
-    NavigableMap<Long, SavedExposure> saved = register.toNumber(staged.groups());
-    try {
-      return Numbering.of(staged.groups(), saved, settings, new SavedRows(staged, connection));
-    } catch (BadInput e) {
-      throw Hold.faultIn(arrival, e);
     }
   }
 
   /** An arrival that is read and numbered. */
   final class Delivery implements Closeable {
     final Staged staged;
-    final Numbering plan;
+    final Parcel parcel;
+    Numbering plan = new Numbering(List.of(), List.of());
     private final Arrival arrival;
-    private final boolean withCoverage;
     private final long files;
     private final Instant came;
 
-    private Delivery(
-        Arrival arrival,
-        boolean withCoverage,
-        long files,
-        Instant came,
-        Staged staged,
-        Numbering plan) {
+    private Delivery(Arrival arrival, Parcel parcel) throws Hold {
       this.arrival = arrival;
-      this.withCoverage = withCoverage;
-      this.files = files;
-      this.came = came;
-      this.staged = staged;
-      this.plan = plan;
+      this.parcel = parcel;
+      try {
+        // These come first, so that a change during the reading shows later.
+        files = arrival.fingerprintWithout(parcel.missingChips());
+        came = arrival.came();
+        staged = Staged.read(parcel, settings, arrival.isChips(), output);
+      } catch (Seal.Mismatch e) {
+        throw Hold.waiting(arrival, String.valueOf(e.getMessage()));
+      } catch (BadInput e) {
+        throw Hold.faultIn(arrival, e);
+      } catch (IOException e) {
+        throw Hold.waiting(arrival, e.toString());
+      }
     }
 
-    /** The exposure that a restore has lost, and that this is not. */
-    Optional<SentLog.Content> contradicted() throws IOException {
-      return sent.contradicted(
-          arrival, Arrival.fingerprint(wanted(arrival.paths(), withCoverage)), staged, plan);
+    private void number() throws Hold, InterruptedException {
+      var saved = register.toNumber(staged.groups());
+      try {
+        plan = Numbering.of(staged.groups(), saved, settings, new SavedRows(staged, connection));
+      } catch (BadInput e) {
+        throw Hold.faultIn(arrival, e);
+      }
     }
 
-    /**
-     * Where the names show no chips, the tables may, as a FITS file's extensions do. Where the
-     * names show all of these chips, the tables may say otherwise.
-     */
-    void awaitStatedChips(BitSet named) throws Hold, IOException, InterruptedException {
+    boolean isNew() {
+      return !plan.fresh().isEmpty();
+    }
+
+    double mjd() {
+      return staged.groups().getFirst().stamp.mjd();
+    }
+
+    /** The exposure that the cluster has lost, and that this is not. */
+    Optional<Receipts.Content> contradicted() throws IOException {
+      boolean hasCoverage = parcel.files().stream().anyMatch(FileNames::isCoverage);
+      List<Path> paths =
+          arrival.paths().stream().filter(it -> hasCoverage || !FileNames.isCoverage(it)).toList();
+      return sent.receipts.contradicted(staged, plan, Arrival.fingerprint(paths));
+    }
+
+    /** Whether the log has just this content under each of its new ids. */
+    boolean wasLost() throws IOException {
+      return isNew()
+          && plan.fresh().stream().allMatch(step -> sent.receipts.has(step.id()))
+          && contradicted().isEmpty();
+    }
+
+    /** Its names were judged before it was read, and its tables may say otherwise. */
+    void checkChips(Readiness.Whole whole) throws Hold, InterruptedException {
       try {
         if (arrival.isChips()) {
-          BitSet alive = (BitSet) named.clone();
-          arrival.files().stream()
-              .filter(FileNames::isMissingChip)
-              .forEach(file -> FileNames.chip(file).ifPresent(alive::clear));
-          new ChipSets(staged, List.of()).checkContent(plan.fresh(), alive);
+          ChipSets.checkContent(staged, plan.fresh(), whole.chips(), parcel.missingChips());
         } else {
-          ChipSets.ofWatchedFile(staged)
-              .checkStated(plan.fresh(), settings.chips(), connection.get());
+          new ChipSets(staged, List.of(), _ -> whole.seal().isPresent(), true)
+              .check(plan.fresh(), settings.chips(), Optional.of(connection.get()));
         }
       } catch (BadInput e) {
         throw Hold.waiting(arrival, String.valueOf(e.getMessage()));
       }
     }
 
-    void noteColumnsLeftOut() {
-      staged.leftOut().stream()
-          .filter(line -> saidLeftOut.add(line.replaceFirst(", as in .*", "")))
-          .forEach(output::note);
-    }
-
-    void send() throws Hold, IOException, InterruptedException {
-      Map<Long, SentLog.Content> contents = new TreeMap<>();
+    void send(Optional<Seal> seal) throws Hold, IOException, InterruptedException {
+      if (isNew()) {
+        staged.leftOut().stream()
+            .filter(line -> saidLeftOut.add(line.replaceFirst(", as in .*", "")))
+            .forEach(output::note);
+        sent.choose(arrival, mjd(), parcel.missingChips());
+      }
       try {
-        new Sender(connection, PATIENCE, output)
-            .deliver(
-                staged,
-                plan,
-                settings.allowJumps(),
-                exposure -> contents.put(exposure.id(), SentLog.Content.of(arrival, exposure)));
+        new Sender(connection, PATIENCE, sent.receipts, output)
+            .deliver(staged, plan, settings.allowJumps(), _ -> arrival.name());
       } catch (Sender.Refusal refusal) {
         // The file has passed every check but the comparison with what is saved. Any other refusal
         // is about the token, a proxy or another sender.
         if (refusal.status == 409 && !plan.repeats().isEmpty()) {
           throw Hold.faultIn(arrival, refusal);
+        } else if (refusal.isOfAReceipt) {
+          throw Hold.forAPerson(arrival, String.valueOf(refusal.getMessage()));
         }
         throw refusal;
       }
-      output.result(arrival.name() + ": " + Ingest.summary("saved", plan));
-      Numbering.Step last = (plan.fresh().isEmpty() ? plan.repeats() : plan.fresh()).getLast();
+      sent.choose(arrival, mjd(), parcel.missingChips());
+      Numbering.Step last = (isNew() ? plan.fresh() : plan.repeats()).getLast();
       ExposureStamp stamp = last.group().stamp;
       sent.add(
           arrival,
           new SentLog.Proof(
               arrival.name(), last.id(), stamp.mjd(), OptionalLong.of(files), stamp.id(), came),
-          contents.values());
+          seal);
+      List<Integer> missing = parcel.missingChips();
+      output.result(
+          arrival.name()
+              + ": "
+              + Ingest.summary("saved", plan)
+              + (missing.isEmpty() ? "" : ", without chip " + Chips.format(missing)));
     }
 
     @Override

@@ -1,7 +1,11 @@
 package skytile.telescope;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.math.BigInteger;
 import java.net.URI;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -16,7 +20,10 @@ import java.util.stream.Stream;
 import skytile.exposure.Ids;
 import skytile.table.Field;
 
-/** What the names of files say. */
+/**
+ * What the names of files say. Paths are made by way of URIs, which keep a name's bytes in any
+ * locale.
+ */
 final class FileNames {
   static final String DONE = ".done";
   static final String SKIP = ".skip";
@@ -86,7 +93,6 @@ final class FileNames {
     return withoutEnding(skip, SKIP);
   }
 
-  /** By way of the URI, which keeps a name's bytes in any locale. */
   static Path withoutEnding(Path path, String ending) {
     return nameOf(path).endsWith(ending)
         ? Path.of(
@@ -98,7 +104,7 @@ final class FileNames {
     return nameOf(path).endsWith(MISSING);
   }
 
-  /** Such as {@code e7-chip2.fits.missing} for {@code e7.fits}. The URI keeps the name's bytes. */
+  /** Such as {@code e7-chip2.fits.missing} for {@code e7.fits}. */
   static Path missingFrom(Path file, int chip) {
     String named = "-chip" + chip + "$0" + MISSING;
     return Path.of(
@@ -143,6 +149,12 @@ final class FileNames {
     return folderOf(file) + (stem.isEmpty() ? "" : "/" + stem);
   }
 
+  /** The stem as a path, which a seal may be named for. */
+  static Path stemPath(Path file) {
+    String name = bytesOf(file).replaceFirst("(?s).*/(?=.)", "");
+    return resolveBytes(folderOf(file), stemOf(name));
+  }
+
   private static String stemOf(String name) {
     String bare =
         isTable(name) || name.endsWith(MISSING) ? ENDINGS.matcher(name).replaceFirst("") : name;
@@ -156,12 +168,49 @@ final class FileNames {
   }
 
   static Path folderOf(Path file) {
-    return Objects.requireNonNull(file.toAbsolutePath().normalize().getParent());
+    return Objects.requireNonNull(absolute(file).getParent());
   }
 
-  /** By way of the URI, which keeps a name's bytes in any locale. */
-  static Path markerOf(Path path) {
+  static Path absolute(Path path) {
+    return path.toAbsolutePath().normalize();
+  }
+
+  /** Whether it is named as a seal or a marker. */
+  static boolean isSeal(Path path) {
+    return nameOf(path).endsWith(DONE) && !nameOf(path).equals(DONE);
+  }
+
+  static Path sealOf(Path path) {
     return Path.of(URI.create(path.toUri().toString().replaceFirst("/?$", DONE)));
+  }
+
+  /** What a seal is named for. Any other path stays as it is. */
+  static Path sealed(Path seal) {
+    return isSeal(seal) ? withoutEnding(seal, DONE) : seal;
+  }
+
+  /** The bytes of an absolute path, each as a character. A folder's end with a slash. */
+  static String bytesOf(Path path) {
+    return URLDecoder.decode(path.toUri().getRawPath().replace("+", "%2B"), ISO_8859_1);
+  }
+
+  /** The file below a folder whose path has these bytes, each given as a character. */
+  static Path resolveBytes(Path folder, String bytes) {
+    String escaped =
+        URLEncoder.encode(bytes.replaceAll("/+", "/"), ISO_8859_1)
+            .replace("+", "%20")
+            .replace("%2F", "/");
+    return Path.of(URI.create(folder.toUri().toString().replaceFirst("/?$", "/") + escaped))
+        .normalize();
+  }
+
+  /** Such as {@code e7-chip3.csv} or {@code ccd3.fits}. */
+  static boolean namesAChip(Path file) {
+    return CHIP.matcher(nameOf(file)).find();
+  }
+
+  static boolean isOfChips(Path file, List<Integer> chips) {
+    return !chips.isEmpty() && chip(file).stream().anyMatch(chips::contains);
   }
 
   /** Values such as {@code band=r} anywhere in the path, and a chip such as {@code ccd17.csv}. */

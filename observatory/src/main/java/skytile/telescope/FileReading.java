@@ -1,6 +1,8 @@
 package skytile.telescope;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -80,12 +82,32 @@ final class FileReading {
     coverage = new CoverageFiles(spool, settings, skipped);
   }
 
+  /** Reads a private copy that has this hash, so that the bytes that are parsed are those. */
+  void read(Path file, String hash) throws IOException {
+    Path copy = Files.createTempFile("skytile-", ".sealed");
+    try {
+      try (OutputStream out = Files.newOutputStream(copy)) {
+        Seal.copy(file, hash, out);
+      }
+      read(file, copy);
+    } finally {
+      Files.delete(copy);
+    }
+  }
+
   void read(Path file) throws IOException {
+    read(file, file);
+  }
+
+  private void read(Path file, Path bytes) throws IOException {
     int before = sources.size();
     reading = file.toString();
     long rowsBefore = rows;
     try {
-      TableFile.read(file, settings.mapping(), (name, table) -> read(file, name, table));
+      TableFile.read(
+          bytes,
+          settings.mapping(),
+          (name, table) -> read(file, file + name.substring(bytes.toString().length()), table));
     } catch (BadInput e) {
       throw new BadInput(reading + ": " + e.getMessage());
     }

@@ -1,156 +1,121 @@
 package skytile.telescope;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of a watched folder that still matter, so that a look costs by what is new and not by
- * all that was ever sent. A retired entry comes back when a file of the same exposure comes.
- *
- * <p>On a local disk the kernel reports each change. Elsewhere the writer may be on another
- * machine, so the names are read again whenever the folder's time moves. For one thread.
+ * The entries of a watched folder that still matter, so that a look examines only what is new. The
+ * names are read again whenever the folder's time moves. A retired entry comes back when a file of
+ * the same exposure comes, or when its turn in a slow round shows that it has changed. For one
+ * thread.
  */
-final class FolderIndex implements Closeable {
-  private static final Set<String> LOCAL_DISKS =
-      Set.of("ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay");
-
+final class FolderIndex {
   /** A folder's time moves in steps of up to this, so it may hide a change for so long. */
   private static final Duration TIME_STEP = Duration.ofSeconds(2);
 
+  private static final int RETIRED_A_LOOK = 200;
+
   private final Path folder;
-  private final boolean mayUseEvents;
   private final Set<Path> all = new HashSet<>();
   private final Set<String> names = new HashSet<>();
   private final Set<Path> open = new HashSet<>();
   private final Map<String, Set<Path>> retiredByStem = new HashMap<>();
-  private @Nullable FolderEvents events;
-  private @Nullable Object identity;
-  private boolean isCurrent;
-  private FileTime modified = FileTime.fromMillis(0);
-  private long modifiedSeenNanos;
 
-  FolderIndex(Path folder, boolean mayUseEvents) {
+  /** With their fingerprints. The one that has gone longest without a look is first. */
+  private final SequencedMap<Path, Long> retired = new LinkedHashMap<>();
+
+  private List<Object> version = List.of();
+  private long versionSeenNanos;
+  private boolean isCurrent;
+
+  FolderIndex(Path folder) {
     this.folder = folder;
-    this.mayUseEvents = mayUseEvents;
   }
 
   /** The folder as it is now, without what is retired. */
   Listing listing() throws IOException {
-    BasicFileAttributes now = Files.readAttributes(folder, BasicFileAttributes.class);
-    if (!Objects.equals(now.fileKey(), identity) || !takeEvents()) {
-      watchAnew(now);
-    }
-    if (events == null && !now.lastModifiedTime().equals(modified)) {
-      modified = now.lastModifiedTime();
-      modifiedSeenNanos = System.nanoTime();
+    BasicFileAttributes attributes = Files.readAttributes(folder, BasicFileAttributes.class);
+    List<Object> now = Arrays.asList(attributes.fileKey(), attributes.lastModifiedTime());
+    if (!now.equals(version)) {
+      version = now;
+      versionSeenNanos = System.nanoTime();
       isCurrent = false;
     }
     if (!isCurrent) {
-      boolean isLast =
-          events != null || System.nanoTime() - modifiedSeenNanos > TIME_STEP.toNanos();
+      boolean isLast = System.nanoTime() - versionSeenNanos > TIME_STEP.toNanos();
       Set<Path> found = new HashSet<>(Listing.children(folder));
       all.stream().filter(path -> !found.contains(path)).toList().forEach(this::gone);
-      found.stream().filter(path -> !all.contains(path)).forEach(this::changed);
+      found.stream().filter(path -> !all.contains(path)).forEach(this::came);
       isCurrent = isLast;
     }
+    examineRetired(RETIRED_A_LOOK);
     return Listing.of(open, names::contains);
   }
 
-  void retire(Collection<Path> entries) {
+  void retire(Collection<Path> entries) throws IOException {
     for (Path entry : entries) {
-      if (open.remove(entry)) {
-        retiredByStem.computeIfAbsent(FileNames.stem(entry), _ -> new HashSet<>()).add(entry);
+      if (open.contains(entry)) {
+        retired.put(entry, Arrival.fingerprint(List.of(entry)));
+        retiredByStem.computeIfAbsent(stemOf(entry), _ -> new HashSet<>()).add(entry);
+        open.remove(entry);
+      }
+    }
+  }
+
+  /** Reopens those that have changed, among so many. */
+  void examineRetired(int most) throws IOException {
+    for (int left = Math.min(most, retired.size()); left > 0 && !retired.isEmpty(); left--) {
+      Map.Entry<Path, Long> next = retired.firstEntry();
+      retired.putLast(next.getKey(), next.getValue());
+      if (Arrival.fingerprint(List.of(next.getKey())) != next.getValue()) {
+        reopen(next.getKey());
       }
     }
   }
 
   void reopenAll() {
     open.addAll(all);
+    retired.clear();
     retiredByStem.clear();
   }
 
-  /** Returns whether none was lost. */
-  private boolean takeEvents() {
-    while (events != null) {
-      List<FolderEvents.Event> taken = events.take();
-      // An event only says where to look: after an exchange, a name that is "gone" is there.
-      for (Path entry : taken.stream().map(FolderEvents.Event::entry).distinct().toList()) {
-        if (Files.notExists(entry, LinkOption.NOFOLLOW_LINKS)) {
-          gone(entry);
-        } else {
-          changed(entry);
-        }
-      }
-      if (events.hasLostSome()) {
-        return false;
-      } else if (taken.isEmpty()) {
-        break;
-      }
-    }
-    return true;
+  private void came(Path entry) {
+    all.add(entry);
+    names.add(FileNames.nameOf(entry));
+    open.add(entry);
+    reopen(entry);
   }
 
-  private void watchAnew(BasicFileAttributes now) throws IOException {
-    identity = null;
-    isCurrent = false;
-    close();
-    reopenAll();
-    if (mayUseEvents
-        && Writers.IS_LINUX
-        && LOCAL_DISKS.contains(Files.getFileStore(folder).type())) {
-      events = new FolderEvents(folder);
-    }
-    identity = now.fileKey();
+  private void reopen(Path entry) {
+    Set<Path> same = Objects.requireNonNullElse(retiredByStem.remove(stemOf(entry)), Set.of());
+    same.forEach(retired::remove);
+    open.addAll(same);
   }
 
-  private void changed(Path reported) {
-    Path entry = inFolder(reported);
-    if (!Listing.isLitter(entry)) {
-      all.add(entry);
-      names.add(FileNames.nameOf(entry));
-      if (open.add(entry)) {
-        open.addAll(
-            Objects.requireNonNullElse(
-                retiredByStem.remove(
-                    FileNames.stem(FileNames.withoutEnding(entry, FileNames.DONE))),
-                Set.of()));
-      }
-    }
-  }
-
-  private void gone(Path reported) {
-    Path entry = inFolder(reported);
+  private void gone(Path entry) {
     names.remove(FileNames.nameOf(entry));
-    if (all.remove(entry) && !open.remove(entry)) {
+    all.remove(entry);
+    open.remove(entry);
+    if (retired.remove(entry) != null) {
       retiredByStem.computeIfPresent(
-          FileNames.stem(entry), (_, same) -> same.remove(entry) && same.isEmpty() ? null : same);
+          stemOf(entry), (_, same) -> same.remove(entry) && same.isEmpty() ? null : same);
     }
   }
 
-  /** An event's path is absolute, and the folder's may not be. */
-  private Path inFolder(Path entry) {
-    return folder.resolve(Objects.requireNonNull(entry.getFileName()));
-  }
-
-  @Override
-  public void close() throws IOException {
-    if (events != null) {
-      events.close();
-      events = null;
-    }
+  private static String stemOf(Path entry) {
+    return FileNames.stem(FileNames.sealed(entry));
   }
 }

@@ -5,13 +5,17 @@ import skytile.world.BadInput;
 
 /** Why the head of a watched folder's queue cannot go. */
 final class Hold extends Exception {
-  private Hold(String state, Arrival at, String reason) {
+  final boolean mayPass;
+
+  private Hold(boolean mayPass, Arrival at, String reason) {
+    String state = mayPass ? "waiting" : "holding the queue";
     super(state + " at " + at.name() + ": " + reason, null, false, false);
+    this.mayPass = mayPass;
   }
 
   /** It may pass by itself. */
   static Hold waiting(Arrival at, String reason) {
-    return new Hold("waiting", at, reason);
+    return new Hold(true, at, reason);
   }
 
   static void waitIf(Arrival at, Optional<String> reason) throws Hold {
@@ -21,7 +25,7 @@ final class Hold extends Exception {
   }
 
   static Hold forAPerson(Arrival at, String reason) {
-    return new Hold("holding the queue", at, reason);
+    return new Hold(false, at, reason);
   }
 
   static Hold faultIn(Arrival at, BadInput fault) {

@@ -4,7 +4,6 @@ import static skytile.telescope.FileNames.isBefore;
 import static skytile.telescope.FileNames.nameOf;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -65,8 +64,8 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
   Optional<String> mayHaveOvertaken(Arrival arrival, boolean hasGaps) throws IOException {
     Optional<String> shorter = Counters.shorter(lastSent(), arrival.name(), skips, hasGaps);
     if (shorter.isPresent() && !isSameWidth(arrival) && !isMarkedHere(arrival)) {
-      for (Path file : arrival.files()) {
-        if (Copies.Times.of(file).isCopy()) {
+      for (Path file : arrival.tablesAndMissing()) {
+        if (FileTimes.of(file).isCopy()) {
           return Optional.of(
               "it is a copy, and rsync sends it before %s. If nothing before it will come, create %1$s.skip in the folder"
                   .formatted(shorter.get()));
@@ -76,15 +75,14 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
     return Optional.empty();
   }
 
-  /** A marker without its original's time did not come with the others, in rsync's order. */
+  /** A seal without its original's time did not come with the others, in rsync's order. */
   private static boolean isMarkedHere(Arrival arrival) throws IOException {
-    for (Path path : arrival.written()) {
-      Path marker = FileNames.markerOf(path);
-      if (!Files.exists(marker) || Copies.Times.of(marker).mayBeCopy()) {
+    for (Path marker : arrival.seals()) {
+      if (FileTimes.of(marker).mayBeCopy()) {
         return false;
       }
     }
-    return true;
+    return !arrival.seals().isEmpty();
   }
 
   /** Whether a name has had its turn, unless the names start again with this arrival. */
@@ -122,11 +120,11 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
    */
   List<Arrival> maybeBefore(Arrival arrival) throws IOException {
     List<Arrival> all = new ArrayList<>(namedBefore(arrival));
-    Instant came = Copies.Times.of(arrival.paths().getFirst()).changed();
+    Instant came = FileTimes.of(arrival.paths().getFirst()).changed();
     for (Arrival each : temporary) {
       Path path = each.paths().getFirst();
       if ((Listing.isRsyncs(path) && !isSameWidth(arrival))
-          || (!isComparable(each, arrival) && Copies.Times.of(path).born().isBefore(came))) {
+          || (!isComparable(each, arrival) && FileTimes.of(path).born().isBefore(came))) {
         all.add(each);
       }
     }
@@ -142,6 +140,7 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
   }
 
   private static String placeOf(Arrival temporary) {
-    return FileNames.withoutChip(Listing.finalName(temporary.paths().getFirst()));
+    return FileNames.withoutChip(
+        nameOf(FileNames.sealed(Listing.finalPath(temporary.paths().getFirst()))));
   }
 }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
@@ -31,6 +33,7 @@ public final class Ingest {
       IngestSettings settings,
       Supplier<Client> opener,
       Duration patience,
+      Receipts receipts,
       IngestOutput output)
       throws IOException, InterruptedException, ExecutionException {
     FutureTask<Inputs> listing = new FutureTask<>(() -> Inputs.of(paths, output::note));
@@ -38,7 +41,7 @@ public final class Ingest {
         new FutureTask<>(
             () -> {
               listing.run();
-              return Staged.read(listing.get().files(), settings, output);
+              return Staged.read(listing.get().parcel(), settings, output);
             });
     Thread.ofPlatform().daemon().name("reading").start(reading);
     Thread.ofPlatform()
@@ -46,16 +49,48 @@ public final class Ingest {
         .name("encoder")
         .start(() -> Uploads.avro(Exposure.blank(1, 0, Band.R, 0)));
     try (Client client = opener.get();
-        Staged staged = reading.get()) {
+        Staged all = reading.get();
+        Staged staged = asSaved(all, listing.get().parcel(), settings, client, output)) {
       Inputs inputs = listing.get();
       Numbering plan = plan(inputs, staged, settings, Optional.of(client));
       staged.leftOut().forEach(output::note);
+      Optional<Receipts.Content> lost = receipts.contradicted(staged, plan, 0);
+      if (lost.isPresent()) {
+        throw new BadInput(receipts.describe(lost.get()));
+      }
       inputs.awaitStillness();
-      new Sender(() -> client, patience, output).deliver(staged, plan, settings.allowJumps());
+      new Sender(() -> client, patience, receipts, output)
+          .deliver(
+              staged,
+              plan,
+              settings.allowJumps(),
+              step -> receipts.nameFor(step.id(), staged.firstSource(step.group()).file()));
       output.result(summary("saved", plan));
     } finally {
       reading.cancel(true);
     }
+  }
+
+  /** Leaves out the chips that saved exposures went without. */
+  private static Staged asSaved(
+      Staged all, Parcel parcel, IngestSettings settings, Client client, IngestOutput output)
+      throws IOException, InterruptedException {
+    SavedExposures register = new SavedExposures(() -> client);
+    Set<Path> late = new TreeSet<>();
+    register
+        .missingChips(all.groups())
+        .forEach(
+            (spooled, chips) ->
+                all.filesOf(spooled).stream()
+                    .filter(file -> FileNames.isOfChips(file, chips))
+                    .forEach(late::add));
+    late.forEach(file -> output.note(file + " was too late for its exposure, and is left out"));
+    Staged staged =
+        late.isEmpty() ? all : Staged.read(parcel.except(late::contains), settings, output);
+    register
+        .missingChips(staged.groups())
+        .forEach((spooled, chips) -> spooled.missingChips = chips);
+    return staged;
   }
 
   /** Shows what would be sent: to the cluster as it is now, or without one to an empty cluster. */
@@ -63,7 +98,7 @@ public final class Ingest {
       List<Path> paths, IngestSettings settings, Optional<Client> client, IngestOutput output)
       throws IOException, InterruptedException {
     Inputs inputs = Inputs.of(paths, output::note);
-    try (Staged staged = Staged.read(inputs.files(), settings, output)) {
+    try (Staged staged = Staged.read(inputs.parcel(), settings, output)) {
       Numbering plan = plan(inputs, staged, settings, client);
       Map<String, String> firstWithColumns = new LinkedHashMap<>();
       staged
@@ -82,7 +117,7 @@ public final class Ingest {
       List<Path> paths, IngestSettings settings, IngestOutput output, Taker taker)
       throws IOException {
     Inputs inputs = Inputs.of(paths, output::note);
-    try (Staged staged = Staged.read(inputs.files(), settings, output)) {
+    try (Staged staged = Staged.read(inputs.parcel(), settings, output)) {
       List<Step> steps = plan(inputs, staged, settings, Optional.empty()).fresh();
       staged.leftOut().forEach(output::note);
       inputs.awaitStillness();
@@ -112,7 +147,8 @@ public final class Ingest {
                 : Collections.emptyNavigableMap(),
             settings,
             new SavedRows(staged, client::orElseThrow));
-    ChipSets chipSets = new ChipSets(staged, inputs.missingChips());
+    ChipSets chipSets =
+        new ChipSets(staged, inputs.missingChips(), inputs::areSealedTogether, false);
     Optional<String> gap = plan.gap(chipSets.ofExposures(inputs.skips()));
     if (gap.isPresent() && !settings.allowGaps()) {
       throw new BadInput(gap.get());

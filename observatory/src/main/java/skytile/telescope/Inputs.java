@@ -5,59 +5,163 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skytile.world.BadInput;
 
 /**
  * The files that one run of ingest is given. Files that the user names count as finished, so they
- * need no marker; but any sign of a writer at work refuses them.
+ * need no seal; but one that is there is checked, and any sign of a writer at work refuses them.
+ *
+ * @param hashes what the seals demand, by {@link FileNames#absolute} path
+ * @param sealedWith for each sealed table, the tables of its seal, if all of those are given
  */
 record Inputs(
     List<Path> paths,
     List<Path> tables,
     List<Path> skips,
     List<Path> missingChips,
+    Map<Path, String> hashes,
+    Map<Path, Set<Path>> sealedWith,
     long fingerprint) {
+  /** Time for a writer to show that it goes on. */
+  private static final long QUIET_MILLIS = 1000;
+
   static Inputs of(List<Path> paths, Consumer<String> notes) throws IOException {
-    List<Path> tables = new ArrayList<>();
+    Set<Path> tables = new LinkedHashSet<>();
     List<Path> skips = new ArrayList<>();
     List<Path> missingChips = new ArrayList<>();
+    Set<Path> seals = new LinkedHashSet<>();
     for (Path path : paths) {
       if (!Files.exists(path)) {
         throw new NoSuchFileException(path.toString());
       }
-      Listing listing = Listing.below(path);
-      if (!listing.temporary().isEmpty()) {
-        throw new BadInput(unfinished(listing.temporary().getFirst()));
-      } else if (Listing.isTemporary(path.toAbsolutePath().normalize())) {
-        throw new BadInput(unfinished(path));
-      }
-      for (Path file : listing.named()) {
+      for (Path file : finished(path)) {
         if (FileNames.isSkipped(file)) {
           skips.add(file);
+        } else if (FileNames.isSeal(file)) {
+          seals.add(FileNames.absolute(file));
         } else if (FileNames.isMissingChip(file)) {
           missingChips.add(file);
-        } else if (!Files.isRegularFile(file)) {
-          throw new BadInput(file + " is not a plain file");
-        } else if (file.equals(path) || FileNames.isTable(file)) {
-          Optional<String> sign = Writers.signOfWork(file);
-          BadInput.require(sign.isEmpty(), sign.orElse(""));
+        } else if (file.equals(path) || FileNames.isTable(file) || !Files.isRegularFile(file)) {
+          checkIsFinished(file);
           tables.add(file);
         } else {
           notes.accept("ignoring " + file + ", which is not named as a table");
         }
       }
+      seals.addAll(sealsBeside(FileNames.absolute(path)));
     }
     BadInput.require(!tables.isEmpty(), "there are no table files in " + paths);
-    List<Path> distinct = tables.stream().distinct().toList();
-    return new Inputs(paths, distinct, skips, missingChips, Arrival.fingerprint(distinct));
+    List<Path> all = List.copyOf(tables);
+    Inputs inputs =
+        new Inputs(
+            paths,
+            all,
+            skips,
+            missingChips,
+            new HashMap<>(),
+            new HashMap<>(),
+            Arrival.fingerprint(all));
+    Set<Path> given = all.stream().map(FileNames::absolute).collect(Collectors.toSet());
+    Set<String> givenUp =
+        skips.stream().map(FileNames::unskipped).map(FileNames::stem).collect(Collectors.toSet());
+    for (Path seal : seals) {
+      Path sealed = FileNames.sealed(seal);
+      if (Files.exists(sealed) || !givenUp.contains(FileNames.stem(sealed))) {
+        inputs.take(seal, given);
+      }
+    }
+    return inputs;
   }
 
-  List<Path> files() {
-    return Stream.concat(tables.stream(), missingChips.stream()).toList();
+  /** Its own, its folder's, and that of the loose chips that it is one of. */
+  private static List<Path> sealsBeside(Path path) {
+    if (path.getParent() == null || path.getParent().getParent() == null) {
+      return path.getParent() == null ? List.of() : List.of(FileNames.sealOf(path));
+    }
+    Stream<Path> loose =
+        FileNames.namesAChip(path) ? Stream.of(FileNames.stemPath(path)) : Stream.empty();
+    return Stream.concat(Stream.of(path, path.getParent()), loose).map(FileNames::sealOf).toList();
+  }
+
+  private void take(Path file, Set<Path> given) throws IOException {
+    Optional<Seal> seal = Seal.read(file);
+    if (seal.isEmpty()) {
+      BadInput.require(
+          !Seal.isCut(file),
+          file + " is a seal that lacks its last line, 'end'; copy it again, or delete it");
+      return;
+    }
+    Map<Path, String> listed = seal.get().hashes();
+    Path sealed = FileNames.sealed(file);
+    for (Path each : listed.keySet()) {
+      BadInput.require(
+          Files.isRegularFile(each), "%s, which is in %s, is not there".formatted(each, file));
+    }
+    List<Path> inside = Files.exists(sealed) ? Listing.below(sealed).named() : List.of();
+    for (Path each : inside) {
+      BadInput.require(
+          !given.contains(each)
+              || listed.containsKey(each)
+              || (FileNames.isCoverage(each) && Seal.read(FileNames.sealOf(each)).isPresent()),
+          "%s is not in %s; delete it, or seal them anew".formatted(each, file));
+    }
+    Set<Path> own = new HashSet<>(listed.keySet());
+    own.removeIf(each -> !FileNames.isTable(each) && !given.contains(each));
+    boolean isAllGiven = given.containsAll(own);
+    for (Path each : own) {
+      BadInput.require(
+          given.contains(each) || !FileNames.isCoverage(each) || Listing.isFolder(sealed),
+          "%s lists %s; give that too, since it cannot be added later".formatted(file, each));
+      if (isAllGiven) {
+        sealedWith.merge(each, own, (one, other) -> one.size() > other.size() ? one : other);
+      }
+    }
+    listed.forEach(
+        (each, hash) -> {
+          if (isAllGiven || given.contains(each)) {
+            BadInput.require(
+                hashes.computeIfAbsent(each, _ -> hash).equals(hash),
+                "%s and another seal give %s different hashes".formatted(file, each));
+          }
+        });
+  }
+
+  /** The files at any depth of a path, unless it or a table there has an unfinished name. */
+  static List<Path> finished(Path path) throws IOException {
+    Listing listing = Listing.below(path);
+    if (!listing.temporary().isEmpty()) {
+      throw new BadInput(unfinished(listing.temporary().getFirst()));
+    }
+    BadInput.require(!Listing.isTemporary(FileNames.absolute(path)), unfinished(path));
+    return listing.named();
+  }
+
+  static void checkIsFinished(Path file) throws IOException {
+    BadInput.require(Files.isRegularFile(file), file + " is not a plain file");
+    Optional<String> sign = Writers.signOfWork(file);
+    BadInput.require(sign.isEmpty(), sign.orElse(""));
+  }
+
+  Parcel parcel() {
+    return new Parcel(
+        Stream.concat(tables.stream(), missingChips.stream()).toList(), hashes, List.of());
+  }
+
+  /** Whether one seal lists all of these files. */
+  boolean areSealedTogether(List<Path> files) {
+    return sealedWith
+        .getOrDefault(FileNames.absolute(files.getFirst()), Set.of())
+        .containsAll(files.stream().map(FileNames::absolute).toList());
   }
 
   static String unfinished(Path temporary) {
@@ -69,10 +173,12 @@ record Inputs(
   void awaitStillness() throws IOException, InterruptedException {
     long lastMillis = 0;
     for (Path file : tables) {
-      lastMillis = Math.max(lastMillis, Files.getLastModifiedTime(file).toMillis());
+      if (!hashes.containsKey(FileNames.absolute(file))) {
+        lastMillis = Math.max(lastMillis, Files.getLastModifiedTime(file).toMillis());
+      }
     }
-    long quietMillis = Readiness.BRIEFLY.toMillis();
-    Thread.sleep(Math.clamp(lastMillis + quietMillis - System.currentTimeMillis(), 0, quietMillis));
+    Thread.sleep(
+        Math.clamp(lastMillis + QUIET_MILLIS - System.currentTimeMillis(), 0, QUIET_MILLIS));
     BadInput.require(
         equals(of(paths, _ -> {})),
         "the files changed while they were read, so they are still being written; nothing was"

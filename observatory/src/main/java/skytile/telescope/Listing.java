@@ -130,8 +130,21 @@ record Listing(List<Path> named, List<Path> temporary) {
   }
 
   static String finalName(Path temporary) {
-    String name = RSYNC.matcher(nameOf(temporary)).replaceFirst("$1").replaceFirst("^[._]", "");
+    return finalName(nameOf(temporary));
+  }
+
+  private static String finalName(String temporary) {
+    String name = RSYNC.matcher(temporary).replaceFirst("$1").replaceFirst("^[._]", "");
     return ENDING.matcher(name).replaceFirst("");
+  }
+
+  /** Where a file will be once it is finished. */
+  static Path finalPath(Path path) {
+    return isTemporary(path)
+        ? FileNames.resolveBytes(
+            FileNames.folderOf(path),
+            finalName(FileNames.bytesOf(path).replaceAll("(?s).*/(?=.)|/$", "")))
+        : path;
   }
 
   static boolean isLitter(Path path) {

@@ -1,206 +1,338 @@
 package skytile.telescope;
 
+import static skytile.telescope.FileNames.MISSING;
+import static skytile.telescope.FileNames.nameOf;
+
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongSupplier;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Collectors;
-import skytile.table.TableFile;
+import skytile.exposure.Chips;
+import skytile.world.BadInput;
 
 /**
- * Judges whether an arrival is whole: its writer has said so, nothing in it shows unfinished work,
- * and it has all its chips. No one of these excuses another, since a copy may bring a marker before
- * its files, or rename a partial file in. Quiet counts only where the operator has said for how
- * long, since a writer may pause for any time. For one thread.
+ * Judges, from one look at an arrival, whether it is whole. Only its writer knows, and says so by a
+ * {@link Seal} or by keeping one of the {@link Promises}. The hashes are checked later, on the very
+ * bytes that are parsed.
  */
-public final class Readiness {
-  /** How a writer says that it has finished. */
-  public enum Trust {
-    MARKERS,
-    /** Also by a rename that was seen, or by a format that marks its own end. */
-    SEEN_RENAMES,
-    /** Also by a final name, on the operator's word that nothing is written in place. */
-    FINAL_NAMES
+final class Readiness {
+  /** A seal is empty for a moment as it is written, and a copy gets its time last. */
+  private static final Duration MARKER_AGE = Duration.ofMillis(100);
+
+  /** Time for a seal or a coverage to follow a file that was renamed in. */
+  private static final Duration RENAME_AGE = Duration.ofSeconds(1);
+
+  /** On whose word an arrival goes. */
+  enum Basis {
+    OWN_SEAL,
+    CHIP_SEALS,
+    PROMISE,
+    DEADLINE
   }
-
-  /** Time for a marker to follow its file, and for a writer to show that it goes on. */
-  static final Duration BRIEFLY = Duration.ofSeconds(1);
-
-  /** How an arrival looked, and since when. */
-  private record Look(long fingerprint, long sinceNanos) {}
-
-  private final Optional<Duration> settle;
-  private final BitSet chips;
-  private final Trust trust;
-  private final Renames renames;
-  private final LongSupplier nanoTime;
-  private final Map<String, Look> looks = new HashMap<>();
 
   /**
-   * Makes a judge.
+   * What may be sent.
    *
-   * @param settle after how long without a change files count as finished, if ever
-   * @param chips those that an exposure in chip files must have
+   * @param chips those whose files are there by name, and must turn out to hold them
    */
-  public Readiness(
-      Optional<Duration> settle,
-      BitSet chips,
-      Trust trust,
-      Renames renames,
-      LongSupplier nanoTime) {
-    this.renames = renames;
-    this.settle = settle;
-    this.chips = chips;
-    this.trust = trust;
-    this.nanoTime = nanoTime;
+  record Whole(Parcel parcel, Basis basis, Optional<Seal> seal, BitSet chips) {}
+
+  private final Arrival arrival;
+  private final Promises promises;
+  private final Duration still;
+  private final Listing inside;
+  private final List<Path> files;
+  private final Map<Path, String> hashes = new HashMap<>();
+
+  /** The files that cannot go, or have yet to come, each with the reason. */
+  private final Map<Path, String> doubts = new LinkedHashMap<>();
+
+  private Readiness(Arrival arrival, Promises promises, Duration still) throws IOException {
+    this.arrival = arrival;
+    this.promises = promises;
+    this.still = still;
+    inside = arrival.listing();
+    files = inside.named().stream().filter(FileNames::standsForAChip).toList();
   }
 
-  /** Notes how these look now, and forgets all others. They settle side by side. */
-  void lookAt(List<Arrival> arrivals) throws IOException {
-    looks.keySet().retainAll(arrivals.stream().map(Arrival::name).collect(Collectors.toSet()));
-    for (Arrival arrival : arrivals) {
-      hasChanged(arrival);
+  /**
+   * Throws unless the arrival is whole.
+   *
+   * @param chips those that chip files without a common seal must have, or none for any
+   * @param givenUp the chips that it was decided to go without
+   * @param still how long nothing has come for it
+   */
+  static Whole of(
+      Arrival arrival, Promises promises, BitSet chips, List<Integer> givenUp, Duration still)
+      throws Hold, IOException {
+    try {
+      Readiness look = new Readiness(arrival, promises, still);
+      Optional<Seal> own = arrival.ownSeal();
+      Whole whole =
+          own.isPresent()
+              ? look.bySeal(own.get(), givenUp)
+              : look.byParts(arrival.isChips() ? chips : new BitSet(), givenUp);
+      look.checkNoLinkLeadsOut();
+      return whole;
+    } catch (BadInput e) {
+      throw Hold.faultIn(arrival, e);
     }
   }
 
-  /** Whether it differs from the last look, which this one replaces. */
-  boolean hasChanged(Arrival arrival) throws IOException {
-    Look now = new Look(Arrival.fingerprint(arrival.files()), nanoTime.getAsLong());
-    Look before = looks.get(arrival.name());
-    boolean changed = before == null || before.fingerprint != now.fingerprint;
-    if (changed) {
-      looks.put(arrival.name(), now);
+  private Whole bySeal(Seal seal, List<Integer> givenUp) throws Hold, IOException {
+    take(seal);
+    for (Path file : tables()) {
+      boolean isListed = hashes.containsKey(FileNames.absolute(file));
+      if (!isListed && FileNames.isCoverage(file) && arrival.paths().contains(file)) {
+        vouchFor(file, false);
+      } else if (!isListed && !(FileNames.isCoverage(file) && takeSeal(FileNames.sealOf(file)))) {
+        doubts.put(
+            file, "%s is not in %s; delete it, or seal them anew".formatted(file, seal.file()));
+      }
     }
-    return changed;
+    for (Path other : arrival.seals()) {
+      if (FileNames.isCoverage(FileNames.sealed(other))) {
+        awaitCoverageOf(other);
+      }
+    }
+    inside.temporary().forEach(file -> doubts.put(file, Inputs.unfinished(file)));
+    // A note that a file is missing cannot overrule the seal that lists it.
+    Set<String> listed = tablesByPlace(hashes.keySet());
+    Parcel parcel =
+        new Parcel(files, hashes, List.of())
+            .except(
+                file ->
+                    FileNames.isMissingChip(file)
+                        && !hashes.containsKey(FileNames.absolute(file))
+                        && listed.contains(placeOf(file)));
+    waitForDoubts(givenUp);
+    return new Whole(parcel.without(givenUp), Basis.OWN_SEAL, Optional.of(seal), new BitSet());
   }
 
-  /** Whether it has stopped changing for long enough to be judged. */
-  boolean isStill(Arrival arrival) {
-    return isMarked(arrival) || hasSettled(arrival) || isStillFor(BRIEFLY, arrival);
+  private void awaitCoverageOf(Path seal) throws IOException {
+    Path coverage = FileNames.sealed(seal);
+    if (!Files.exists(coverage) && !Seal.isBlank(seal)) {
+      doubts.put(coverage, coverage + " has not come, though its seal has");
+    }
   }
 
-  /** Whether it has been quiet for as long as the operator takes for the end. */
-  boolean hasSettled(Arrival arrival) {
-    return settle.filter(duration -> isStillFor(duration, arrival)).isPresent();
-  }
+  private Whole byParts(BitSet chips, List<Integer> givenUp) throws Hold, IOException {
+    Path first = arrival.paths().getFirst();
+    boolean isFolder = Listing.isFolder(first);
+    boolean isMarked = isFolder && isMarked(first);
+    for (Path seal : arrival.allSeals(inside)) {
+      takeSeal(seal);
+    }
+    for (Path file : tables()) {
+      vouchFor(file, isMarked && file.startsWith(first));
+    }
+    boolean isSealed = tables().stream().map(FileNames::absolute).allMatch(hashes::containsKey);
+    for (Path file : inside.temporary()) {
+      if (!isSealed || FileNames.isCoverage(Listing.finalName(file))) {
+        doubts.put(file, Inputs.unfinished(file));
+      }
+    }
+    Set<String> marked = places(files.stream().filter(FileNames::isMissingChip).toList());
+    Set<Path> setAside =
+        doubts.keySet().stream()
+            .filter(file -> marked.contains(placeOf(file)))
+            .map(FileNames::absolute)
+            .collect(Collectors.toSet());
+    doubts.keySet().removeIf(file -> setAside.contains(FileNames.absolute(file)));
+    Parcel parcel =
+        new Parcel(files, hashes, List.of())
+            .except(file -> setAside.contains(FileNames.absolute(file)));
 
-  private boolean isStillFor(Duration duration, Arrival arrival) {
-    Look look = looks.get(arrival.name());
-    return look != null && nanoTime.getAsLong() - look.sinceNanos >= duration.toNanos();
-  }
-
-  /** Why an arrival that has stopped changing is not whole. The others wait in the same folder. */
-  Optional<String> lacks(Arrival arrival, List<Arrival> others) throws IOException {
-    BitSet absent = arrival.isChips() ? (BitSet) chips.clone() : new BitSet();
-    arrival.files().stream()
-        .filter(FileNames::standsForAChip)
-        .forEach(file -> FileNames.chip(file).ifPresent(absent::clear));
+    BitSet absent = (BitSet) chips.clone();
+    parcel.files().forEach(file -> FileNames.chip(file).ifPresent(absent::clear));
+    givenUp.forEach(absent::clear);
+    List<Integer> late = givenUp.isEmpty() && !chips.isEmpty() ? late(chips, absent) : givenUp;
+    late.forEach(absent::clear);
     if (!absent.isEmpty()) {
-      return Optional.of(ChipSets.describe(absent, "--chips"));
+      throw Hold.waiting(arrival, ChipSets.describe(absent, "--chips") + orSealAll());
     }
-    for (Path entry : arrival.written()) {
-      Listing inside = Listing.below(entry);
-      if (!inside.temporary().isEmpty()) {
-        return Optional.of(Inputs.unfinished(inside.temporary().getFirst()));
-      }
-      List<Path> tables = inside.named().stream().filter(FileNames::isTable).toList();
-      Optional<String> doubt =
-          tables.isEmpty()
-              ? Optional.of("it holds no table")
-              : doubt(arrival, entry, tables, others);
-      if (doubt.isPresent()) {
-        return doubt;
-      }
+    waitForDoubts(late);
+    boolean isPromisedWhole = isMarked || hasSettled() || (isFolder && promises.renames());
+    if (arrival.isChips() && chips.isEmpty() && !isPromisedWhole) {
+      throw Hold.waiting(arrival, "nothing shows that all its chips have come" + orSealAll());
     }
-    return Optional.empty();
+    BitSet named = (BitSet) chips.clone();
+    late.forEach(named::clear);
+    files.stream()
+        .filter(FileNames::isMissingChip)
+        .forEach(file -> FileNames.chip(file).ifPresent(named::clear));
+    Basis basis = !late.isEmpty() ? Basis.DEADLINE : isSealed ? Basis.CHIP_SEALS : Basis.PROMISE;
+    return new Whole(parcel.without(late), basis, Optional.empty(), named);
   }
 
-  private Optional<String> doubt(
-      Arrival arrival, Path entry, List<Path> tables, List<Arrival> others) throws IOException {
-    boolean marked = isMarked(entry);
-    // That each file is whole says nothing of a subfolder's files that have yet to come.
-    boolean isCounted = !Listing.isFolder(entry) || tables.stream().allMatch(this::isExpected);
-    boolean eachShowsItsEnd = isCounted;
-    for (Path file : tables) {
-      Optional<String> sign = Writers.signOfWork(file);
-      if (sign.isPresent()) {
-        return sign;
-      } else if (!marked && !isMarked(file)) {
-        if (endsWithinALine(file)) {
-          return Optional.of(
-              "%s is empty or ends within a line; if it is whole, create %s"
-                  .formatted(file, FileNames.markerOf(file)));
-        }
-        eachShowsItsEnd = eachShowsItsEnd && TableFile.marksItsEnd(file);
+  private String orSealAll() {
+    return ". If it is whole as it is, its writer may run: skytile seal " + arrival.sealName();
+  }
+
+  /** The chips to go without, if the deadline has passed and they are few enough. */
+  private List<Integer> late(BitSet chips, BitSet absent) throws IOException {
+    BitSet late = (BitSet) absent.clone();
+    int most = Math.min(Math.max(1, chips.cardinality() / 10), chips.cardinality() - 1);
+    if (promises.chipDeadline().filter(this::isStillFor).isEmpty()) {
+      return List.of();
+    }
+    doubts.keySet().forEach(file -> chipOf(file).ifPresent(late::set));
+    // A writer that began again has left a seal that is no longer of its file.
+    for (Path file : late.cardinality() <= most ? tables() : List.<Path>of()) {
+      String hash = hashes.get(FileNames.absolute(file));
+      if (hash != null && !hash.equals(Seal.hashOf(file))) {
+        chipOf(file).ifPresent(late::set);
       }
     }
-    if (trust == Trust.MARKERS && !marked) {
-      return Optional.of("there is no marker " + FileNames.markerOf(entry));
-    } else if (marked && Listing.isFolder(entry) && renames.of(entry) != Renames.Seen.RENAMED) {
-      boolean mayBeRsyncs = !renames.wasMadeInPlace(FileNames.markerOf(entry));
-      return Copies.doubt(entry, tables, isCounted, mayBeRsyncs, others);
-    } else if (marked || eachShowsItsEnd || hasSettled(arrival) || wasRenamed(entry)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        settle.isPresent()
-            ? "it goes once it is unchanged for --settle seconds"
-            : ("nothing shows that %s is finished: it was not seen to be renamed into the folder."
-                   + " If it is finished, create %s%nHave the writer create such markers, or finish"
-                   + " each file or subfolder as NAME.part and then rename it. If it always does,"
-                   + " run with --trust-renames; if it never pauses for N seconds, with --settle"
-                   + " N.")
-                .formatted(FileNames.nameOf(entry), FileNames.markerOf(entry)));
+    return late.cardinality() <= most ? late.stream().boxed().toList() : List.of();
   }
 
-  private boolean isExpected(Path table) {
-    return FileNames.isCoverage(table)
-        ? !chips.isEmpty()
-        : FileNames.chip(table).stream().anyMatch(chips::get);
-  }
-
-  BitSet chips() {
-    return chips;
-  }
-
-  long nanoTime() {
-    return nanoTime.getAsLong();
-  }
-
-  private boolean wasRenamed(Path entry) throws IOException {
-    Renames.Seen seen = renames.of(entry);
-    // A writer that renames each file, as rsync does, still makes their folder in place.
-    return seen == Renames.Seen.RENAMED
-        || (trust == Trust.FINAL_NAMES
-            && (seen == Renames.Seen.NOTHING || Listing.isFolder(entry)));
-  }
-
-  private static boolean isMarked(Arrival arrival) {
-    return arrival.written().stream().allMatch(Readiness::isMarked);
-  }
-
-  private static boolean isMarked(Path path) {
-    return Files.exists(FileNames.markerOf(path));
-  }
-
-  /** Binary formats show a cut within a row, but half a number is still a number. */
-  private static boolean endsWithinALine(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      if (channel.size() == 0) {
-        return true;
+  private void waitForDoubts(List<Integer> leftOut) throws Hold {
+    for (Map.Entry<Path, String> doubt : doubts.entrySet()) {
+      if (chipOf(doubt.getKey()).stream().noneMatch(leftOut::contains)) {
+        throw Hold.waiting(arrival, doubt.getValue());
       }
-      ByteBuffer last = ByteBuffer.allocate(1);
-      channel.read(last, channel.size() - 1);
-      // A line feed in UTF-16 ends with a zero.
-      return FileNames.isText(file) && "\n\r\0".indexOf(last.get(0)) < 0;
     }
+  }
+
+  private boolean takeSeal(Path file) throws IOException {
+    Optional<Seal> seal = Seal.read(file);
+    if (seal.isPresent()) {
+      take(seal.get());
+    }
+    return seal.isPresent();
+  }
+
+  private void take(Seal seal) {
+    Path folder = FileNames.absolute(FileNames.sealed(seal.file()));
+    List<Path> own = arrival.paths().stream().map(FileNames::absolute).toList();
+    seal.hashes()
+        .forEach(
+            (file, hash) -> {
+              hashes.put(file, hash);
+              if (!Files.isRegularFile(file)) {
+                doubts.put(file, "%s, which is in %s, has not come".formatted(file, seal.file()));
+              } else if (FileNames.isTable(file)
+                  && !file.startsWith(folder)
+                  && !FileNames.stem(file).equals(FileNames.stem(folder))
+                  && own.stream().noneMatch(file::startsWith)) {
+                throw new BadInput(
+                    "%s lists %s, which is no part of this entry".formatted(seal.file(), file));
+              }
+            });
+  }
+
+  /** Notes a doubt unless the table has a seal, or a promise covers it. */
+  private void vouchFor(Path file, boolean isInMarkedFolder) throws IOException {
+    Path seal = FileNames.sealOf(file);
+    if (hashes.containsKey(FileNames.absolute(file)) || takeSeal(seal)) {
+      return;
+    }
+    Optional<String> doubt;
+    if (promises.markers()) {
+      boolean hasText = Files.exists(seal) && !Seal.isBlank(seal);
+      boolean isMarked = !hasText && (isInMarkedFolder || isMarked(file));
+      doubt = isMarked ? Writers.signOfWork(file) : Optional.of(lacksSeal(file));
+    } else if (hasSettled() || (promises.renames() && isStillFor(RENAME_AGE))) {
+      doubt = Writers.signOfWork(file);
+      if (doubt.isEmpty() && Writers.endsWithinALine(file) && !Seal.isBlank(seal)) {
+        doubt = Optional.of(file + " is empty or ends within a line; if it is whole, seal it");
+      }
+    } else if (promises.renames() || promises.settle().isPresent()) {
+      doubt = Optional.of("it goes once it has stopped changing");
+    } else {
+      doubt = Optional.of(lacksSeal(file));
+    }
+    doubt.ifPresent(reason -> doubts.put(file, reason));
+  }
+
+  /** rsync -a brings a marker before the files, and may leave those stale or out. */
+  private boolean isMarked(Path path) throws IOException {
+    Path marker = FileNames.sealOf(path);
+    return promises.markers()
+        && isStillFor(MARKER_AGE)
+        && Seal.isBlank(marker)
+        && !FileTimes.of(marker).mayBeCopy();
+  }
+
+  private String lacksSeal(Path file) throws IOException {
+    List<Path> candidates = new ArrayList<>(List.of(file));
+    arrival.paths().stream().filter(file::startsWith).forEach(candidates::add);
+    for (Path seal : candidates.stream().map(FileNames::sealOf).filter(Files::exists).toList()) {
+      if (!Seal.isBlank(seal)) {
+        return seal + " is no seal, since its last line is not 'end'";
+      } else if (!promises.markers()) {
+        return seal + " is empty, so it is no seal. To take such markers, run with --markers";
+      } else if (FileTimes.of(seal).mayBeCopy()) {
+        return "its marker was copied with its time, so the files may be short or stale. If they"
+            + " are whole, run: touch "
+            + seal;
+      }
+    }
+    if (promises.markers()) {
+      return "there is no marker " + FileNames.sealOf(candidates.getLast());
+    }
+    return ("%s has no seal. Once it is finished, its writer must run: skytile seal %s%nOr say what"
+            + " the writer promises, with --markers, --trust-renames or --settle.")
+        .formatted(
+            nameOf(file),
+            arrival.isChips() && !FileNames.isCoverage(file)
+                ? arrival.sealName()
+                : candidates.getLast());
+  }
+
+  private void checkNoLinkLeadsOut() throws IOException {
+    Path folder = FileNames.folderOf(arrival.paths().getFirst()).toRealPath();
+    for (Path file : hashes.keySet()) {
+      BadInput.require(
+          !Files.exists(file) || file.toRealPath().startsWith(folder),
+          file + " is sealed, and a link leads it out of the watched folder; copy it in");
+    }
+  }
+
+  private boolean hasSettled() {
+    return !promises.markers() && promises.settle().filter(this::isStillFor).isPresent();
+  }
+
+  private boolean isStillFor(Duration duration) {
+    return still.compareTo(duration) >= 0;
+  }
+
+  private List<Path> tables() {
+    return files.stream().filter(FileNames::isTable).toList();
+  }
+
+  private static OptionalInt chipOf(Path file) {
+    return FileNames.chip(Listing.finalPath(file));
+  }
+
+  /** The chip that a file or its {@code .missing} is for, or the coverage, or else its name. */
+  private static String placeOf(Path file) {
+    Path named = Listing.finalPath(file);
+    OptionalInt chip = FileNames.chip(named);
+    if (FileNames.isCoverage(named)) {
+      return "coverage";
+    }
+    return chip.isPresent()
+        ? Chips.format(List.of(chip.getAsInt()))
+        : nameOf(named).replace(MISSING, "");
+  }
+
+  private static Set<String> places(List<Path> files) {
+    return files.stream().map(Readiness::placeOf).collect(Collectors.toSet());
+  }
+
+  private static Set<String> tablesByPlace(Set<Path> files) {
+    return places(files.stream().filter(FileNames::isTable).toList());
   }
 }

@@ -1,17 +1,21 @@
 package skytile.telescope;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
+import skytile.exposure.Ids;
+import skytile.table.ExposureStamp;
 
 /** What a cluster has saved. Only a restore changes an entry, so only new ones are fetched. */
 final class SavedExposures {
-  private static final int RECENT_IDS = 10;
-
   private final Supplier<Client> client;
   private final NavigableMap<Long, SavedExposure> known = new TreeMap<>();
   private long knownFromId = Long.MAX_VALUE;
@@ -42,16 +46,44 @@ final class SavedExposures {
     return with(all);
   }
 
-  /** Whether each of the last few has coverage, oldest first. */
-  List<Boolean> haveCoverage() throws InterruptedException {
-    long from = Math.max(1, client.get().status().lastSaved() - RECENT_IDS + 1);
+  /** Or 0. */
+  long lastId() throws InterruptedException {
+    NavigableMap<Long, SavedExposure> saved = from(Long.MAX_VALUE);
+    return saved.isEmpty() ? 0 : saved.lastKey();
+  }
+
+  Optional<Boolean> lastHasCoverage() throws InterruptedException {
     return client
         .get()
-        .json("/v1/exposures?from=" + from, "exposures")
+        .json("/v1/exposures?from=" + Math.max(1, lastId()), "exposures")
         .required("exposures")
         .valueStream()
         .map(each -> each.path("hasCoverage").asBoolean())
-        .toList();
+        .reduce((_, last) -> last);
+  }
+
+  /**
+   * For those of these exposures that are saved, the chips that they were saved without. An
+   * exposure's time is that of its earliest chip, which may be one of them.
+   */
+  Map<SpooledExposure, List<Integer>> missingChips(List<SpooledExposure> spooled)
+      throws InterruptedException {
+    NavigableMap<Long, SavedExposure> saved = toNumber(spooled);
+    List<SavedExposure> partial =
+        saved.values().stream().filter(each -> !each.missingChips().isEmpty()).toList();
+    Map<SpooledExposure, List<Integer>> found = new HashMap<>();
+    for (SpooledExposure each : spooled) {
+      ExposureStamp stamp = each.stamp;
+      boolean keepsItsId = stamp.id() != ExposureStamp.NO_ID && stamp.id() <= Ids.MAX_EXPOSURE;
+      (keepsItsId
+              ? Stream.ofNullable(saved.get(stamp.id()))
+              : (each.missingChips.isEmpty() ? partial : saved.values()).stream())
+          .filter(one -> one.band().equals(stamp.band().letter()))
+          .filter(one -> Math.abs(one.mjd() - stamp.mjd()) < SpooledExposure.SAME_TIME_DAYS)
+          .findFirst()
+          .ifPresent(one -> found.put(each, one.missingChips()));
+    }
+    return found;
   }
 
   private NavigableMap<Long, SavedExposure> with(List<SavedExposure> news) {

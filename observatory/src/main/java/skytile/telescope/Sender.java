@@ -1,15 +1,20 @@
 package skytile.telescope;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.client.Client;
@@ -32,10 +37,15 @@ final class Sender {
   /** The cluster's final answer, with its HTTP status. */
   static final class Refusal extends BadInput {
     final int status;
+    final boolean isOfAReceipt;
     private final transient Step step;
 
-    Refusal(Step step, String which, int status, String message) {
-      super("%s was refused (%s): %s".formatted(which, status, message));
+    Refusal(Step step, String which, int status, String message, String ifOfAReceipt) {
+      boolean isOfAReceipt = status == 409 && message.toLowerCase(Locale.ROOT).contains("receipt");
+      // Where the cluster names jump as the way on, the log is not what stands in the way.
+      String remedy = isOfAReceipt && !message.contains("jump") ? ifOfAReceipt : "";
+      super("%s was refused (%s): %s%s".formatted(which, status, message, remedy));
+      this.isOfAReceipt = isOfAReceipt;
       this.status = status;
       this.step = step;
     }
@@ -45,10 +55,12 @@ final class Sender {
 
   private final Supplier<Client> clients;
   private final Duration patience;
+  private final Receipts receipts;
   private final IngestOutput output;
 
   /** The patience is how long one exposure may go without a final answer. */
-  Sender(Supplier<Client> clients, Duration patience, IngestOutput output) {
+  Sender(Supplier<Client> clients, Duration patience, Receipts receipts, IngestOutput output) {
+    this.receipts = receipts;
     this.clients = clients;
     this.patience = patience;
     this.output = output;
@@ -57,37 +69,43 @@ final class Sender {
   /**
    * Returns once all is saved. Nothing new is sent if a repeat differs from what was saved, unless
    * it is just what version 2 made of the same files.
+   *
+   * @param names gives the name under which an exposure is logged
    */
-  void deliver(Staged staged, Numbering plan, boolean jump) throws InterruptedException {
-    deliver(staged, plan, jump, _ -> {});
-  }
-
-  /** The same with a witness, who sees last under each id what the cluster has saved. */
-  void deliver(Staged staged, Numbering plan, boolean jump, Consumer<Exposure> witness)
-      throws InterruptedException {
+  void deliver(Staged staged, Numbering plan, boolean jump, Function<Step, String> names)
+      throws IOException, InterruptedException {
+    Map<Long, Receipts.Content> onTheirWay = new HashMap<>();
     BiFunction<Step, Exposure, Upload> upload =
         (step, exposure) -> {
-          witness.accept(exposure);
-          return Uploads.checked(exposure).with("previous", step.previous()).with("jump", jump);
+          onTheirWay.put(step.id(), Receipts.Content.of(names.apply(step), exposure));
+          return receipts.attach(Uploads.checked(exposure), step.previous()).with("jump", jump);
         };
     Function<Step, Upload> encoder =
         step -> upload.apply(step, staged.exposure(step.group(), step.id()));
-    for (List<Step> repeats = plan.repeats(); !repeats.isEmpty(); ) {
-      try {
-        send("compared", repeats, encoder);
-        break;
-      } catch (Refusal refusal) {
-        if (refusal.status != 409 || refusal.step.group().coverage.isEmpty()) {
-          throw refusal;
+    BiConsumer<Step, Outcome.Saved> witness =
+        (step, saved) ->
+            receipts.add(Objects.requireNonNull(onTheirWay.remove(step.id())), saved.receipt());
+    try {
+      for (List<Step> repeats = plan.repeats(); !repeats.isEmpty(); ) {
+        try {
+          send("compared", repeats, encoder, witness);
+          break;
+        } catch (Refusal refusal) {
+          if (refusal.status != 409 || refusal.step.group().coverage.isEmpty()) {
+            throw refusal;
+          }
+          send(
+              "compared",
+              List.of(refusal.step),
+              step -> upload.apply(step, staged.asInVersion2(step.group(), step.id())),
+              witness);
+          repeats = repeats.subList(repeats.indexOf(refusal.step) + 1, repeats.size());
         }
-        send(
-            "compared",
-            List.of(refusal.step),
-            step -> upload.apply(step, staged.asInVersion2(step.group(), step.id())));
-        repeats = repeats.subList(repeats.indexOf(refusal.step) + 1, repeats.size());
       }
+      send("saved", plan.fresh(), encoder, witness);
+    } finally {
+      receipts.sync();
     }
-    send("saved", plan.fresh(), encoder);
   }
 
   /**
@@ -96,8 +114,12 @@ final class Sender {
    * @throws Refusal if one is refused
    * @throws Unavailable if patience runs out
    */
-  void send(String verb, List<Step> steps, Function<Step, Upload> encoder)
-      throws InterruptedException {
+  void send(
+      String verb,
+      List<Step> steps,
+      Function<Step, Upload> encoder,
+      BiConsumer<Step, Outcome.Saved> witness)
+      throws IOException, InterruptedException {
     Client client = clients.get();
     long reportedNanos = System.nanoTime();
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -123,7 +145,7 @@ final class Sender {
           outcome = client.save(oldest.upload(), patience);
           window = 1;
         }
-        check(oldest.step(), outcome);
+        witness.accept(oldest.step(), saved(oldest.step(), outcome));
         openBytes -= oldest.upload().body().length;
         if (oldest.step().isRenumbered()) {
           output.result(
@@ -131,6 +153,7 @@ final class Sender {
         }
         if (System.nanoTime() - reportedNanos > PROGRESS_INTERVAL.toNanos()) {
           reportedNanos = System.nanoTime();
+          receipts.sync();
           output.note(verb + " " + (done + 1) + " of " + steps.size() + " exposures");
         }
       }
@@ -141,12 +164,12 @@ final class Sender {
     }
   }
 
-  private static void check(Step step, Outcome outcome) {
+  private Outcome.Saved saved(Step step, Outcome outcome) {
     String which = step.group().stamp + (step.keepsItsId() ? "" : ", sent as " + step.id() + ",");
-    switch (outcome) {
-      case Outcome.Saved _ -> {}
+    return switch (outcome) {
+      case Outcome.Saved saved -> saved;
       case Outcome.Refused(int status, String message) ->
-          throw new Refusal(step, which, status, message);
+          throw new Refusal(step, which, status, message, receipts.lastResort());
       case Outcome.TooEarly(long lastSaved) ->
           throw new Unavailable(
               "%s is not saved: it follows %s, and the last saved is %s"
@@ -156,6 +179,6 @@ final class Sender {
       case Outcome.Unknown(String cause) ->
           throw new Unavailable(
               which + " may or may not be saved, and is safe to send again: " + cause);
-    }
+    };
   }
 }

@@ -1,48 +1,41 @@
 package skytile.telescope;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static skytile.telescope.LogFile.ID;
+import static skytile.telescope.LogFile.MJD;
 
 import java.io.IOException;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import skytile.client.Client.SavedExposure;
-import skytile.exposure.ContentHash;
-import skytile.exposure.Exposure;
+import skytile.exposure.Chips;
 import skytile.table.ExposureStamp;
 
 /**
  * The arrivals that a watcher has seen saved, so that after a restart it need not send them all
  * again, and after a restore it sends just what was lost. The cluster is the authority: an arrival
- * counts as sent only while the cluster has its last exposure, and a lost line costs one repeat. So
- * the file needs no sync.
+ * counts as sent only while the cluster has its last exposure.
  *
- * <p>An arrival has a line {@code NAME ID MJD HASH content} for each exposure, and then {@code NAME
- * FINGERPRINT ID MJD FILES OWN-ID CAME saved}. Up to release 3.0 it had only {@code NAME
- * FINGERPRINT ID MJD saved}.
+ * <p>Beside those of its {@link Receipts}, an arrival has these lines:
+ *
+ * <ul>
+ *   <li>{@code NAME MJD CHIPS without}, written before it is sent without those chips;
+ *   <li>{@code NAME DIGEST HAS-COVERAGE sealed}, for its own seal;
+ *   <li>{@code NAME FINGERPRINT ID MJD FILES OWN-ID CAME saved}, which up to release 3.0 ended
+ *       after the MJD.
+ * </ul>
  */
 final class SentLog {
   /**
    * An arrival, by its last exposure.
    *
-   * @param files the fingerprint of its tables at any depth
+   * @param files the fingerprint of its tables at any depth, but for chips that it went without
    * @param ownId the id that its tables give
    */
   record Proof(String name, long id, double mjd, OptionalLong files, long ownId, Instant came) {
@@ -56,70 +49,69 @@ final class SentLog {
     }
   }
 
-  /** What was saved under an id. For an old line, its arrival's fingerprint stands in as a hash. */
-  record Content(String name, long id, double mjd, String hash) {
-    static Content of(Arrival arrival, Exposure exposure) {
-      ContentHash hash = ContentHash.of(exposure);
-      return new Content(
-          arrival.name(),
-          exposure.id(),
-          exposure.mjd(),
-          HexFormat.of().toHexDigits(hash.high()) + HexFormat.of().toHexDigits(hash.low()));
+  /** The time tells the exposure from a later one of the same name. */
+  record Choice(double mjd, List<Integer> chips) {
+    static final Choice NONE = new Choice(0, List.of());
+  }
+
+  private record Sealed(String digest, boolean listsCoverage) {}
+
+  private record Key(String name, long fingerprint) {
+    static Key of(Arrival arrival) {
+      return new Key(arrival.name(), arrival.fingerprint());
     }
   }
 
-  private static final String NAME = "(?<name>(?:[^%\\s]|%[0-9A-F]{2})++)";
-  private static final String EXPOSURE = " (?<id>[0-9]{1,11}) (?<mjd>[0-9]+\\.[0-9]+)";
-  private static final Pattern CONTENT =
-      Pattern.compile(NAME + EXPOSURE + " (?<hash>[0-9a-f]{32}) content");
-  private static final Pattern SAVED =
-      Pattern.compile(
-          NAME
-              + " (?<paths>-?[0-9]+)"
-              + EXPOSURE
-              + "(?: (?<files>-?[0-9]+) (?<own>-?[0-9]+) (?<came>[-0-9]+T[0-9:.]+Z))? saved");
-
-  private final Path file;
-  private final Map<String, Proof> sent = new HashMap<>();
-
-  /** This outlasts a restore. */
-  private final NavigableMap<Long, Content> contents = new TreeMap<>();
+  final Receipts receipts;
+  private final LogFile log;
+  private final Map<Key, Proof> sent = new HashMap<>();
+  private final Map<String, Proof> newestByName = new HashMap<>();
+  private final Map<String, Choice> choices = new HashMap<>();
+  private final Map<String, Sealed> seals = new HashMap<>();
 
   /** Known once the log has been compared with the cluster. */
   private Optional<Proof> last = Optional.empty();
 
   SentLog(Path file) throws IOException {
-    this.file = file;
-    // This ends a torn last line, and shows at once if the file cannot be written.
-    append("\n");
-    Files.readAllLines(file, ISO_8859_1).forEach(this::replay);
+    log = new LogFile(file);
+    List<String> lines = log.open();
+    receipts = new Receipts(Optional.of(log), lines);
+    String more = "(?: (?<files>-?[0-9]+) (?<own>-?[0-9]+) (?<came>[-0-9]+T[0-9:.]+Z))?";
+    LogFile.matching(lines, "saved", " (?<paths>-?[0-9]+)" + ID + MJD + more)
+        .forEach(line -> put(Long.parseLong(line.group("paths")), proofIn(line)));
+    LogFile.matching(lines, "without", MJD + " (?<chips>[-,0-9]*)")
+        .forEach(line -> choices.put(LogFile.nameIn(line), choiceIn(line)));
+    LogFile.matching(lines, "sealed", " (?<digest>\\S+) (?<coverage>true|false)")
+        .forEach(
+            line ->
+                seals.put(
+                    LogFile.nameIn(line),
+                    new Sealed(line.group("digest"), line.group("coverage").equals("true"))));
   }
 
-  private void replay(String text) {
-    Matcher line = (text.endsWith("content") ? CONTENT : SAVED).matcher(text);
-    if (!line.matches()) {
-      return;
-    }
-    String name = URLDecoder.decode(line.group("name"), UTF_8);
+  private static Proof proofIn(Matcher line) {
+    String name = LogFile.nameIn(line);
     long id = Long.parseLong(line.group("id"));
     double mjd = Double.parseDouble(line.group("mjd"));
-    if (text.endsWith("content")) {
-      contents.put(id, new Content(name, id, mjd, line.group("hash")));
-      return;
-    }
-    String key = line.group("name") + " " + line.group("paths");
     if (line.group("files") == null) {
-      sent.put(key, Proof.bare(name, id, mjd));
-      // A later line for the same exposure may be of the arrival with a late coverage.
-      contents.merge(
-          id,
-          new Content(name, id, mjd, line.group("paths")),
-          (first, next) -> first.mjd == mjd ? first : next);
-    } else {
-      OptionalLong files = OptionalLong.of(Long.parseLong(line.group("files")));
-      long ownId = Long.parseLong(line.group("own"));
-      sent.put(key, new Proof(name, id, mjd, files, ownId, Instant.parse(line.group("came"))));
+      return Proof.bare(name, id, mjd);
     }
+    OptionalLong files = OptionalLong.of(Long.parseLong(line.group("files")));
+    long ownId = Long.parseLong(line.group("own"));
+    return new Proof(name, id, mjd, files, ownId, Instant.parse(line.group("came")));
+  }
+
+  private static Choice choiceIn(Matcher line) {
+    return line.group("chips").isEmpty()
+        ? Choice.NONE
+        : new Choice(
+            Double.parseDouble(line.group("mjd")),
+            Chips.parse(line.group("chips")).stream().boxed().toList());
+  }
+
+  private void put(long fingerprint, Proof proof) {
+    sent.put(new Key(proof.name, fingerprint), proof);
+    newestByName.put(proof.name, proof);
   }
 
   /** Whether the cluster lacks the last arrival, as it does once a restore has lost any. */
@@ -132,26 +124,50 @@ final class SentLog {
     long firstId = sent.values().stream().mapToLong(Proof::id).min().orElse(Long.MAX_VALUE);
     Map<Long, SavedExposure> saved = register.from(firstId);
     sent.values().removeIf(proof -> !proof.isIn(saved));
+    newestByName.values().removeIf(proof -> !proof.isIn(saved));
     last = sent.values().stream().max(Comparator.comparingLong(Proof::id));
   }
 
   boolean has(Arrival arrival) {
-    return sent.containsKey(key(arrival));
+    return sent.containsKey(Key.of(arrival));
   }
 
   /** The id of its last exposure, or 0. */
   long idOf(Arrival arrival) {
-    Proof proof = sent.get(key(arrival));
+    Proof proof = sent.get(Key.of(arrival));
     return proof == null ? 0 : proof.id;
   }
 
   /**
-   * Takes a subfolder for unsent if a table in it was written, which its own time does not show.
+   * Judges by its tables whether it is what was sent. A subfolder's own time does not show that a
+   * table was written, and moves for a seal or a late chip.
    */
-  void forgetIfChanged(Arrival arrival) throws IOException {
-    long files = Arrival.fingerprint(arrival.tablesAndMissing());
-    sent.computeIfPresent(
-        key(arrival), (_, proof) -> proof.files.orElse(files) == files ? proof : null);
+  void compare(Arrival arrival) throws IOException {
+    Proof proof = sent.getOrDefault(Key.of(arrival), newestByName.get(arrival.name()));
+    if (proof != null && proof.files.isPresent()) {
+      if (proof.files.getAsLong() == arrival.fingerprintWithout(choiceFor(arrival).chips)) {
+        sent.put(Key.of(arrival), proof);
+      } else {
+        sent.remove(Key.of(arrival));
+      }
+    }
+  }
+
+  /** Whether an arrival of this name is saved. */
+  boolean knows(String name) {
+    return newestByName.containsKey(name);
+  }
+
+  /** Whether the exposure of just this seal is saved. */
+  boolean hasSealed(Arrival arrival, Seal seal) {
+    Sealed sealed = seals.get(arrival.name());
+    return knows(arrival.name()) && sealed != null && sealed.digest.equals(seal.digest());
+  }
+
+  /** Whether the last arrival's writer put its coverage into its seal. */
+  boolean lastSealListedCoverage() {
+    Sealed sealed = seals.get(last().name);
+    return sealed != null && sealed.listsCoverage;
   }
 
   /** The arrival that was saved last. With none, its name is "". */
@@ -159,68 +175,42 @@ final class SentLog {
     return last.orElseGet(() -> Proof.bare("", 0, 0));
   }
 
-  /** Whether all that is new to the cluster was saved once before. */
-  boolean wasLost(Numbering plan) {
-    return contents.containsKey(plan.fresh().getLast().id());
+  Choice choiceFor(Arrival arrival) {
+    return choiceFor(arrival.name());
   }
 
-  /**
-   * The exposure that the cluster has lost, and that these would replace or pass. Its alerts are
-   * out, so others must not be issued under their ids.
-   *
-   * @param fingerprint of the arrival's paths that were read
-   */
-  Optional<Content> contradicted(Arrival arrival, long fingerprint, Staged staged, Numbering plan) {
-    for (Numbering.Step step : plan.fresh()) {
-      Optional<Content> lost =
-          Optional.ofNullable(contents.higherEntry(step.previous()))
-              .map(Map.Entry::getValue)
-              .filter(next -> next.id <= step.id() || next.mjd == step.group().stamp.mjd())
-              .filter(
-                  next ->
-                      next.id != step.id()
-                          || next.mjd != step.group().stamp.mjd()
-                          || !(next.hash.equals(Long.toString(fingerprint))
-                              || next.hash.equals(
-                                  Content.of(arrival, staged.exposure(step.group(), step.id()))
-                                      .hash)));
-      if (lost.isPresent()) {
-        return lost;
-      }
-    }
-    return Optional.empty();
+  Choice choiceFor(String name) {
+    return choices.getOrDefault(name, Choice.NONE);
   }
 
-  void add(Arrival arrival, Proof proof, Collection<Content> exposures) throws IOException {
-    sent.put(key(arrival), proof);
-    last = last.filter(known -> known.id > proof.id).or(() -> Optional.of(proof));
-    StringBuilder lines = new StringBuilder();
-    for (Content each : exposures) {
-      contents.put(each.id, each);
-      lines.append(
-          line(URLEncoder.encode(each.name, UTF_8), each.id, each.mjd, each.hash, "content"));
+  /** Returns once it is on the disk. */
+  void choose(Arrival arrival, double mjd, List<Integer> chips) throws IOException {
+    Choice choice = chips.isEmpty() ? Choice.NONE : new Choice(mjd, chips);
+    if (!choice.equals(choiceFor(arrival))) {
+      log.append(LogFile.line(arrival.name(), mjd, Chips.format(chips), "without"));
+      choices.put(arrival.name(), choice);
     }
-    append(
+  }
+
+  void add(Arrival arrival, Proof proof, Optional<Seal> seal) throws IOException {
+    String lines = "";
+    if (seal.isPresent()) {
+      boolean listsCoverage = seal.get().hashes().keySet().stream().anyMatch(FileNames::isCoverage);
+      seals.put(arrival.name(), new Sealed(seal.get().digest(), listsCoverage));
+      lines = LogFile.line(arrival.name(), seal.get().digest(), listsCoverage, "sealed");
+    }
+    log.append(
         lines
-            + line(
-                key(arrival),
+            + LogFile.line(
+                arrival.name(),
+                arrival.fingerprint(),
                 proof.id,
                 proof.mjd,
                 proof.files.orElseThrow(),
                 proof.ownId,
                 proof.came,
                 "saved"));
-  }
-
-  private static String line(Object... words) {
-    return Stream.of(words).map(String::valueOf).collect(Collectors.joining(" ", "", "\n"));
-  }
-
-  private void append(String text) throws IOException {
-    Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-  }
-
-  private static String key(Arrival arrival) {
-    return URLEncoder.encode(arrival.name(), UTF_8) + " " + arrival.fingerprint();
+    put(arrival.fingerprint(), proof);
+    last = last.filter(known -> known.id > proof.id).or(() -> Optional.of(proof));
   }
 }

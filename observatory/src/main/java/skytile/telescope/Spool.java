@@ -139,7 +139,9 @@ final class Spool implements Closeable {
 
   @Override
   public void close() throws IOException {
-    arena.close();
+    if (arena.scope().isAlive()) {
+      arena.close();
+    }
     file.close();
   }
 }

@@ -27,6 +27,9 @@ final class SpooledExposure {
   /** The chips that are marked as missing, or may have lost a row. */
   final BitSet uncovered = new BitSet();
 
+  /** The chips that it goes without, since they were too late. */
+  List<Integer> missingChips = List.of();
+
   // These are known once all files are read and checked.
   boolean spansFiles;
   int detections;

@@ -2,6 +2,7 @@ package skytile.telescope;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,27 +40,36 @@ final class Staged implements Closeable {
     this.reading = reading;
   }
 
-  /** The files are tables, and those that say that a chip is missing. */
-  static Staged read(List<Path> files, IngestSettings settings, IngestOutput output)
+  static Staged read(Parcel parcel, IngestSettings settings, IngestOutput output)
       throws IOException {
     return read(
-        files, settings, settings.chips().filter(chips -> !chips.isEmpty()).isPresent(), output);
+        parcel, settings, settings.chips().filter(chips -> !chips.isEmpty()).isPresent(), output);
   }
 
   /** The same, where it is known whether a number in a file's name is likely to be its chip. */
   static Staged read(
-      List<Path> files, IngestSettings settings, boolean expectsChips, IngestOutput output)
+      Parcel parcel, IngestSettings settings, boolean expectsChips, IngestOutput output)
       throws IOException {
+    List<Path> files = parcel.files();
     Spool spool = new Spool();
     try {
       Skipped skipped = new Skipped();
       Staged staged = new Staged(spool, new FileReading(spool, settings, skipped));
-      for (Path file : files) {
-        if (!FileNames.isMissingChip(file)) {
+      Map<Path, String> unchecked = new HashMap<>(parcel.hashes());
+      for (Path file : files.stream().filter(each -> !FileNames.isMissingChip(each)).toList()) {
+        String hash = parcel.hashes().get(FileNames.absolute(file));
+        if (hash == null) {
           staged.reading.read(file);
+        } else {
+          staged.reading.read(file, hash);
+          unchecked.remove(FileNames.absolute(file));
         }
       }
+      for (Map.Entry<Path, String> other : unchecked.entrySet()) {
+        Seal.copy(other.getKey(), other.getValue(), OutputStream.nullOutputStream());
+      }
       spool.endAppending();
+      staged.groups().forEach(spooled -> spooled.missingChips = parcel.missingChips());
       staged.findChipFiles(expectsChips);
       staged.assignCoverage(files.stream().filter(FileNames::isMissingChip).toList());
       for (SpooledExposure spooled : staged.groups()) {
@@ -114,6 +124,13 @@ final class Staged implements Closeable {
     return reading.sources.get(spooled.tables.first());
   }
 
+  List<Path> filesOf(SpooledExposure spooled) {
+    return spooled.tables.stream()
+        .map(table -> reading.sources.get(table).file())
+        .distinct()
+        .toList();
+  }
+
   Exposure exposure(SpooledExposure spooled, long id) {
     return check(spooled, id, false).exposure();
   }
@@ -147,6 +164,7 @@ final class Staged implements Closeable {
       Path file = firstSource(spooled).file();
       spooled.spansFiles =
           !file.equals(reading.sources.get(spooled.tables.last()).file())
+              || !spooled.missingChips.isEmpty()
               || (exposuresIn.getOrDefault(FileNames.folderOf(file), 0L) == 1
                   && emptyIn.getOrDefault(FileNames.folderOf(file), List.of()).stream()
                       .anyMatch(empty -> isOtherChip(spooled, empty, expectsChips)));
@@ -188,9 +206,9 @@ final class Staged implements Closeable {
   }
 
   /** A chip whose detections may not all be here gives no limits. */
-  private void assignCoverage(List<Path> missingChips) {
+  private void assignCoverage(List<Path> marks) {
     reading.coverage.assign(groups(), spooled -> firstSource(spooled).file());
-    Map<String, BitSet> missing = ChipSets.bySet(missingChips.stream());
+    Map<String, BitSet> missing = ChipSets.bySet(marks.stream());
     ChipTables chipTables = chipTables();
     BitSet ownerless = (BitSet) reading.withStrayRows.clone();
     groups().forEach(spooled -> spooled.tables.forEach(ownerless::clear));
@@ -216,7 +234,7 @@ final class Staged implements Closeable {
     }
     try {
       return Assembly.of(
-          new Heading(id, spooled.stamp.mjd(), spooled.stamp.band()),
+          new Heading(id, spooled.stamp.mjd(), spooled.stamp.band(), spooled.missingChips),
           batches,
           reading.coverage.rowsOf(spooled, asInVersion2));
     } catch (BadInput e) {

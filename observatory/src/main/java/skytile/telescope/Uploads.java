@@ -1,6 +1,7 @@
 package skytile.telescope;
 
 import skytile.client.Upload;
+import skytile.exposure.Chips;
 import skytile.exposure.Exposure;
 import skytile.table.ExposureWriter;
 import skytile.table.UploadFormat;
@@ -13,6 +14,9 @@ public final class Uploads {
     byte[] body = ExposureWriter.write(UploadFormat.AVRO, exposure);
     Upload rows =
         new Upload(exposure.id(), exposure.mjd(), exposure.band().letter(), Upload.AVRO, body);
+    if (!exposure.missingChips().isEmpty()) {
+      rows = rows.with("missingChips", Chips.format(exposure.missingChips()));
+    }
     return exposure.coverage().isEmpty()
         ? rows
         : rows.withCoverage(ExposureWriter.write(exposure.coverage()));

@@ -2,21 +2,23 @@ package skytile.telescope;
 
 import static skytile.telescope.Hold.waitIf;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import skytile.exposure.Chips;
 import skytile.telescope.Deliveries.Delivery;
+import skytile.telescope.Readiness.Whole;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -25,94 +27,106 @@ import skytile.world.Unavailable;
  * next ({@link Inbox}). One that is not holds the queue, since an exposure that is saved short can
  * never be completed, and one that is overtaken can never be saved.
  */
-public final class Watcher implements Closeable {
+public final class Watcher {
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** How often the cluster, or a file that could not go, is tried while nothing changes. */
   private static final Duration RETRY = Duration.ofSeconds(2);
 
+  /** A shorter wait is part of any arrival, as its files come one by one. */
+  private static final Duration WORTH_A_NOTE = Duration.ofMillis(1500);
+
   /** So many arrivals settle side by side, so that a backlog does not wait for each in turn. */
   private static final int LOOK_AHEAD = 1024;
 
-  /** The last arrivals sent are still examined, since no event reports a change in a subfolder. */
+  /** The last arrivals sent are examined in depth, since a folder's time misses some changes. */
   private static final int STILL_WATCHED = 3;
 
   private static final String TOO_LATE = "came too late, and is left out";
+  private static final String NO_DETECTIONS =
+      "its detections have not come, and could not be saved after the later ones. If they never"
+          + " will, delete what is there of it.";
+
+  /** All that an attempt to send the head of the queue depended on, but for the cluster. */
+  private record Attempt(Inbox inbox, long look, List<Integer> missingChips) {}
 
   private final Path folder;
   private final Path log;
   private final IngestSettings settings;
-  private final Readiness readiness;
-  private final CoverageWait coverageWait;
+  private final Promises promises;
+  private final BitSet chips;
+  private final LongSupplier nanoTime;
   private final Connection connection;
   private final IngestOutput output;
   private final FolderIndex index;
+  private final Stillness stillness;
   private final SentLog sent;
   private final SavedExposures register;
+  private final CoverageWait coverageWait;
+  private final LateChips lateChips;
   private final Deliveries deliveries;
   private final Set<Path> ignored = new HashSet<>();
 
   /** Not in the log, but before one that is saved. They are compared when there is time. */
   private final Set<String> unconfirmed = new HashSet<>();
 
-  /** Only their coverage is there. It may be late, or their detections may yet come. */
-  private final Set<String> loneCoverage = new HashSet<>();
+  /** They hold nothing new, and may be what is left of a saved exposure. Others may pass them. */
+  private final Set<String> remnants = new HashSet<>();
 
-  private Optional<Arrival> lastCompared = Optional.empty();
+  private List<Object> lastCompared = List.of();
   private boolean knowsItsPlace;
   private long retryNanos;
-  private Optional<Inbox> heldAt = Optional.empty();
+  private Optional<Attempt> failed = Optional.empty();
   private String lastTrouble = "";
+  private String lastHold = "";
+  private long lastHoldNanos;
   private volatile Optional<Long> waitingSinceNanos = Optional.empty();
 
   /**
    * Makes a watcher.
    *
    * @param log the file in which it remembers what it has sent
-   * @param coverage whether every arrival has coverage, if the operator has said
    */
   public Watcher(
       Path folder,
       Path log,
       IngestSettings settings,
-      Readiness readiness,
-      Optional<Boolean> coverage,
+      Promises promises,
+      LongSupplier nanoTime,
       Connection connection,
       IngestOutput output)
       throws IOException {
     this.folder = folder;
     this.log = log;
     this.settings = settings;
-    this.readiness = readiness;
+    this.promises = promises;
+    this.nanoTime = nanoTime;
     this.connection = connection;
     this.output = output;
-    index = new FolderIndex(folder, true);
+    chips = settings.chips().orElse(Chips.parse("0-199"));
+    index = new FolderIndex(folder);
+    stillness = new Stillness(nanoTime);
     sent = new SentLog(log);
     register = new SavedExposures(connection);
-    coverageWait = new CoverageWait(coverage, register::haveCoverage);
+    coverageWait = new CoverageWait(promises.coverage(), register::lastHasCoverage);
+    lateChips = new LateChips(nanoTime, output);
     deliveries = new Deliveries(settings, connection, register, sent, output);
-    retryNanos = readiness.nanoTime();
+    retryNanos = nanoTime.getAsLong();
   }
 
   /** How long arrivals have waited with none of them saved. Any thread may ask. */
-  public double heldSeconds() {
+  double heldSeconds() {
     return waitingSinceNanos.map(since -> (System.nanoTime() - since) / 1e9).orElse(0.0);
   }
 
+  /** The chips that exposures have lately gone without. Any thread may ask. */
+  Set<Integer> missingChips() {
+    return lateChips.recent();
+  }
+
   /** Ends only when its thread is interrupted. */
-  public void run() throws IOException, InterruptedException {
+  public void run() throws InterruptedException {
     output.note("watching " + folder);
-    try (Watcher _ = this) {
-      pollForEver();
-    }
-  }
-
-  @Override
-  public void close() throws IOException {
-    index.close();
-  }
-
-  private void pollForEver() throws InterruptedException {
     while (true) {
       try {
         poll();
@@ -131,26 +145,30 @@ public final class Watcher implements Closeable {
   void poll() throws IOException, InterruptedException {
     Inbox inbox = look();
     List<Arrival> queue = queueOf(inbox);
-    if (queue.stream().allMatch(each -> loneCoverage.contains(each.name()))) {
+    if (queue.stream().allMatch(each -> remnants.contains(each.name()))) {
       waitingSinceNanos = Optional.empty();
     } else {
       startWaiting();
     }
-    readiness.lookAt(Stream.concat(queue.stream(), inbox.temporary().stream()).toList());
-    if (readiness.nanoTime() - retryNanos >= 0) {
-      heldAt = Optional.empty();
+    List<Arrival> waiting = Stream.concat(queue.stream(), inbox.temporary().stream()).toList();
+    stillness.keepOnly(waiting);
+    for (Arrival each : promises.countsTime() ? waiting : List.<Arrival>of()) {
+      stillness.lookAt(each);
+    }
+    if (nanoTime.getAsLong() - retryNanos >= 0) {
+      failed = Optional.empty();
       if (!knowsItsPlace || wasRestored()) {
         findPlace();
         return;
       }
-      retryNanos = readiness.nanoTime() + RETRY.toNanos();
+      retryNanos = nanoTime.getAsLong() + RETRY.toNanos();
     }
     try {
       for (int at = 0; at < queue.size() && take(queue.get(at), inbox); at++) {
         inbox = new Inbox(inbox.unsent(), inbox.temporary(), inbox.skips(), sent.last());
       }
     } catch (Hold hold) {
-      trouble(String.valueOf(hold.getMessage()));
+      report(hold);
     }
     long endNanos = System.nanoTime() + POLL.toNanos();
     for (Arrival arrival : inbox.unsent()) {
@@ -164,42 +182,89 @@ public final class Watcher implements Closeable {
   private Inbox look() throws IOException {
     Listing listing = index.listing();
     for (Path path : listing.named()) {
-      if (!FileNames.isSkipped(path) && !Arrival.isSendable(path)) {
-        if (!FileNames.nameOf(path).endsWith(FileNames.DONE) && ignored.add(path)) {
+      if (!FileNames.isSkipped(path) && !FileNames.isSeal(path) && !Arrival.isSendable(path)) {
+        if (ignored.add(path)) {
           output.note("ignoring " + FileNames.nameOf(path) + ", which is not named as a table");
         }
         index.retire(List.of(path));
       }
     }
-    List<Arrival> all = Arrival.among(listing.named());
+    List<Path> skips = listing.named().stream().filter(FileNames::isSkipped).toList();
+    List<Arrival> all = new ArrayList<>();
+    for (Arrival each : Arrival.among(listing.named())) {
+      if (each.paths().isEmpty() && isSpent(each, skips)) {
+        index.retire(each.seals());
+      } else {
+        all.add(each);
+        if (!sent.has(each)) {
+          sent.compare(each);
+        }
+      }
+    }
     List<Arrival> done =
         all.stream().filter(sent::has).sorted(Comparator.comparingLong(sent::idOf)).toList();
-    int old = Math.max(0, done.size() - STILL_WATCHED);
-    done.subList(0, old).forEach(each -> index.retire(each.paths()));
-    for (Arrival each : done.subList(old, done.size())) {
-      sent.forgetIfChanged(each);
+    for (int at = 0; at < done.size(); at++) {
+      Arrival each = done.get(at);
+      lateChips.report(each, sent.choiceFor(each).chips());
+      if (at < done.size() - STILL_WATCHED) {
+        index.retire(each.pathsAndSeals());
+      } else {
+        sent.compare(each);
+      }
     }
     List<Arrival> unsent = all.stream().filter(each -> !sent.has(each)).toList();
-    loneCoverage.retainAll(unsent.stream().map(Arrival::name).collect(Collectors.toSet()));
+    remnants.retainAll(unsent.stream().map(Arrival::name).collect(Collectors.toSet()));
     return new Inbox(
         unsent,
         listing.temporary().stream()
             .filter(path -> !FileNames.nameOf(path).startsWith(FileNames.nameOf(log)))
-            .map(path -> new Arrival(folder.relativize(path).toString(), List.of(path), 0))
+            .filter(path -> !isOfALateChip(Listing.finalPath(path)))
+            .map(
+                path ->
+                    new Arrival(folder.relativize(path).toString(), List.of(path), List.of(), 0))
             .toList(),
-        listing.named().stream().filter(FileNames::isSkipped).toList(),
+        skips,
         sent.last());
+  }
+
+  /** Whether seals that are alone announce nothing: they are markers, or of what is gone. */
+  private boolean isSpent(Arrival arrival, List<Path> skips) throws IOException {
+    String stem = FileNames.stem(FileNames.sealed(arrival.seals().getFirst()));
+    boolean isBlank = true;
+    for (Path seal : arrival.seals()) {
+      isBlank &= seal.toFile().length() == 0;
+    }
+    return isBlank
+        || hasTheSealThatWasSent(arrival)
+        || skips.stream().anyMatch(skip -> FileNames.stem(FileNames.unskipped(skip)).equals(stem));
+  }
+
+  private boolean hasTheSealThatWasSent(Arrival arrival) throws IOException {
+    try {
+      return sent.knows(arrival.name())
+          && arrival.ownSeal().filter(seal -> sent.hasSealed(arrival, seal)).isPresent();
+    } catch (BadInput reportedAtItsTurn) {
+      return false;
+    }
+  }
+
+  private boolean isOfALateChip(Path path) {
+    Path file = FileNames.sealed(path);
+    String name = FileNames.withoutChip(FileNames.nameOf(file));
+    return FileNames.isOfChips(file, sent.choiceFor(name).chips());
   }
 
   private List<Arrival> queueOf(Inbox inbox) {
     return inbox.unsent().stream()
         .filter(arrival -> !unconfirmed.contains(arrival.name()))
-        .limit(LOOK_AHEAD + loneCoverage.size())
+        .limit(LOOK_AHEAD + remnants.size())
         .toList();
   }
 
   private boolean wasRestored() throws InterruptedException {
-    knowsItsPlace &= !sent.isAheadOf(register);
+    if (knowsItsPlace && sent.isAheadOf(register)) {
+      knowsItsPlace = false;
+    }
     return !knowsItsPlace;
   }
 
@@ -209,11 +274,19 @@ public final class Watcher implements Closeable {
    */
   private void findPlace() throws IOException, InterruptedException {
     sent.forgetUnsaved(register);
+    List<Long> lost =
+        sent.receipts.after(register.lastId()).stream().map(Receipts.Content::id).toList();
+    if (!lost.isEmpty()) {
+      output.note(
+          "the cluster lacks exposures %s to %s, which it had acknowledged; they go again"
+              .formatted(lost.getFirst(), lost.getLast()));
+    }
     unconfirmed.clear();
+    remnants.clear();
     index.reopenAll();
     List<Arrival> unsent = new ArrayList<>();
     for (Arrival each : look().unsent()) {
-      if (!each.isOnlyCoverage()) {
+      if (each.hasDetections(sent.choiceFor(each).chips())) {
         unsent.add(each);
       }
     }
@@ -229,136 +302,175 @@ public final class Watcher implements Closeable {
     unsent.subList(0, saved).stream()
         .filter(each -> !sent.has(each))
         .forEach(each -> unconfirmed.add(each.name()));
-    coverageWait.forget();
-    String lastName = sent.last().name();
+    coverageWait.follow(false, sent.lastSealListedCoverage());
     for (Arrival each : Arrival.among(index.listing().named())) {
-      if (each.name().equals(lastName)) {
-        coverageWait.follow(each.hasCoverageFile());
+      if (each.name().equals(sent.last().name())) {
+        coverageWait.follow(each.hasCoverageFile(), sent.lastSealListedCoverage());
       }
     }
     knowsItsPlace = true;
   }
 
-  /**
-   * Logs an arrival if the cluster has just its content, or that without a coverage that came too
-   * late. Nothing new is sent.
-   */
+  /** Logs an arrival if the cluster has it, but for what came too late. Nothing new is sent. */
   private boolean confirm(Arrival arrival) throws IOException, InterruptedException {
-    if (confirm(arrival, true)) {
-      return true;
-    }
-    boolean isLate = arrival.hasCoverageFile() && confirm(arrival, false);
-    if (isLate) {
-      noteLateCoverage(arrival, TOO_LATE);
-    }
-    return isLate;
-  }
-
-  private boolean confirm(Arrival arrival, boolean withCoverage)
-      throws IOException, InterruptedException {
-    try (Delivery delivery = deliveries.read(arrival, withCoverage)) {
-      if (delivery.plan.fresh().isEmpty()) {
-        delivery.send();
+    for (Parcel form : deliveries.earlierForms(arrival)) {
+      try (Delivery delivery = deliveries.read(arrival, form)) {
+        if (delivery.isNew()) {
+          return false;
+        }
+        send(arrival, delivery, Optional.empty());
+        return true;
+      } catch (Hold reportedAtItsTurn) {
+        // Another form may be the one.
       }
-      return delivery.plan.fresh().isEmpty();
-    } catch (Hold reportedAtItsTurn) {
-      return false;
     }
-  }
-
-  /** Whether only its coverage is new, and its exposure may be saved. Others may then pass it. */
-  private boolean isLate(Arrival arrival, SentLog.Proof last)
-      throws IOException, InterruptedException {
-    boolean isPassed = !last.name().isEmpty() && FileNames.isNoLater(arrival.name(), last.name());
-    if (arrival.isOnlyCoverage()) {
-      // With no log, the cluster may have any exposure, unless it has none.
-      if (!loneCoverage.contains(arrival.name())
-          && (isPassed || (last.name().isEmpty() && !register.from(Long.MAX_VALUE).isEmpty()))) {
-        loneCoverage.add(arrival.name());
-        noteLateCoverage(arrival, isPassed ? TOO_LATE : "is left out, unless its detections come");
-      }
-      // A file comes back with its detections. No event would report those of a subfolder.
-      if (isPassed
-          && arrival.came().isBefore(last.came())
-          && arrival.files().equals(arrival.paths())) {
-        index.retire(arrival.paths());
-      }
-      return loneCoverage.contains(arrival.name());
-    }
-    loneCoverage.remove(arrival.name());
-    if (!isPassed || lastCompared.equals(Optional.of(arrival))) {
-      return false;
-    }
-    boolean isSaved = confirm(arrival);
-    lastCompared = Optional.of(arrival);
-    return isSaved;
-  }
-
-  private void noteLateCoverage(Arrival arrival, String fate) {
-    output.note(arrival.name() + ": the coverage " + fate);
-    coverageWait.follow(true);
+    return false;
   }
 
   /** Returns whether the queue may go on past this arrival. */
   private boolean take(Arrival arrival, Inbox inbox)
       throws Hold, IOException, InterruptedException {
-    if (readiness.hasChanged(arrival) || !readiness.isStill(arrival)) {
-      return false;
-    }
-    if (isLate(arrival, inbox.last())) {
+    long look = stillness.lookAt(arrival);
+    if (isSavedOrARemnant(arrival, look, inbox.last())) {
       return true;
     }
     awaitWriters(inbox.namedBefore(arrival));
-    waitIf(arrival, readiness.lacks(arrival, inbox.unsent()));
-    if (heldAt.equals(Optional.of(inbox)) || wasRestored()) {
+    Optional<Receipts.Content> lost =
+        sent.receipts.after(inbox.last().id()).stream()
+            .filter(content -> content.name().equals(arrival.name()))
+            .findFirst();
+    boolean isLost = lost.isPresent() && lost.get().id() > register.lastId();
+    Optional<Whole> whole =
+        isLost
+            ? Optional.empty()
+            : Optional.of(
+                Readiness.of(
+                    arrival,
+                    promises,
+                    chips,
+                    sent.choiceFor(arrival).chips(),
+                    stillness.of(arrival)));
+    var attempt =
+        Optional.of(
+            new Attempt(
+                inbox, look, whole.map(it -> it.parcel().missingChips()).orElse(List.of())));
+    if (failed.equals(attempt) || wasRestored()) {
       return false;
     }
     // Unless it goes now, it is read again only once the folder changes, or at the next retry.
-    heldAt = Optional.of(inbox);
-    if (!send(arrival, inbox, true)) {
+    failed = attempt;
+    if (!(whole.isPresent()
+        ? sendWhole(arrival, whole.get(), attempt.get())
+        : sendAgain(arrival, lost.orElseThrow(), inbox))) {
       return false;
     }
-    coverageWait.follow(arrival.hasCoverageFile());
-    heldAt = Optional.empty();
+    failed = Optional.empty();
     waitingSinceNanos = Optional.of(System.nanoTime());
     lastTrouble = "";
     return true;
   }
 
-  private boolean send(Arrival arrival, Inbox inbox, boolean withCoverage)
+  /** Whether it holds nothing new, so that others may pass it. */
+  private boolean isSavedOrARemnant(Arrival arrival, long look, SentLog.Proof last)
       throws Hold, IOException, InterruptedException {
-    try (Delivery delivery = deliveries.read(arrival, withCoverage)) {
-      Numbering plan = delivery.plan;
-      Optional<SentLog.Content> lost = delivery.contradicted();
-      if (lost.isPresent() && withCoverage && arrival.hasCoverageFile()) {
-        return send(arrival, inbox, false);
-      } else if (lost.isPresent()) {
-        throw Hold.forAPerson(
-            arrival,
-            ("the cluster has lost exposure %s, which was sent from %s with mjd %s, and this is not"
-                 + " what was saved. Put those files back as they were, or, if an earlier release"
-                 + " read them otherwise, send them with that.%nTo issue other alerts under the"
-                 + " same ids, which stops subscribers and mirrors that have the old ones, delete"
-                 + " %s and restart the watcher.")
-                .formatted(lost.get().id(), lost.get().name(), lost.get().mjd(), log));
-      }
-      if (!plan.fresh().isEmpty() && !sent.wasLost(plan)) {
-        delivery.awaitStatedChips(readiness.chips());
-        if (!delivery.staged.hasCoverage() && !arrival.hasCoverageFile()) {
-          waitIf(arrival, coverageWait.reason(arrival, Instant.now()));
+    boolean isPassed = !last.name().isEmpty() && FileNames.isNoLater(arrival.name(), last.name());
+    if (arrival.hasDetections(sent.choiceFor(arrival).chips())) {
+      if (!lastCompared.equals(List.of(arrival, look)) && !remnants.contains(arrival.name())) {
+        if (isPassed && confirm(arrival)) {
+          return true;
         }
+        lastCompared = List.of(arrival, look);
       }
-      if (readiness.hasChanged(arrival)
-          || !(plan.fresh().isEmpty() || isNext(arrival, plan, inbox))) {
+      if (!hasTheSealThatWasSent(arrival)) {
+        remnants.remove(arrival.name());
         return false;
+      } else if (remnants.add(arrival.name())) {
+        output.note(arrival.name() + " is saved as it was sealed, and has changed since");
       }
-      delivery.noteColumnsLeftOut();
-      delivery.send();
+      return true;
     }
-    if (!withCoverage) {
-      noteLateCoverage(arrival, TOO_LATE);
+    // With no log, the cluster may have any exposure, unless it has none.
+    if (!isPassed && !(last.name().isEmpty() && register.lastId() > 0)) {
+      throw Hold.waiting(arrival, NO_DETECTIONS);
+    }
+    lateChips.report(arrival, sent.choiceFor(arrival).chips());
+    if (remnants.add(arrival.name()) && arrival.hasCoverageFile()) {
+      noteLateCoverage(arrival, isPassed ? TOO_LATE : "is left out, unless its detections come");
+    }
+    if (isPassed && arrival.came().isBefore(last.came())) {
+      index.retire(arrival.pathsAndSeals());
     }
     return true;
+  }
+
+  private void noteLateCoverage(Arrival arrival, String fate) {
+    output.note(arrival.name() + ": the coverage " + fate);
+    coverageWait.follow(true, false);
+  }
+
+  /** Sends what the cluster has lost. The log vouches for it, so it needs no seal. */
+  private boolean sendAgain(Arrival arrival, Receipts.Content lost, Inbox inbox)
+      throws Hold, IOException, InterruptedException {
+    Receipts.Content other = lost;
+    for (Parcel form : deliveries.earlierForms(arrival)) {
+      Delivery read;
+      try {
+        read = deliveries.read(arrival, form);
+      } catch (Hold notThisForm) {
+        continue;
+      }
+      try (Delivery delivery = read) {
+        if (delivery.wasLost()) {
+          boolean isNext = isNext(arrival, delivery.plan, inbox);
+          if (isNext) {
+            send(arrival, delivery, Optional.empty());
+          }
+          return isNext;
+        }
+        other = delivery.contradicted().orElse(other);
+      }
+    }
+    throw Hold.forAPerson(arrival, sent.receipts.describe(other));
+  }
+
+  private boolean sendWhole(Arrival arrival, Whole whole, Attempt attempt)
+      throws Hold, IOException, InterruptedException {
+    try (Delivery delivery = deliveries.read(arrival, whole.parcel())) {
+      SentLog.Choice choice = sent.choiceFor(arrival);
+      if (delivery.isNew() && !choice.chips().isEmpty() && choice.mjd() != delivery.mjd()) {
+        // The choice was for an earlier exposure of this name.
+        sent.choose(arrival, delivery.mjd(), List.of());
+        return false;
+      }
+      Optional<Receipts.Content> lost = delivery.contradicted();
+      if (lost.isPresent()) {
+        throw Hold.forAPerson(arrival, sent.receipts.describe(lost.get()));
+      } else if (delivery.isNew() && !delivery.wasLost()) {
+        delivery.checkChips(whole);
+        if (!delivery.staged.hasCoverage() && !arrival.hasCoverageFile()) {
+          waitIf(arrival, coverageWait.reason(whole.basis(), stillness.of(arrival)));
+        }
+      }
+      if (stillness.lookAt(arrival) != attempt.look
+          || (delivery.isNew() && !isNext(arrival, delivery.plan, attempt.inbox))) {
+        return false;
+      }
+      send(arrival, delivery, whole.seal());
+      return true;
+    }
+  }
+
+  private void send(Arrival arrival, Delivery delivery, Optional<Seal> seal)
+      throws Hold, IOException, InterruptedException {
+    delivery.send(seal);
+    if (delivery.isNew()) {
+      lateChips.wentWithout(delivery.parcel.missingChips());
+      coverageWait.follow(arrival.hasCoverageFile(), sent.lastSealListedCoverage());
+    }
+    if (arrival.hasCoverageFile()
+        && delivery.parcel.files().stream().noneMatch(FileNames::isCoverage)) {
+      noteLateCoverage(arrival, TOO_LATE);
+    }
   }
 
   private boolean isNext(Arrival arrival, Numbering plan, Inbox inbox) throws Hold, IOException {
@@ -368,25 +480,19 @@ public final class Watcher implements Closeable {
       return true;
     }
     // One look may fall between two of a writer's files, and may be old by now.
+    index.examineRetired(Integer.MAX_VALUE);
     Inbox now = look();
     awaitWriters(inbox.maybeBefore(arrival));
     awaitWriters(now.maybeBefore(arrival));
     for (Arrival each : queueOf(now)) {
-      if (Writers.isPartial(each.paths().getFirst())) {
-        waitIf(arrival, Writers.signOfWork(each.paths().getFirst()));
-      }
-    }
-    for (Arrival each : queueOf(now)) {
       if (each.equals(arrival)) {
         waitIf(arrival, now.mayHaveOvertaken(arrival, settings.allowGaps()));
         return true;
-      } else if (!loneCoverage.contains(each.name()) || !each.isOnlyCoverage()) {
+      } else if (!remnants.contains(each.name())
+          || (each.hasDetections(sent.choiceFor(each).chips()) && !hasTheSealThatWasSent(each))) {
         break;
       } else if (!now.isPast(each.name(), arrival)) {
-        throw Hold.waiting(
-            each,
-            "only its coverage has come, and it could not be saved after the later ones. If its"
-                + " detections will not come, delete it.");
+        throw Hold.waiting(each, NO_DETECTIONS);
       }
     }
     return false;
@@ -394,7 +500,8 @@ public final class Watcher implements Closeable {
 
   private void awaitWriters(List<Arrival> temporary) throws Hold, IOException {
     for (Arrival each : temporary) {
-      if (!readiness.hasSettled(each) || each.files().stream().anyMatch(Writers::hasWriter)) {
+      if (promises.settle().filter(time -> stillness.of(each).compareTo(time) >= 0).isEmpty()
+          || each.listing().named().stream().anyMatch(Writers::hasWriter)) {
         throw Hold.waiting(
             each,
             "its writer may yet finish it, and it could not be saved after the later ones. If it"
@@ -405,6 +512,17 @@ public final class Watcher implements Closeable {
 
   private void startWaiting() {
     waitingSinceNanos = Optional.of(waitingSinceNanos.orElse(System.nanoTime()));
+  }
+
+  private void report(Hold hold) {
+    String message = String.valueOf(hold.getMessage());
+    if (!message.equals(lastHold)) {
+      lastHold = message;
+      lastHoldNanos = nanoTime.getAsLong();
+    }
+    if (!hold.mayPass || nanoTime.getAsLong() - lastHoldNanos >= WORTH_A_NOTE.toNanos()) {
+      trouble(message);
+    }
   }
 
   private void trouble(String message) {

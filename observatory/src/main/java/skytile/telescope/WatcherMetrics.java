@@ -2,6 +2,8 @@ package skytile.telescope;
 
 import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -18,6 +20,10 @@ public final class WatcherMetrics {
     Gauge.builder("skytile.watcher.held.seconds", watcher::heldSeconds)
         .description("How long the folder's queue has waited with nothing saved; 0 if it is empty")
         .register(registry);
+    MultiGauge missing =
+        MultiGauge.builder("skytile.watcher.chip.missing")
+            .description("1 for each chip that an exposure of the last ten minutes went without")
+            .register(registry);
     try {
       URI at = URI.create("http://" + (address.contains(":") ? "" : "127.0.0.1:") + address);
       HttpServer server = HttpServer.create(new InetSocketAddress(at.getHost(), at.getPort()), 0);
@@ -27,6 +33,10 @@ public final class WatcherMetrics {
             try (exchange) {
               exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4");
               exchange.sendResponseHeaders(200, 0);
+              missing.register(
+                  watcher.missingChips().stream()
+                      .map(chip -> MultiGauge.Row.of(Tags.of("chip", chip.toString()), 1))
+                      .toList());
               registry.scrape(exchange.getResponseBody());
             }
           });

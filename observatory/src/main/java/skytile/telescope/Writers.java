@@ -1,25 +1,31 @@
 package skytile.telescope;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemoryLayout.PathElement;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.StructLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
 import java.util.Set;
+import skytile.world.Libc;
 
-/** The signs that a writer has not finished a file. */
+/** The signs that a writer has not finished a file that has no seal. */
 final class Writers {
-  static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
-  private static final int RSYNC_CHUNK_BYTES = 32 << 10;
   private static final int O_RDONLY_NONBLOCK = 0x800;
   private static final int F_SETSIG = 10;
   private static final int F_SETLEASE = 1024;
@@ -35,6 +41,21 @@ final class Writers {
 
   private static final StructLayout CALL_STATE = Linker.Option.captureStateLayout();
 
+  /** No other system may load this class. */
+  private static final class Linux {
+    static final MethodHandle OPEN = variadic("open", JAVA_INT, ADDRESS, JAVA_INT);
+    static final MethodHandle FCNTL = variadic("fcntl", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
+    static final MethodHandle CLOSE = Libc.function("close", FunctionDescriptor.ofVoid(JAVA_INT));
+
+    private static MethodHandle variadic(String name, MemoryLayout result, MemoryLayout... given) {
+      return Libc.function(
+          name,
+          FunctionDescriptor.of(result, given),
+          Linker.Option.firstVariadicArg(2),
+          Linker.Option.captureCallState("errno"));
+    }
+  }
+
   private Writers() {}
 
   static Optional<String> signOfWork(Path file) throws IOException {
@@ -47,19 +68,21 @@ final class Writers {
   }
 
   /** An interrupted {@code rsync --partial} zeroes the time's seconds, but not its fraction. */
-  static boolean isPartial(Path file) throws IOException {
+  private static boolean isPartial(Path file) throws IOException {
     return Files.getLastModifiedTime(file).toInstant().getEpochSecond() == 0;
   }
 
-  /**
-   * Without {@code --times}, rsync leaves a partial file's time alone, and all that shows is that
-   * it ends with a whole chunk. Only text would be read without an error.
-   */
-  static boolean mayBeCutByRsync(Path file) throws IOException {
-    BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
-    return FileNames.isText(file)
-        && now.size() % RSYNC_CHUNK_BYTES == 0
-        && now.lastModifiedTime().compareTo(now.creationTime()) >= 0;
+  /** Binary formats show a cut within a row, but half a number is still a number. */
+  static boolean endsWithinALine(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      if (channel.size() == 0) {
+        return true;
+      }
+      ByteBuffer last = ByteBuffer.allocate(1);
+      channel.read(last, channel.size() - 1);
+      // A line feed in UTF-16 ends with a zero.
+      return FileNames.isText(file) && "\n\r\0".indexOf(last.get(0)) < 0;
+    }
   }
 
   /**
@@ -82,15 +105,17 @@ final class Writers {
       MemorySegment state = arena.allocate(CALL_STATE);
       int descriptor =
           (int)
-              LinuxCalls.OPEN.invokeExact(
-                  state, LinuxCalls.bytesOf(file, arena), O_RDONLY_NONBLOCK);
+              Linux.OPEN.invokeExact(
+                  state,
+                  arena.allocateFrom(FileNames.bytesOf(file), ISO_8859_1),
+                  O_RDONLY_NONBLOCK);
       // A writer that comes during the lease raises SIGIO, which would end this process.
       boolean isLeased =
           descriptor >= 0
-              && (int) LinuxCalls.FCNTL.invokeExact(state, descriptor, F_SETSIG, SIGURG) == 0
-              && (int) LinuxCalls.FCNTL.invokeExact(state, descriptor, F_SETLEASE, F_RDLCK) == 0;
+              && (int) Linux.FCNTL.invokeExact(state, descriptor, F_SETSIG, SIGURG) == 0
+              && (int) Linux.FCNTL.invokeExact(state, descriptor, F_SETLEASE, F_RDLCK) == 0;
       if (descriptor >= 0) {
-        LinuxCalls.CLOSE.invokeExact(descriptor);
+        Linux.CLOSE.invokeExact(descriptor);
       }
       return isLeased
           ? 0

@@ -18,12 +18,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skytile.client.Client;
-import skytile.exposure.Chips;
 import skytile.telescope.Connection;
 import skytile.telescope.Ingest;
 import skytile.telescope.IngestOutput;
-import skytile.telescope.Readiness;
-import skytile.telescope.Renames;
+import skytile.telescope.IngestSettings;
+import skytile.telescope.Promises;
+import skytile.telescope.Receipts;
 import skytile.telescope.Watcher;
 import skytile.telescope.WatcherMetrics;
 import skytile.world.BadInput;
@@ -55,46 +55,57 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--patience",
       paramLabel = "SECONDS",
-      description = "How long to keep trying an exposure. --watch never gives up.")
+      description = "Without --watch: how long to keep trying an exposure.")
   private int patienceSeconds = 300;
 
   @Option(
       names = "--watch",
-      description = "Keep sending what arrives in the folder, in the order of its names.")
+      description = "Keep sending what is sealed in the folder, in the order of its names.")
   private boolean watch;
 
   @Option(
       names = "--settle",
       paramLabel = "SECONDS",
       description =
-          "With --watch: also take a file once it is unchanged for this long. If its writer pauses"
-              + " for longer, the exposure is saved short. Default: wait for a rename or"
-              + " NAME.done.")
+          "With --watch: no writer pauses for this long, so what is unchanged needs no seal.")
   private @Nullable Double settleSeconds;
 
-  @Option(names = "--markers", description = "With --watch: take NAME only once NAME.done exists.")
+  @Option(
+      names = "--markers",
+      description =
+          "With --watch: an empty NAME.done is made only once all of NAME is in the folder, so it"
+              + " counts as a seal.")
   private boolean markers;
 
   @Option(
       names = "--trust-renames",
       description =
-          "With --watch: nothing is ever written in place in the folder, so a final name is enough."
-              + " Default: what was not seen to be renamed in needs NAME.done.")
+          "With --watch: a file gets its final name only once it is whole, so it needs no seal.")
   private boolean trustRenames;
+
+  @Option(
+      names = "--chip-deadline",
+      paramLabel = "SECONDS",
+      description =
+          "With --watch: the writers write straight into the folder. Once nothing has come for an"
+              + " exposure for this long, it goes without its unsealed chips, if they are a tenth"
+              + " or one.")
+  private @Nullable Double chipDeadlineSeconds;
 
   @Option(
       names = "--coverage",
       negatable = true,
       description =
           "With --watch: whether an entry waits for its file of coverage. Default: if the last"
-              + " exposure had one, and for 30 s where nothing shows that.")
+              + " exposure had one.")
   private @Nullable Boolean coverage;
 
   @Option(
       names = "--sent-log",
       paramLabel = "FILE",
       description =
-          "With --watch: where to note what is sent. Default: .skytile-sent in the folder.")
+          "Where to keep the receipts, by which a cluster that has lost exposures is noticed."
+              + " Default: .skytile-sent in a watched folder, and otherwise nowhere.")
   private @Nullable Path sentLog;
 
   @Option(
@@ -110,9 +121,6 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
     if (watch && (dryRun || paths.size() > 1 || !Files.isDirectory(paths.getFirst()))) {
       throw new BadInput("--watch takes one folder that exists, and no --dry-run");
     }
-    if (settleSeconds != null && !(settleSeconds >= 0 && settleSeconds <= 1e9)) {
-      throw new BadInput("--settle takes a number of seconds, from 0, not " + settleSeconds);
-    }
     if (markers && trustRenames) {
       throw new BadInput("give --markers or --trust-renames, not both");
     }
@@ -120,7 +128,8 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
       watch(paths.getFirst(), output);
     } else if (!dryRun) {
       Duration patience = Duration.ofSeconds(patienceSeconds);
-      Ingest.run(paths, options.intake(), cluster::client, patience, output);
+      Receipts receipts = Receipts.in(Optional.ofNullable(sentLog));
+      Ingest.run(paths, options.intake(), cluster::client, patience, receipts, output);
     } else {
       try (Client client = cluster.isGiven() ? cluster.client() : null) {
         Ingest.dryRun(paths, options.intake(), Optional.ofNullable(client), output);
@@ -129,31 +138,29 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
     return 0;
   }
 
-  private Readiness.Trust trust() {
-    if (markers) {
-      return Readiness.Trust.MARKERS;
+  private static Optional<Duration> duration(String option, @Nullable Double seconds) {
+    if (seconds != null && !(seconds >= 0 && seconds <= 1e9)) {
+      throw new BadInput(option + " takes a number of seconds, from 0, not " + seconds);
     }
-    return trustRenames ? Readiness.Trust.FINAL_NAMES : Readiness.Trust.SEEN_RENAMES;
+    return Optional.ofNullable(seconds).map(it -> Duration.ofMillis(Math.round(1000 * it)));
   }
 
   private void watch(Path folder, IngestOutput output) throws IOException, InterruptedException {
-    Optional<Duration> settle =
-        Optional.ofNullable(settleSeconds)
-            .map(seconds -> Duration.ofMillis(Math.round(1000 * seconds)));
+    IngestSettings settings = options.intake();
+    Promises promises =
+        new Promises(
+            markers,
+            trustRenames,
+            duration("--settle", settleSeconds),
+            duration("--chip-deadline", chipDeadlineSeconds),
+            Optional.ofNullable(coverage));
+    BadInput.require(
+        chipDeadlineSeconds == null || settings.chips().filter(BitSet::isEmpty).isEmpty(),
+        "--chip-deadline needs a list of --chips, not 'any'");
     Path log = Objects.requireNonNullElse(sentLog, folder.resolve(".skytile-sent"));
-    BitSet chips = options.intake().chips().orElse(Chips.parse("0-199"));
-    try (Connection connection = new Connection(cluster::client);
-        Renames renames = new Renames(folder, Path.of(log + ".seen"))) {
-      Readiness readiness = new Readiness(settle, chips, trust(), renames, System::nanoTime);
+    try (Connection connection = new Connection(cluster::client)) {
       Watcher watcher =
-          new Watcher(
-              folder,
-              log,
-              options.intake(),
-              readiness,
-              Optional.ofNullable(coverage),
-              connection,
-              output);
+          new Watcher(folder, log, settings, promises, System::nanoTime, connection, output);
       if (metrics != null) {
         WatcherMetrics.serve(metrics, watcher);
       }

@@ -83,8 +83,8 @@ final class IngestOptions {
       names = "--chips",
       paramLabel = "LIST",
       description =
-          "The chips that an exposure in chip files must have, or 'any'. Default: 0-199 with"
-              + " --watch, and otherwise all of the last exposures' chips.")
+          "The chips that an exposure in chip files must have unless it is sealed, or 'any'."
+              + " Default: 0-199 with --watch, and otherwise all of the last exposures' chips.")
   private @Nullable String chips;
 
   private Optional<BitSet> chips() {

@@ -46,6 +46,7 @@ public final class Main {
           NodeCommand.class,
           MirrorCommand.class,
           IngestCommand.class,
+          SealCommand.class,
           PointCommand.class,
           StatusCommand.class,
           GoOnCommand.class,

@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +21,7 @@ import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.save.ledger.EarlierRelease;
+import skytile.telescope.Receipts;
 import skytile.telescope.Uploads;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
@@ -51,6 +54,13 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
       description = "Send also what an earlier release may have published with other bytes.")
   private boolean jump;
 
+  @Option(
+      names = "--sent-log",
+      paramLabel = "FILE",
+      description =
+          "The watcher's log. Its receipts make sure of the same alerts, and new ones are added.")
+  private @Nullable Path sentLog;
+
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Override
@@ -65,27 +75,34 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
           "%s and %s are different uploads of exposure %s; give only the right one"
               .formatted(first.file(), file, rows.id()));
     }
+    Receipts receipts = Receipts.in(Optional.ofNullable(sentLog));
     try (Client client = cluster.client()) {
       for (Checked next : byId.values()) {
-        send(client, read(next.file()));
+        Exposure rows = read(next.file());
+        Outcome.Saved saved = send(client, rows, receipts);
+        receipts.add(receipts.nameFor(rows.id(), next.file()), rows, saved.receipt());
+        receipts.sync();
+        out()
+            .printf(
+                "exposure %s %s%n", rows.id(), saved.repeat() ? "was saved already" : "is saved");
       }
     }
     return 0;
   }
 
-  private void send(Client client, Exposure rows) throws InterruptedException {
+  private Outcome.Saved send(Client client, Exposure rows, Receipts receipts)
+      throws InterruptedException {
     long id = rows.id();
     long previous = allowGaps ? Math.min(id - 1, client.status().lastSaved()) : id - 1;
-    Upload upload = Uploads.checked(rows).with("previous", previous);
+    Upload upload = receipts.attach(Uploads.checked(rows), previous);
     Outcome outcome = client.save(upload, PATIENCE);
     // Its time and id were admitted once, so only other bytes need the operator's word.
     if (outcome instanceof Outcome.Refused refused
         && (jump || !refused.message().contains(EarlierRelease.OTHER_BYTES))) {
       outcome = client.save(upload.with("jump", true), PATIENCE);
     }
-    switch (outcome) {
-      case Outcome.Saved saved ->
-          out().printf("exposure %s %s%n", id, saved.repeat() ? "was saved already" : "is saved");
+    return switch (outcome) {
+      case Outcome.Saved saved -> saved;
       case Outcome.TooEarly early ->
           throw new BadInput(
               ("exposure %s was not sent, since the last saved is %s. Send those between them"
@@ -95,7 +112,7 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
           throw new BadInput("exposure " + id + " was refused: " + refused.message());
       case Outcome.Backlogged _, Outcome.Unknown _ ->
           throw new Unavailable("the cluster did not take exposure " + id + "; run this again");
-    }
+    };
   }
 
   private static Exposure read(Path file) throws IOException {

@@ -133,7 +133,7 @@ abstract class StoredSurveyChecks {
     }
   }
 
-  /** Without its log it would name earlier entries, and without its notes it would wait. */
+  /** Without its log it would name earlier entries. The folder was filled by renames. */
   private String firstSentByTheWatcher(Path home) throws Exception {
     Path inbox = dir.resolve("inbox");
     try (Stream<Path> files = Files.list(inbox)) {
@@ -143,7 +143,13 @@ abstract class StoredSurveyChecks {
     }
     Process watcher =
         CommandRun.process(
-                "ingest", "--watch", inbox.toString(), "--no-coverage", "--dir", home.toString())
+                "ingest",
+                "--watch",
+                inbox.toString(),
+                "--trust-renames",
+                "--no-coverage",
+                "--dir",
+                home.toString())
             .redirectErrorStream(true)
             .start();
     try (BufferedReader said = watcher.inputReader()) {

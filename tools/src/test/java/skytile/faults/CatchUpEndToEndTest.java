@@ -29,6 +29,7 @@ import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.table.ExposureWriter;
 import skytile.table.UploadFormat;
+import skytile.telescope.Sealer;
 import skytile.telescope.Uploads;
 import skytile.world.LongRun;
 
@@ -183,7 +184,6 @@ class CatchUpEndToEndTest {
   }
 
   private static void finish(Path inbox, String name, byte[] table) throws IOException {
-    Files.write(inbox.resolve(name), table);
-    Files.createFile(inbox.resolve(name + ".done"));
+    Sealer.seal(Files.write(inbox.resolve(name), table));
   }
 }

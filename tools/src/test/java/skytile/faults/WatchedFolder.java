@@ -13,11 +13,12 @@ import skytile.client.Client;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.table.ExposureWriter;
+import skytile.telescope.Sealer;
 import skytile.telescope.Uploads;
 import skytile.verify.Recorder;
 
 /**
- * A telescope that writes CSV files and markers for {@code ingest --watch}, which is killed all the
+ * A telescope that writes CSV files and seals for {@code ingest --watch}, which is killed all the
  * time. An exposure counts as acknowledged once a node lists it.
  */
 final class WatchedFolder implements AutoCloseable {
@@ -64,9 +65,8 @@ final class WatchedFolder implements AutoCloseable {
       Files.createFile(Path.of(coverage + ".missing"));
     } else {
       Files.write(coverage, ExposureWriter.write(exposure.coverage()));
-      Files.createFile(Path.of(coverage + ".done"));
     }
-    Files.createFile(Path.of(file + ".done"));
+    Sealer.seal(file);
     Instant deadline = Instant.now().plus(patience);
     String target = "/v1/exposures/" + exposure.id();
     while (client.get(target, "application/json", Duration.ofSeconds(2)).status() != 200) {

@@ -2,16 +2,17 @@ package skytile.telescope;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.telescope.IngestRun.ingest;
-import static skytile.telescope.IngestRun.write;
+import static skytile.telescope.TestFiles.write;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.telescope.Readiness.Basis;
 
 /** Which exposure a table of coverage is of, and when the watcher waits for one. */
 class CoverageFilesTest {
@@ -148,29 +149,32 @@ class CoverageFilesTest {
     write(dir, "e2-chip0.csv", ROWS + row(2));
     assertThat(queue()).extracting(each -> each.paths().size()).containsExactly(2, 1);
 
-    assertThat(waits(new CoverageWait(Optional.empty(), List::of))).containsExactly(true, false);
-    assertThat(waits(new CoverageWait(Optional.of(true), List::of))).containsExactly(true, true);
-    assertThat(waits(after(false, true))).containsExactly(true, true);
-    assertThat(waits(after(true, false))).containsExactly(true, false);
-    assertThat(waits(new CoverageWait(Optional.of(false), () -> List.of(true))))
-        .containsExactly(false, false);
-    CoverageWait without = after(false, false);
-    assertThat(waits(without)).containsExactly(false, false);
-    without.follow(true);
-    assertThat(waits(without)).containsExactly(true, true);
+    CoverageWait first = new CoverageWait(Optional.empty(), Optional::empty);
+    assertThat(waits(first, Basis.PROMISE)).containsExactly(true, false);
+    assertThat(waits(first, Basis.OWN_SEAL)).containsExactly(false, false);
+    assertThat(waits(first, Basis.DEADLINE)).containsExactly(true, true);
+    for (Basis basis : Basis.values()) {
+      assertThat(waits(new CoverageWait(Optional.of(true), Optional::empty), basis))
+          .containsOnly(true);
+      assertThat(waits(after(true), basis)).containsOnly(true);
+      assertThat(waits(new CoverageWait(Optional.of(false), () -> Optional.of(true)), basis))
+          .containsOnly(false);
+      CoverageWait without = after(false);
+      assertThat(waits(without, basis)).containsOnly(false);
+      without.follow(true, false);
+      assertThat(waits(without, basis)).containsOnly(true);
+    }
   }
 
-  private static CoverageWait after(Boolean... savedHaveCoverage) {
-    return new CoverageWait(Optional.empty(), () -> List.of(savedHaveCoverage));
+  private static CoverageWait after(boolean lastHasCoverage) {
+    return new CoverageWait(Optional.empty(), () -> Optional.of(lastHasCoverage));
   }
 
-  /** Whether the last arrival waits as it comes, and whether it still does a cadence later. */
-  private List<Boolean> waits(CoverageWait wait) throws Exception {
-    Arrival arrival = queue().getLast();
-    Instant came = Files.getLastModifiedTime(arrival.paths().getFirst()).toInstant();
+  /** Whether an arrival waits as it comes, and whether it still does a cadence later. */
+  private static List<Boolean> waits(CoverageWait wait, Basis basis) throws Exception {
     return List.of(
-        wait.reason(arrival, came).isPresent(),
-        wait.reason(arrival, came.plus(CoverageWait.CADENCE)).isPresent());
+        wait.reason(basis, Duration.ZERO).isPresent(),
+        wait.reason(basis, CoverageWait.CADENCE).isPresent());
   }
 
   private List<Arrival> queue() throws IOException {

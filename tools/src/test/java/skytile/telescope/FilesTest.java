@@ -3,8 +3,8 @@ package skytile.telescope;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static skytile.telescope.IngestRun.HEADER;
-import static skytile.telescope.IngestRun.write;
+import static skytile.telescope.TestFiles.HEADER;
+import static skytile.telescope.TestFiles.write;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.DoubleFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -36,7 +37,6 @@ import skytile.table.Field;
 import skytile.table.Fuzz;
 import skytile.table.Mapping;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 
 /** What ingest makes of files, before any cluster is involved. */
 class FilesTest {
@@ -77,7 +77,9 @@ class FilesTest {
         Files.readAllBytes(file),
         100,
         bytes ->
-            Staged.read(List.of(Files.write(copy, bytes)), IngestSettings.DEFAULT, SILENT).close());
+            Staged.read(
+                    Parcel.of(List.of(Files.write(copy, bytes))), IngestSettings.DEFAULT, SILENT)
+                .close());
   }
 
   @ParameterizedTest
@@ -254,7 +256,7 @@ class FilesTest {
     }
     assertThat(IngestRun.ingest("--dry-run", "--jump", dir).refusal())
         .contains("under a second", "exposureId");
-    assertThat(IngestRun.ingest("--dry-run", "--id=7", dir).results().getFirst())
+    assertThat(IngestRun.ingest("--dry-run", "--id=7", "--chips=0-3", dir).results().getFirst())
         .startsWith("exposure 7: mjd 60000.5, band r, 4 detections on 4 chips");
   }
 
@@ -282,7 +284,7 @@ class FilesTest {
 
   @Test
   void chipFilesAreHeldToTheChipsThatAreGivenAndOneTableIsNot() throws IOException {
-    Path whole = write(dir, "whole.csv", "chip," + HEADER + "5,1,60000,r,1,1,1,1\n");
+    Path whole = write(dir, "whole1.csv", "chip," + HEADER + "5,1,60000,r,1,1,1,1\n");
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", whole).results()).hasSize(2);
 
     Path folder = write(dir, "e1/0.csv", HEADER + "1,60000,r,1,1,1,1\n").getParent();
@@ -369,7 +371,8 @@ class FilesTest {
     "e2/e2_02.csv, 2 3",
     "20270105T030000/1.csv, 0 1",
     "20270105_0007/2.csv, 2 3",
-    "north.csv, 0 1"
+    "north.csv, 0 1",
+    "bravo/1.csv, 0 1"
   })
   void aLoneFileOfSomeChipsIsHeldToTheChips(String name, String chips) throws IOException {
     write(dir, name, onChips(2, chips));
@@ -388,7 +391,6 @@ class FilesTest {
     "e2/e2.csv, 0 1",
     "2.csv, 0 1",
     "night2/2.csv, 0 1",
-    "20270105/7.csv, 0 1",
     "exp30_007.csv, 0 1",
     "n2_0002.csv, 0 1",
     "n1_0002.csv, 2"
@@ -406,9 +408,11 @@ class FilesTest {
     "e1_north.csv, e1_south.csv, e2_north.csv"
   })
   void unaskedALonePartIsHeldToTheChipsOfTheOthers(String one, String other, String lone)
-      throws IOException {
+      throws Exception {
     write(dir, one, onChips(1, "0 1"));
     write(dir, other, onChips(1, "2 3"));
+    String seal = "(sha256sum %s %s && echo end) > e1.done".formatted(one, other);
+    assertThat(TestFiles.shell(dir, seal)).isZero();
     write(dir, lone, onChips(2, "0 1"));
     assertThat(IngestRun.ingest("--dry-run", dir).refusal())
         .contains("exposure 2", "chip 2", "--chips any");
@@ -431,6 +435,7 @@ class FilesTest {
   void aLoneNumberedPartIsHeldToTheChipsOfAnExposureThatIsNumberedAlike(String path)
       throws IOException {
     for (String lacking : List.of("nothing", "exposureId", "chip")) {
+      String chips = lacking.equals("chip") ? "--chips=1-2" : "--chips=0-3";
       for (int lone = 1; lone <= 2; lone++) {
         Path folder = dir.resolve(lacking + lone).resolve("in");
         for (int part = 1; part <= 2; part++) {
@@ -438,8 +443,9 @@ class FilesTest {
         }
         writePart(folder, path.formatted("bravo", 2, lone), 2, lone, lacking);
         assertThat(IngestRun.ingest("--dry-run", folder).refusal()).contains("--chips any");
+        assertThat(IngestRun.ingest("--dry-run", chips, folder).refusal()).contains("--chips any");
         writePart(folder, path.formatted("bravo", 2, 3 - lone), 2, 3 - lone, lacking);
-        assertThat(IngestRun.ingest("--dry-run", folder).results()).hasSize(3);
+        assertThat(IngestRun.ingest("--dry-run", chips, folder).results()).hasSize(3);
       }
     }
   }
@@ -469,17 +475,9 @@ class FilesTest {
   }
 
   @Test
-  @KnownBug(value = "band-in-name-holds-whole-exposure", fails = "may be only a part of it")
   void norIsAShortDate() throws IOException {
     writePart(dir, "exp_270105_0003_r", 2, 1, "exposureId");
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
-  }
-
-  @Test
-  @KnownBug(value = "first-exposure-lacks-chips-unseen", fails = "would save 1 exposure")
-  void aPartThatComesAloneUnderTheNameOfAWholeExposureIsHeldToTheChips() throws IOException {
-    writePart(dir, "bravo/1", 2, 1, "nothing");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
   }
 
   private static void writePart(Path folder, String path, int id, int part, String lacking)
@@ -497,12 +495,43 @@ class FilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"e%s/cat.csv", "e%s_dia.csv"})
-  void aFileIsWholeIfOneThatIsNamedAlikeHasItsQuietChips(String name) throws IOException {
-    write(dir, name.formatted(1), onChips(1, "0 1 2 3"));
-    write(dir, name.formatted(2), onChips(2, "0 1"));
-    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(3);
+  @ValueSource(strings = {"e2/cat.csv", "e2_dia.csv", "20270105/7.csv", "exp30_r_003.csv"})
+  void aFileThatMayBeAPartIsWholeIfItIsSealed(String name) throws IOException {
+    Path file = write(dir, name, onChips(2, "0 1").replace("exposureId", "note"));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("seal it");
+    Sealer.seal(file);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".", "e1", "e1/0.csv e1/1.csv", "e1 e1.done"})
+  void aSealThatIsThereIsChecked(String names) throws IOException {
+    Object[] words =
+        Stream.concat(Stream.of("--dry-run"), Stream.of(names.split(" ")).map(dir::resolve))
+            .toArray();
+    write(dir, "e1/0.csv", onChips(1, "0"));
+    Path last = write(dir, "e1/1.csv", onChips(1, "1"));
+    Path third = write(dir, "e1/2.csv", onChips(1, "2"));
+    Sealer.seal(dir.resolve("e1"));
+    Files.delete(third);
+    assertThat(IngestRun.ingest(words).refusal()).contains("2.csv", "is not there");
+    Path seal = Sealer.seal(dir.resolve("e1"));
+    assertThat(IngestRun.ingest(words).results()).hasSize(2);
+    Files.writeString(last, onChips(1, "1").replace("1,1,1", "1,7,1"));
+    assertThat(IngestRun.ingest(words).refusal()).contains("1.csv does not have the bytes");
+    Files.writeString(seal, Files.readString(seal).replaceFirst(".*1.csv\n", ""));
+    assertThat(IngestRun.ingest(words).refusal()).contains("1.csv is not in");
+    Files.writeString(seal, Files.readString(seal).replace("end\n", ""));
+    assertThat(IngestRun.ingest(words).refusal()).contains("lacks its last line");
+  }
+
+  @Test
+  void theSealsOfSomeChipsSayNothingOfTheOthers() throws IOException {
+    for (int chip = 0; chip < 2; chip++) {
+      Sealer.seal(write(dir, "e1/" + chip + ".csv", onChips(1, "" + chip)));
+      assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("no earlier exposure");
+      assertThat(IngestRun.ingest("--dry-run", "--chips=0-2", dir).refusal()).contains("--chips");
+    }
   }
 
   @Test
@@ -519,7 +548,6 @@ class FilesTest {
   }
 
   @Test
-  @KnownBug(value = "first-exposure-lacks-chips-unseen", fails = "would save 1 exposure")
   void aSurveysFirstExposureIsNotSavedWithoutItsLastChips() throws IOException {
     write(dir, "e1/0.csv", onChips(1, "0"));
     write(dir, "e1/1.csv", onChips(1, "1"));
@@ -538,6 +566,7 @@ class FilesTest {
   void filesThatAreDividedBySignAreNoRafts() throws IOException {
     write(dir, "e1/R0.csv", onChips(1, "0 1"));
     write(dir, "e1/R1.csv", onChips(1, "2 3"));
+    Sealer.seal(dir.resolve("e1"));
     write(dir, "e2/pos.csv", onChips(2, "0 1"));
     write(dir, "e2/neg.csv", onChips(2, "3"));
     assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
@@ -609,6 +638,7 @@ class FilesTest {
         write(dir, "e" + id + "/" + chip + ".csv", HEADER + id + ",60000,r," + chip + ",1,1,1\n");
       }
     }
+    Sealer.seal(dir.resolve("e2"));
     assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("exposure 1", "chip 19");
     write(dir, "e1/19.csv", HEADER);
     assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
@@ -624,9 +654,10 @@ class FilesTest {
       }
     }
     write(dir, skip, "");
-    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("overtake exposure 6");
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-1", dir).refusal())
+        .contains("overtake exposure 6");
     write(dir, "e6.csv.skip", "");
-    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-1", dir).results()).hasSize(3);
   }
 
   @Test
@@ -647,7 +678,7 @@ class FilesTest {
     Mapping mapping = new Mapping(Map.of(Field.MJD, "obs_mjd_utc"), Map.of(), Map.of());
     IngestSettings settings =
         new IngestSettings(mapping, false, false, false, false, Optional.empty());
-    try (Staged staged = Staged.read(List.of(file), settings, SILENT)) {
+    try (Staged staged = Staged.read(Parcel.of(List.of(file)), settings, SILENT)) {
       DoubleFunction<Numbering> after =
           mjd ->
               Numbering.of(
@@ -721,8 +752,8 @@ class FilesTest {
   })
   void anEmptyFileMakesAChipOnlyOfAFileThatIsNamedAsOne(String full, String empty, int chip)
       throws IOException {
-    write(dir, full, IngestRun.HEADER + "2,61000.25,r,1,1,1,1\n");
-    write(dir, empty, IngestRun.HEADER);
+    write(dir, full, TestFiles.HEADER + "2,61000.25,r,1,1,1,1\n");
+    write(dir, empty, TestFiles.HEADER);
     assertThat(only(dir).keys()).containsExactly(Ids.key(chip, 0));
   }
 
@@ -734,7 +765,7 @@ class FilesTest {
   }
 
   private static Numbering planAfter(Path file, double savedMjd) throws IOException {
-    try (Staged staged = Staged.read(List.of(file), IngestSettings.DEFAULT, SILENT)) {
+    try (Staged staged = Staged.read(Parcel.of(List.of(file)), IngestSettings.DEFAULT, SILENT)) {
       return Numbering.of(
           staged.groups(),
           new TreeMap<>(Map.of(1L, new SavedExposure(1, savedMjd, "r", 1))),
@@ -752,7 +783,7 @@ class FilesTest {
 
   private static Exposure only(Path path) throws IOException {
     List<Path> files = Listing.below(path).named();
-    try (Staged staged = Staged.read(files, IngestSettings.DEFAULT, SILENT)) {
+    try (Staged staged = Staged.read(Parcel.of(files), IngestSettings.DEFAULT, SILENT)) {
       assertThat(staged.groups()).hasSize(1);
       SpooledExposure spooled = staged.groups().getFirst();
       return staged.exposure(spooled, Math.max(1, spooled.stamp.id()));

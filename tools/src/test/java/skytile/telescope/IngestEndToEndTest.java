@@ -2,8 +2,8 @@ package skytile.telescope;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static skytile.telescope.IngestRun.HEADER;
-import static skytile.telescope.IngestRun.write;
+import static skytile.telescope.TestFiles.HEADER;
+import static skytile.telescope.TestFiles.write;
 
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,8 +12,6 @@ import skytile.cli.Main;
 
 /** One run of {@code skytile ingest}, in this process. */
 record IngestRun(int exitCode, String out, String err) {
-  static final String HEADER = "exposureId,mjd,band,ra,dec,flux,fluxErr\n";
-
   static IngestRun ingest(Object... arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
@@ -37,12 +34,6 @@ record IngestRun(int exitCode, String out, String err) {
   String refusal() {
     assertThat(exitCode).as(out).isOne();
     return err;
-  }
-
-  static Path write(Path folder, String name, String text) throws IOException {
-    Path file = folder.resolve(name);
-    Files.createDirectories(file.getParent());
-    return Files.writeString(file, text);
   }
 
   /** One exposure, in every format. */

@@ -3,8 +3,9 @@ package skytile.telescope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static skytile.telescope.IngestRun.HEADER;
-import static skytile.telescope.IngestRun.write;
+import static skytile.telescope.TestFiles.HEADER;
+import static skytile.telescope.TestFiles.write;
+import static skytile.telescope.TestFiles.writeSealed;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -129,44 +130,24 @@ class WatchEndToEndTest {
     }
     Path slow = write(inbox, "e3.csv.part", HEADER + row(3, 1));
     renameIn(4);
-    awaitOutput("waiting at e1.csv: nothing shows that e1.csv is finished");
-    assertThat(Files.readString(output)).contains("e1.csv.done", "rename", "--settle");
+    Sealer.seal(inbox.resolve("e4.csv"));
+    awaitOutput("waiting at e1.csv: e1.csv has no seal");
+    assertThat(Files.readString(output)).contains("skytile seal", "--markers", "--settle");
 
     watcher.destroyForcibly().waitFor();
     startWatcher();
-    awaitOutput("waiting at e1.csv: nothing shows that e1.csv is finished");
+    awaitOutput("waiting at e1.csv: e1.csv has no seal");
     Files.writeString(paused, row(1, 2), StandardOpenOption.APPEND);
-    write(inbox, "e1.csv.done", "");
-    awaitOutput("waiting at e2: nothing shows that e2 is finished");
+    Sealer.seal(paused);
+    awaitOutput("waiting at e2: 0.csv has no seal");
     Files.writeString(inbox.resolve("e2/1.csv"), row(2, 3), StandardOpenOption.APPEND);
-    write(inbox, "e2.done", "");
+    Sealer.seal(inbox.resolve("e2"));
     awaitOutput("waiting at e3.csv.part: its writer may yet finish it");
     Files.writeString(slow, row(3, 2), StandardOpenOption.APPEND);
-    Files.move(slow, inbox.resolve("e3.csv"));
+    Sealer.seal(Files.move(slow, inbox.resolve("e3.csv")));
     awaitOutput("e4.csv: saved");
     assertThat(client.exposures(1))
         .containsExactly(saved(1, 2), saved(2, 4), saved(3, 2), saved(4, 1));
-  }
-
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void byDefaultAFileThatOnlyLooksRenamedIsWaitedFor() throws Exception {
-    startWatcher();
-    awaitOutput("watching");
-    renameIn(1);
-    awaitOutput("e1.csv: saved");
-    watcher.destroyForcibly().waitFor();
-    Path paused = write(inbox, "e2.csv", HEADER + row(2, 1));
-    Files.setLastModifiedTime(paused, FileTime.from(Instant.now().minusSeconds(5)));
-    renameIn(3);
-    startWatcher();
-    awaitOutput("waiting at e2.csv: nothing shows that e2.csv is finished");
-    assertThat(Files.readString(output)).contains("e2.csv.done", "--trust-renames");
-    Files.writeString(paused, row(2, 2), StandardOpenOption.APPEND);
-    write(inbox, "e2.csv.done", "");
-    write(inbox, "e3.csv.done", "");
-    awaitOutput("e3.csv: saved");
-    assertThat(client.exposures(1)).containsExactly(saved(1, 1), saved(2, 2), saved(3, 1));
   }
 
   @Test
@@ -245,7 +226,8 @@ class WatchEndToEndTest {
     awaitOutput("e3-coverage.csv: the coverage is left out, unless its detections come");
     write(inbox, "e3.csv", HEADER + row(3, 1));
     awaitOutput("e3.csv: saved 1");
-    assertThat(new SavedExposures(() -> client).haveCoverage()).containsExactly(true, true, true);
+    assertThat(client.json("/v1/exposures").findValuesAsText("hasCoverage"))
+        .containsExactly("true", "true", "true");
   }
 
   @Test
@@ -298,6 +280,37 @@ class WatchEndToEndTest {
   }
 
   @Test
+  void byItsReceiptsASenderNoticesANodeThatWasRolledBackAndGivenAnotherPast() throws Exception {
+    Path home = dir.resolve("cluster");
+    String log = "--sent-log=" + inbox.resolve(".skytile-sent");
+    startWatcher();
+    writeSealed(inbox, "e1.csv", HEADER + row(1, 1));
+    awaitOutput("e1.csv: saved");
+    cluster.kill(0);
+    Folders.copy(cluster.dataDir(0), dir.resolve("backup"));
+    cluster.restart(0);
+    writeSealed(inbox, "e2.csv", HEADER + row(2, 1));
+    awaitOutput("e2.csv: saved");
+    watcher.destroyForcibly().waitFor();
+    cluster.wipe(0);
+    cluster.reboot(0);
+    Folders.copy(dir.resolve("backup"), cluster.dataDir(0));
+    cluster.restart(0);
+
+    Path other = write(dir, "e2.csv", HEADER + row(2, 2));
+    assertThat(IngestRun.ingest("--dir", home, log, other).refusal())
+        .contains("has lost exposure 2");
+    assertThat(IngestRun.ingest("--dir", home, other).results()).hasSize(1);
+    Path third = writeSealed(inbox, "e3.csv", HEADER + row(3, 1));
+    assertThat(IngestRun.ingest("--dir", home, log, third).refusal())
+        .contains("409", ".skytile-sent");
+    startWatcher();
+    awaitOutput("holding the queue at e3.csv");
+    assertThat(Files.readString(output)).contains("409", ".skytile-sent");
+    assertThat(client.status().lastSaved()).isEqualTo(2);
+  }
+
+  @Test
   void afterARestoreWhatWasLostIsSentWithNothingNewAndNoLog() throws Exception {
     startWatcher(SETTLE);
     writeWithoutIds(1, 40);
@@ -335,32 +348,31 @@ class WatchEndToEndTest {
     for (int chip = 0; chip < 200; chip++) {
       write(source, "a1/" + chip + ".csv", table(1, chip * 200, 200));
     }
-    write(source, "a1.done", "");
+    Sealer.seal(source.resolve("a1"));
     startWatcher("--chips=0-199");
     awaitOutput("watching");
     assertThat(rsync(source, "--bwlimit=1000").waitFor()).isZero();
     awaitOutput("a1: saved");
 
     // Every line is 64 bytes long, so whatever rsync has written ends with a whole one.
-    write(source, "a2.csv", table(2, 0, 40_000));
-    interruptRsync(source, "--no-times");
-    awaitOutput("nothing shows that a2.csv is finished");
-    Files.delete(inbox.resolve("a2.csv"));
-    interruptRsync(source, "--times");
-    awaitOutput("rsync gives to a partial file");
+    writeSealed(source, "a2.csv", table(2, 0, 40_000));
+    interruptRsync(source);
+    awaitOutput("a2.csv has no seal");
+    Files.copy(source.resolve("a2.csv.done"), inbox.resolve("a2.csv.done"));
+    awaitOutput("a2.csv does not have the bytes");
     assertThat(rsync(source, "-P").waitFor()).isZero();
     awaitOutput("a2.csv: saved");
 
     // With no ids. The first has nothing to follow, and rsync sends 10 and 11 before it.
     for (int at = 8; at <= 11; at++) {
-      write(source, "e" + at + ".csv", table(at - 5, 0, 10_000).replace("visit,", "other,"));
+      writeSealed(source, "e" + at + ".csv", table(at - 5, 0, 10_000).replace("visit,", "other,"));
     }
     assertThat(rsync(source, "--bwlimit=400").waitFor()).isZero();
     awaitOutput("e11.csv: saved");
-    write(source, "e13.csv", table(8, 0, 1).replace("visit,", "other,"));
+    writeSealed(source, "e13.csv", table(8, 0, 1).replace("visit,", "other,"));
     assertThat(rsync(source).waitFor()).isZero();
     awaitOutput("waiting at e13.csv: it would overtake e12");
-    write(source, "e12.csv", table(7, 0, 1).replace("visit,", "other,"));
+    writeSealed(source, "e12.csv", table(7, 0, 1).replace("visit,", "other,"));
     assertThat(rsync(source).waitFor()).isZero();
     awaitOutput("e13.csv: saved");
     assertThat(client.exposures(1))
@@ -383,7 +395,7 @@ class WatchEndToEndTest {
     try (ServerSocket free = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       port = free.getLocalPort();
     }
-    startWatcher("--gaps", "--metrics=" + port);
+    startWatcher("--trust-renames", "--gaps", "--metrics=" + port);
     awaitOutput("watching");
     assertThat(heldSeconds(port)).isZero();
     assertThat(Path.of("deploy/alarms.yml")).content().contains("expr: " + HELD + " >");
@@ -415,7 +427,8 @@ class WatchEndToEndTest {
     write(inbox, ".1", HEADER + row(1, 1));
     write(inbox, ".2", HEADER + row(2, 1));
     String names =
-        "n=$(printf 'a\\303\\261o'); mv .1 ${n}1.csv; cp .2 ${n}2.csv; rm .2; : >${n}2.csv.done";
+        "n=$(printf 'a\\303\\261o'); mv .1 ${n}1.csv; cp .2 ${n}2.csv; rm .2;"
+            + " for f in ${n}?.csv; do (sha256sum $f && echo end) > $f.done; done";
     assertThat(new ProcessBuilder("sh", "-c", names).directory(inbox.toFile()).start().waitFor())
         .isZero();
     awaitOutput("(401)");
@@ -434,8 +447,8 @@ class WatchEndToEndTest {
     }
   }
 
-  private void interruptRsync(Path source, String times) throws Exception {
-    Process copy = rsync(source, "--bwlimit=200", "-P", "--exclude=a1*", times);
+  private void interruptRsync(Path source) throws Exception {
+    Process copy = rsync(source, "--bwlimit=200", "-P", "--exclude=a1*", "--no-times");
     while (Listing.of(inbox).temporary().stream().noneMatch(file -> file.toFile().length() > 0)) {
       assertThat(copy.waitFor(20, MILLISECONDS)).isFalse();
     }

@@ -117,3 +117,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: skytile, instance: a}
             exp_annotations: {summary: "Scrapes of a keep failing, which can hold back its other alarms."}
+
+  - name: a chip's writer fails, and later works again
+    interval: 1m
+    input_series:
+      - {series: 'skytile_watcher_chip_missing{chip="17"}', values: _ 1x9 stale}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: SkytileChipIsMissing
+        exp_alerts:
+          - exp_labels: {severity: page, chip: "17"}
+            exp_annotations: {summary: "Chip 17 missed its deadline, and exposures were saved without it."}
+      - {eval_time: 12m, alertname: SkytileChipIsMissing, exp_alerts: []}

@@ -3,7 +3,7 @@ package skytile.telescope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static skytile.telescope.IngestRun.write;
+import static skytile.telescope.TestFiles.write;
 import static skytile.telescope.WatchRig.COVERAGE;
 import static skytile.telescope.WatchRig.row;
 import static skytile.telescope.WatchRig.table;
@@ -31,9 +31,9 @@ import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 
 /**
- * A pipeline writes exposures side by side, in every way that the manual allows, and gives attempts
- * up. The watcher is restarted, and either its log is lost or its cluster restored. After each step
- * the cluster must hold the first exposures, each whole and as it was first saved.
+ * A pipeline writes exposures side by side, under their final names or others, seals them, and
+ * gives attempts up. The watcher is restarted, and either its log is lost or its cluster restored.
+ * After each step the cluster must hold the first exposures, each whole and as it was first saved.
  */
 @EnabledOnOs(OS.LINUX)
 class WatcherModelTest {
@@ -50,7 +50,6 @@ class WatcherModelTest {
   private boolean hasIds;
   private boolean hasTimes;
   private final Map<Long, ContentHash> firstSaved = new HashMap<>();
-  private final List<String> entries = new ArrayList<>();
 
   static IntStream seeds() {
     return IntStream.range(0, 24);
@@ -94,10 +93,6 @@ class WatcherModelTest {
           check(rig);
         }
       }
-      // A restart may have hidden a rename.
-      for (String entry : entries) {
-        write(inbox, entry + ".done", "");
-      }
       assertThat(rig.settle()).as(rig.output()).hasSize(EXPOSURES);
       check(rig);
     }
@@ -117,8 +112,7 @@ class WatcherModelTest {
   private void addLateCoverage(WatchRig rig) throws IOException {
     if (!rig.saved.isEmpty() && rig.saved.lastEntry().getValue().coverage().isEmpty()) {
       String name = name(rig.numbers().getLast()) + "-coverage.csv";
-      write(inbox, name, COVERAGE);
-      write(inbox, name + ".done", "");
+      Sealer.seal(write(inbox, name, COVERAGE));
     }
   }
 
@@ -134,7 +128,6 @@ class WatcherModelTest {
     boolean isRenamed = random.nextBoolean();
     Path at = inbox.resolve(isRenamed ? name + ".part" : name);
     long id = hasIds ? number : 0;
-    entries.add(name);
     Deque<Step> steps = new ArrayDeque<>();
     if (!isFolder && random.nextInt(3) == 0) {
       List<OutputStream> open = new ArrayList<>();
@@ -158,10 +151,10 @@ class WatcherModelTest {
               ? () -> write(inbox, file.toString(), table(id, number, place))
               : () -> Files.writeString(file, row(id, number, place), APPEND));
     }
-    steps.add(
-        isRenamed
-            ? () -> Files.move(at, inbox.resolve(name))
-            : () -> write(inbox, name + ".done", ""));
+    if (isRenamed) {
+      steps.add(() -> Files.move(at, inbox.resolve(name)));
+    }
+    steps.add(() -> Sealer.seal(inbox.resolve(name)));
     return steps;
   }
 }

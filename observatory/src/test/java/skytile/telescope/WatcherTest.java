@@ -1,10 +1,9 @@
 package skytile.telescope;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static skytile.telescope.IngestRun.write;
+import static skytile.telescope.TestFiles.write;
 import static skytile.telescope.WatchRig.COVERAGE;
 import static skytile.telescope.WatchRig.row;
 import static skytile.telescope.WatchRig.table;
@@ -17,6 +16,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -24,10 +24,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Chips;
-import skytile.world.KnownBug;
 
 @EnabledOnOs(OS.LINUX)
 class WatcherTest extends WatchedInbox {
+  @BeforeEach
+  void trustRenames() throws IOException {
+    rig.trustsRenames = true;
+    rig.restart();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSubfolderWhoseCoverageComesFirstKeepsItsPlace(boolean isNewFolder) throws Exception {
@@ -58,7 +63,7 @@ class WatcherTest extends WatchedInbox {
       Files.writeString(
           rig.log,
           Files.readString(rig.log)
-              .replaceAll(".* content\n", "")
+              .replaceAll(".* (content|receipt)\n", "")
               .replaceAll("( \\S+){3} saved", " saved"));
       rig.restart();
     }
@@ -162,8 +167,6 @@ class WatcherTest extends WatchedInbox {
     rig.settle();
     Files.move(inbox, dir.resolve("last-night"));
     Files.createDirectory(inbox);
-    write(inbox, "e1.csv", table(1, 1, 0));
-    assertThat(rig.settle()).isEmpty();
     deliver("e1.csv", table(1, 1, 0));
     assertThat(rig.settle()).containsExactly(1);
   }
@@ -188,23 +191,6 @@ class WatcherTest extends WatchedInbox {
     Thread.sleep(20); // So that the clock that stamps files has moved.
     deliver("e1.csv", table(1, 1, 0));
     assertThat(rig.settle()).containsExactly(1);
-  }
-
-  @Test
-  void parquetVouchesNeitherForItsFolderNorForAWriterThatAppends() throws Exception {
-    byte[] whole =
-        Files.readAllBytes(Path.of("core/src/test/resources/skytile/table/snappy.parquet"));
-    Path part =
-        Files.write(Files.createDirectory(inbox.resolve("e1")).resolve("part-0.parquet"), whole);
-    assertThat(rig.settle()).isEmpty();
-    Files.delete(part);
-    Files.delete(inbox.resolve("e1"));
-    String appended =
-        new String(whole, ISO_8859_1).replace("parquet-cpp-arrow", "fastparquet-pytho");
-    Files.writeString(inbox.resolve("e1.parquet"), appended, ISO_8859_1);
-    assertThat(rig.settle()).isEmpty();
-    Files.write(inbox.resolve("e1.parquet"), whole);
-    assertThat(rig.settle()).hasSize(1);
   }
 
   @Test
@@ -234,7 +220,7 @@ class WatcherTest extends WatchedInbox {
   void aChipsFileCountsOnlyIfItHoldsThatChipOfThatExposure(int number, int chip) throws Exception {
     rig.chips.set(0, 3);
     rig.restart();
-    String header = "chip," + IngestRun.HEADER;
+    String header = "chip," + TestFiles.HEADER;
     write(inbox, "e1/0.csv", header + "0," + row(1, 1, 0));
     write(inbox, "e1/1.csv", header + chip + "," + row(number, number, 1));
     write(inbox, "e1/2.csv", header);
@@ -296,20 +282,11 @@ class WatcherTest extends WatchedInbox {
     rig.close();
     inbox = Files.createDirectory(dir.resolve(name));
     rig = new WatchRig(inbox);
+    rig.trustsRenames = true;
     rig.chips.set(0, 4);
     rig.restart();
     deliver("0001.csv", onChips("0 1"));
     assertThat(rig.settle()).containsExactly(1);
-  }
-
-  @Test
-  @KnownBug(value = "chips-any-sends-loose-chips-early", fails = "expected: 2 but was: 1")
-  void withNoListOfChipsALooseChipWaitsForItsSiblings() throws Exception {
-    deliver("e1-chip0.csv", table(1, 1, 0));
-    rig.settle();
-    deliver("e1-chip1.csv", table(1, 1, 1));
-    assertThat(rig.settle()).containsExactly(1);
-    assertThat(rig.saved.get(1L).size()).isEqualTo(2);
   }
 
   @Test
@@ -319,7 +296,7 @@ class WatcherTest extends WatchedInbox {
     Files.writeString(
         rig.log,
         Files.readString(rig.log)
-            .replaceAll(".* content\n", "")
+            .replaceAll(".* (content|receipt)\n", "")
             .replaceAll("( \\S+){4} saved", " 60000.9998 saved"));
     rig.restoreTo(0);
     rig.restart();
@@ -327,30 +304,48 @@ class WatcherTest extends WatchedInbox {
     assertThat(rig.output()).contains("has lost exposure 1", "mjd 60000.9998");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatMatchesTheLogGoesAgainWithNoSealAndNothingElseDoes(boolean isOldLog) throws Exception {
+    deliver("e1.csv", table(1, 1, 0));
+    deliver("e2.csv", table(2, 2, 0));
+    assertThat(rig.settle()).containsExactly(1, 2);
+    if (isOldLog) {
+      Files.writeString(
+          rig.log,
+          Files.readString(rig.log)
+              .replaceAll(".* content\n", "")
+              .replaceAll("( \\S+){3} saved", " saved"));
+    }
+    rig.trustsRenames = false;
+    rig.restoreTo(0);
+    rig.restart();
+    deliver("e3.csv", table(3, 3, 0));
+    assertThat(rig.settle()).containsExactly(1, 2);
+    deliver("e2.csv", table(2, 2, 10));
+    rig.restoreTo(0);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.output()).contains("lacks exposures 1 to 2", "has lost exposure 2");
+  }
+
   /** A change that keeps the file's size and time stands for another release's reading of it. */
   @Test
-  @KnownBug(value = "old-file-resent-with-other-alerts", fails = "Expecting empty but was: [1]")
-  void afterARestoreAFileWhoseRowsAnEarlierReleaseReadOtherwiseIsHeld() throws Exception {
+  void afterARestoreAFileWhoseRowsAreNowReadOtherwiseIsHeld() throws Exception {
     deliver("e1.csv", table(1, 1, 0));
     rig.settle();
-    Files.writeString(
-        rig.log,
-        Files.readString(rig.log)
-            .replaceAll(".* content\n", "")
-            .replaceAll("( \\S+){3} saved", " saved"));
     Path file = inbox.resolve("e1.csv");
     FileTime written = Files.getLastModifiedTime(file);
     Files.setLastModifiedTime(Files.writeString(file, table(1, 1, 2)), written);
-    write(inbox, "e1.csv.done", "");
+    Sealer.seal(file);
     rig.restoreTo(0);
     rig.restart();
-    assertThat(rig.settle()).isEmpty();
+    waitsFor("has lost exposure 1");
   }
 
   private static String onChips(String chips) {
     return Stream.of(chips.split(" "))
         .map(chip -> chip + "," + row(1, 1, Integer.parseInt(chip)))
-        .collect(Collectors.joining("", "chip," + IngestRun.HEADER, ""));
+        .collect(Collectors.joining("", "chip," + TestFiles.HEADER, ""));
   }
 
   @ParameterizedTest

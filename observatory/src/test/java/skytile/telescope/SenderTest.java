@@ -71,9 +71,12 @@ class SenderTest {
             new Client(new Endpoints(List.of(node.url()), Optional.empty(), Optional.empty()))) {
       IngestOutput output =
           new IngestOutput(new PrintWriter(reported), new PrintWriter(Writer.nullWriter()));
-      new Sender(() -> client, Duration.ofSeconds(30), output)
+      new Sender(() -> client, Duration.ofSeconds(30), Receipts.in(Optional.empty()), output)
           .send(
-              "saved", steps, step -> new Upload(step.id(), 61_000, "r", Upload.CSV, new byte[1]));
+              "saved",
+              steps,
+              step -> new Upload(step.id(), 61_000, "r", Upload.CSV, new byte[1]),
+              (_, _) -> {});
     }
   }
 

@@ -1,5 +1,7 @@
 package skytile.telescope;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +22,16 @@ abstract class WatchedInbox {
     rig.restart();
   }
 
+  /** Checks that nothing is saved, and that the watcher's last message has these words. */
+  void waitsFor(String words) throws IOException, InterruptedException {
+    assertThat(rig.settle()).isEmpty();
+    String output = rig.output();
+    int last = Math.max(output.lastIndexOf("waiting at"), output.lastIndexOf("holding the queue"));
+    assertThat(output.substring(Math.max(0, last))).contains(words);
+  }
+
   @AfterEach
-  void stop() throws IOException {
+  void stop() {
     rig.close();
   }
 }

@@ -23,6 +23,7 @@ import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.FakeNode;
 import skytile.exposure.Band;
+import skytile.exposure.Chips;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
@@ -40,14 +41,18 @@ final class WatchRig implements AutoCloseable {
   BitSet chips = new BitSet();
   Optional<Boolean> coverage = Optional.of(false);
   boolean allowsGaps;
+  boolean markers;
+  boolean trustsRenames;
+  Optional<Duration> settle = Optional.empty();
+  Optional<Duration> chipDeadline = Optional.empty();
+  volatile boolean refusesUploads;
+  final Path inbox;
 
-  private final Path inbox;
   private final StringWriter output = new StringWriter();
   private final FakeNode node = new FakeNode(this::answer);
   private final Connection connection =
       new Connection(
           () -> new Client(new Endpoints(List.of(node.url()), Optional.empty(), Optional.empty())));
-  private Renames renames;
   private Watcher watcher;
   private long nanos;
 
@@ -62,23 +67,24 @@ final class WatchRig implements AutoCloseable {
   }
 
   static String table(long id, int number, int place) {
-    return IngestRun.HEADER.substring(id == 0 ? "exposureId,".length() : 0)
+    return TestFiles.HEADER.substring(id == 0 ? "exposureId,".length() : 0)
         + row(id, number, place);
   }
 
   void restart() throws IOException {
-    stopWatcher();
-    renames = new Renames(inbox, Path.of(log + ".seen"));
     watcher =
         new Watcher(
             inbox,
             log,
             new IngestSettings(Mapping.NONE, false, allowsGaps, false, false, Optional.of(chips)),
-            new Readiness(
-                Optional.empty(), chips, Readiness.Trust.SEEN_RENAMES, renames, () -> nanos),
-            coverage,
+            new Promises(markers, trustsRenames, settle, chipDeadline, coverage),
+            () -> nanos,
             connection,
             new IngestOutput(new PrintWriter(output), new PrintWriter(output)));
+  }
+
+  Watcher watcher() {
+    return watcher;
   }
 
   void poll() throws IOException, InterruptedException {
@@ -121,9 +127,16 @@ final class WatchRig implements AutoCloseable {
     } else if (path.equals("/v1/exposures")) {
       var tail = saved.tailMap(Long.valueOf(query.get("from"))).values();
       reply(exchange, 200, Map.of("exposures", tail.stream().map(WatchRig::entry).toList()));
+    } else if (refusesUploads) {
+      reply(exchange, 401, Map.of("error", "no token"));
     } else {
       long id = Long.parseLong(path.replaceFirst(".*/", ""));
-      Exposure sent = read(exchange, new Heading(id, Double.parseDouble(query.get("mjd")), Band.R));
+      List<Integer> missing =
+          Stream.ofNullable(query.get("missingChips"))
+              .flatMap(list -> Chips.parse(list).stream().boxed())
+              .toList();
+      Exposure sent =
+          read(exchange, new Heading(id, Double.parseDouble(query.get("mjd")), Band.R, missing));
       if (!saved.containsKey(id) && Long.parseLong(query.get("previous")) == last) {
         saved.put(id, sent);
       }
@@ -145,6 +158,8 @@ final class WatchRig implements AutoCloseable {
         "r",
         "alerts",
         each.size(),
+        "missingChips",
+        each.missingChips(),
         "hasCoverage",
         !each.coverage().isEmpty());
   }
@@ -176,16 +191,8 @@ final class WatchRig implements AutoCloseable {
     FakeNode.answering(status, Map.of("Connection", "close"), body).handle(exchange);
   }
 
-  private void stopWatcher() throws IOException {
-    if (watcher != null) {
-      watcher.close();
-      renames.close();
-    }
-  }
-
   @Override
-  public void close() throws IOException {
-    stopWatcher();
+  public void close() {
     connection.close();
     node.close();
   }

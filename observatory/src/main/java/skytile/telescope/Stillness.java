@@ -1,0 +1,45 @@
+package skytile.telescope;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * How long nothing has come for each arrival, by the watcher's own clock, since files' times are
+ * another machine's. A restart begins each wait anew. For one thread.
+ */
+final class Stillness {
+  /** How an arrival looked, and since when. */
+  private record Look(long fingerprint, long sinceNanos, long lastNanos) {}
+
+  private final LongSupplier nanoTime;
+  private final Map<String, Look> looks = new HashMap<>();
+
+  Stillness(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+  }
+
+  void keepOnly(List<Arrival> arrivals) {
+    looks.keySet().retainAll(arrivals.stream().map(Arrival::name).collect(Collectors.toSet()));
+  }
+
+  /** Returns a number that changes with any of its tables and seals, finished or not. */
+  long lookAt(Arrival arrival) throws IOException {
+    long fingerprint = Arrival.fingerprint(arrival.allThatMatters());
+    long now = nanoTime.getAsLong();
+    Look before = looks.get(arrival.name());
+    boolean isSame = before != null && before.fingerprint == fingerprint;
+    looks.put(arrival.name(), new Look(fingerprint, isSame ? before.sinceNanos : now, now));
+    return fingerprint;
+  }
+
+  /** As of the last look. */
+  Duration of(Arrival arrival) {
+    Look look = looks.get(arrival.name());
+    return Duration.ofNanos(look == null ? 0 : look.lastNanos - look.sinceNanos);
+  }
+}

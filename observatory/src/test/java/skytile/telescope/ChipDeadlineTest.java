@@ -1,0 +1,180 @@
+package skytile.telescope;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skytile.telescope.TestFiles.write;
+import static skytile.telescope.TestFiles.writeSealed;
+import static skytile.telescope.WatchRig.COVERAGE;
+import static skytile.telescope.WatchRig.table;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.Chips;
+import skytile.exposure.ContentHash;
+
+/** A camera of 20 chips, of which two may be late. Each look of the watcher takes 3 s. */
+class ChipDeadlineTest extends WatchedInbox {
+  private static final int CHIPS = 20;
+
+  private String layout = "e%s/%s.csv";
+  private boolean hasIds = true;
+
+  @BeforeEach
+  void giveADeadline() throws IOException {
+    rig.chips = Chips.parse("0-19");
+    rig.chipDeadline = Optional.of(Duration.ofSeconds(5));
+    rig.restart();
+  }
+
+  @Test
+  void theDeadlineRunsFromWhatCameLast() throws Exception {
+    writeAllBut(1, 3, 4, 5, 6);
+    rig.settle();
+    for (int chip = 3; chip <= 5; chip++) {
+      writeChip(1, chip);
+      rig.poll();
+      rig.poll();
+      assertThat(rig.saved).isEmpty();
+    }
+    rig.poll();
+    assertThat(rig.saved.get(1L).missingChips()).containsExactly(6);
+    assertThat(rig.watcher().missingChips()).containsExactly(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"absent", "unsealed", "part", "cut seal", "written again", "only seal"})
+  void aChipIsLateUnlessItHasTheBytesOfAWholeSeal(String state) throws Exception {
+    writeAllBut(1);
+    Path file = inbox.resolve("e1/7.csv");
+    Path seal = FileNames.sealOf(file);
+    switch (state) {
+      case "absent" -> {
+        Files.delete(file);
+        Files.delete(seal);
+      }
+      case "unsealed" -> Files.delete(seal);
+      case "part" -> {
+        Files.move(file, inbox.resolve("e1/7.csv.part"));
+        Files.delete(seal);
+      }
+      case "cut seal" -> Files.writeString(seal, Files.readString(seal).replace("end\n", ""));
+      case "written again" -> Files.writeString(file, "exposureId,mj");
+      default -> Files.delete(file);
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(rig.saved.get(1L).missingChips()).containsExactly(7);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(CHIPS - 1);
+  }
+
+  @Test
+  void itGivesUpNeitherOverATenthNorTheCoverageNorWhatAnEntrysSealLists() throws Exception {
+    rig.coverage = Optional.empty();
+    rig.restart();
+    writeAllBut(1, 0, 1, 2);
+    waitsFor("3 of the --chips");
+    write(inbox, "e1/2.csv.missing", "");
+    waitsFor("no file of coverage");
+    write(inbox, "e1/coverage.csv", COVERAGE);
+    waitsFor("coverage.csv has no seal");
+    writeChip(1, 0);
+    Sealer.seal(inbox.resolve("e1"));
+    Files.delete(inbox.resolve("e1/0.csv"));
+    waitsFor("0.csv, which is in");
+    Files.delete(inbox.resolve("e1.done"));
+    Sealer.seal(inbox.resolve("e1/coverage.csv"));
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).missingChips()).containsExactly(0, 1);
+    assertThat(rig.saved.get(1L).coverage().isEmpty()).as("chip 0's limit").isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "e%s/%s.csv, true",
+    "e%s/%s.csv, false",
+    "e%s-chip%s.csv, true",
+    "e%s-chip%s.csv, false"
+  })
+  void aLateChipIsReportedAndNeverSentWhateverIsLost(String layout, boolean hasIds)
+      throws Exception {
+    this.layout = layout;
+    this.hasIds = hasIds;
+    writeAllBut(1, 7);
+    for (int id = 2; id <= 6; id++) {
+      writeAllBut(id);
+    }
+    assertThat(rig.settle()).hasSize(6);
+    ContentHash first = ContentHash.of(rig.saved.get(1L));
+
+    Path part = write(inbox, layout.formatted(1, 7) + ".part", "exposureId,mj");
+    writeAllBut(7);
+    assertThat(rig.settle()).as(rig.output()).hasSize(7);
+    Files.move(part, inbox.resolve(layout.formatted(1, 7)));
+    for (boolean isSealed : List.of(false, true)) {
+      if (isSealed) {
+        writeChip(1, 7);
+      }
+      rig.settle();
+      assertThat(rig.output()).contains("chip 7 was too late");
+      Files.delete(rig.log);
+      rig.restart();
+      writeAllBut(rig.saved.size() + 1);
+      int count = rig.saved.size() + 1;
+      assertThat(rig.settle()).as(rig.output()).hasSize(count);
+      rig.restoreTo(0);
+      rig.restart();
+      assertThat(rig.settle()).as(rig.output()).hasSize(count);
+      assertThat(ContentHash.of(rig.saved.get(1L))).isEqualTo(first);
+    }
+    assertThat(rig.output()).doesNotContain("holding the queue");
+  }
+
+  @Test
+  void theChoiceOutlastsAWatcherThatIsKilledAsItSends() throws Exception {
+    writeAllBut(1, 7);
+    rig.refusesUploads = true;
+    assertThatThrownBy(rig::settle).hasMessageContaining("401");
+    writeChip(1, 7);
+    Sealer.seal(inbox.resolve("e1"));
+    rig.refusesUploads = false;
+    rig.chipDeadline = Optional.empty();
+    rig.restart();
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).missingChips()).containsExactly(7);
+  }
+
+  @Test
+  void neitherALateChipAfterTidyingNorTheNextNightsEntryOfThatNameSuffers() throws Exception {
+    writeAllBut(1, 7);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(TestFiles.shell(inbox, "rm -r e1")).isZero();
+    writeChip(1, 7);
+    writeAllBut(2);
+    assertThat(rig.settle()).containsExactly(1, 2);
+    assertThat(TestFiles.shell(inbox, "rm -r e1")).isZero();
+    layout = "e1/%2$s.csv";
+    writeAllBut(3);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3);
+    assertThat(rig.saved.get(3L).size()).isEqualTo(CHIPS);
+  }
+
+  private void writeAllBut(int number, Integer... late) throws IOException {
+    for (int chip = 0; chip < CHIPS; chip++) {
+      if (!List.of(late).contains(chip)) {
+        writeChip(number, chip);
+      }
+    }
+  }
+
+  private void writeChip(int number, int chip) throws IOException {
+    writeSealed(inbox, layout.formatted(number, chip), table(hasIds ? number : 0, number, chip));
+  }
+}
