@@ -33,6 +33,9 @@ public final class Assembly {
     }
     this.batches = batches.toArray(RowBatch[]::new);
     values = batches.stream().map(RowBatch::finish).toArray(DetectionRows[]::new);
+    checkExtraBytes(
+        Arrays.stream(values).mapToLong(it -> it.extras().bytes().length).sum(),
+        Exposure.MAX_DETECTIONS);
     entries = new long[(int) rows];
   }
 
@@ -70,6 +73,15 @@ public final class Assembly {
   public static void checkSize(long rows, int maxRows) {
     if (rows > maxRows) {
       throw new BadInput.TooLarge("an exposure may have at most " + maxRows + " detections");
+    }
+  }
+
+  /** The limit falls with that on rows, where memory is short. */
+  public static void checkExtraBytes(long bytes, int maxRows) {
+    long most = (long) maxRows * Exposure.EXTRA_BYTES_A_ROW;
+    if (bytes > most) {
+      throw new BadInput.TooLarge(
+          "an exposure's values in the survey's own columns may take at most " + most + " bytes");
     }
   }
 

@@ -17,6 +17,9 @@ public record Exposure(
     List<Integer> missingChips) {
   public static final int MAX_DETECTIONS = 2_000_000;
 
+  /** Its extras may take this much for each row that it may have, however many it has. */
+  public static final int EXTRA_BYTES_A_ROW = 48;
+
   /** One without coverage. */
   public Exposure(long id, double mjd, Band band, DetectionRows rows) {
     this(id, mjd, band, rows, Coverage.NONE, List.of());

@@ -46,6 +46,10 @@ public final class RowBatch {
     return size;
   }
 
+  public int extraBytes() {
+    return extras.length();
+  }
+
   public void add(long row, long line, Detection detection) {
     int at = append(row, line, detection.chip(), detection.source());
     values.ra()[at] = detection.ra();

@@ -77,6 +77,7 @@ final class AvroRecords {
       case FLOAT -> row.setReal(slot, in.readFloat());
       case INT -> row.setInteger(slot, in.readInt());
       case LONG -> row.setInteger(slot, in.readLong());
+      case BOOLEAN -> row.setBoolean(slot, in.readBoolean());
       case NULL -> row.setEmpty(slot);
       case UNION -> read(choose(schema.branches()), row, slot);
       case ENUM -> row.parse(slot, choose(schema.symbols()));

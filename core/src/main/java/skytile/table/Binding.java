@@ -49,6 +49,8 @@ public final class Binding {
   /** Such as "source." if the positions are nested: other fields may then lie beside them. */
   private String nesting = "";
 
+  private DeclaredBinding declared = new DeclaredBinding(List.of(), columns);
+
   private Binding(Table table, Mapping mapping) {
     this.table = table;
     this.mapping = mapping;
@@ -66,8 +68,8 @@ public final class Binding {
    * Binds an upload's table. An alias stands in only for a column that must be there, so that an
    * extra column never changes what a valid request means.
    */
-  static Binding ofRequest(Table table) {
-    return ofColumns(table, Field.OF_DETECTION);
+  static Binding ofRequest(Table table, List<skytile.exposure.Column> declared) {
+    return ofColumns(table, Field.OF_DETECTION).with(declared);
   }
 
   static Binding ofCoverage(Table table) {
@@ -158,7 +160,17 @@ public final class Binding {
       }
     }
     binding.requireUnitOfTimeApplied();
-    return binding.withPairs().withPairedUnits();
+    return binding.withPairs().withPairedUnits().with(mapping.declared());
+  }
+
+  private Binding with(List<skytile.exposure.Column> own) {
+    declared = DeclaredBinding.of(table, own, columns, nesting);
+    return this;
+  }
+
+  /** Those of the survey's own columns that the table has, in the order of a row's extras. */
+  List<DeclaredColumn> declared() {
+    return declared.found();
   }
 
   /** A time that an option or the path gives is in TAI, whatever the user says of the files'. */
@@ -462,7 +474,8 @@ public final class Binding {
   }
 
   public Row newRow() {
-    Row row = new Row(table, columns);
+    Row row = new Row(table, declared.columnOfSlot());
+    row.declareFrom(columns.length);
     row.keepAsText(Field.NAME.slot);
     constants.forEach((field, value) -> row.parse(field.slot, value));
     return row;
@@ -471,7 +484,7 @@ public final class Binding {
   boolean isEmpty(Row row, Field field) {
     int mask = FIELDS + field.slot;
     return row.isEmpty(field.slot)
-        || (!row.isEmpty(mask) && row.text(mask).equalsIgnoreCase("true"))
+        || row.isTrue(mask)
         || conversions[field.slot].isNull(row, field.slot);
   }
 
@@ -492,10 +505,10 @@ public final class Binding {
     return isEmpty(row, field) ? "" : row.text(field.slot);
   }
 
-  /** The titles of the columns that no field is read from. */
+  /** The titles of the columns that nothing is read from. */
   public List<String> leftOut() {
     return IntStream.range(0, table.columns().size())
-        .filter(column -> Arrays.stream(columns).noneMatch(taken -> taken == column))
+        .filter(column -> Arrays.stream(declared.columnOfSlot()).noneMatch(taken -> taken == column))
         .mapToObj(column -> Row.quote(table.columns().get(column).title()))
         .toList();
   }
@@ -510,6 +523,7 @@ public final class Binding {
         text.add(field.label() + "=" + source + conversions[field.slot].describe());
       }
     }
+    declared().forEach(it -> text.add(it.column().name() + "=" + it.name()));
     return text.toString();
   }
 }

@@ -1,5 +1,6 @@
 package skytile.table;
 
+import java.util.function.Function;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -41,7 +42,7 @@ final class Conversion {
   Conversion(Field field, Declarations declared) {
     declared.agreed(
         Aspect.UNSUPPORTED, "", _ -> null, "holds %s, which is not read; " + plain(field));
-    readStorage(declared);
+    readStorage(declared.all(Aspect.TYPE), declared.all(Aspect.NULL));
     switch (field.quantity()) {
       case RA, DEC -> {
         readUnit(field, declared);
@@ -64,6 +65,25 @@ final class Conversion {
     }
   }
 
+  /** For a column that is kept as it is, so that only how it is stored matters. */
+  static Conversion asStored(Table.Column column) {
+    Function<Aspect, List<String>> stated =
+        aspect ->
+            column.declarations().stream()
+                .filter(it -> it.aspect() == aspect)
+                .map(Declaration::value)
+                .toList();
+    List<String> unsupported = stated.apply(Aspect.UNSUPPORTED);
+    if (!unsupported.isEmpty()) {
+      throw new BadInput(
+          "column %s holds %s, which is not read; give plain numbers or booleans"
+              .formatted(Row.quote(column.title()), Row.quote(unsupported.getFirst())));
+    }
+    Conversion conversion = new Conversion();
+    conversion.readStorage(stated.apply(Aspect.TYPE), stated.apply(Aspect.NULL));
+    return conversion;
+  }
+
   private static String plain(Field field) {
     return switch (field.quantity()) {
       case RA, DEC -> "give ICRS degrees";
@@ -76,8 +96,8 @@ final class Conversion {
     };
   }
 
-  private void readStorage(Declarations declared) {
-    for (String type : declared.all(Aspect.TYPE)) {
+  private void readStorage(List<String> types, List<String> nulls) {
+    for (String type : types) {
       switch (type) {
         case "float16", "float32" -> isFloat32 = true;
         case "int8", "int16", "int32" ->
@@ -85,7 +105,7 @@ final class Conversion {
         default -> {}
       }
     }
-    nullTexts = declared.all(Aspect.NULL).stream().distinct().toList();
+    nullTexts = nulls.stream().distinct().toList();
     nullNumbers =
         nullTexts.stream()
             .mapToDouble(Conversion::number)
@@ -199,6 +219,9 @@ final class Conversion {
       return false;
     } else if (row.isText(slot)) {
       return nullTexts.contains(row.text(slot));
+    } else if (row.isDeclared(slot) && !row.isReal(slot) && Math.abs(row.real(slot)) >= 0x1p53) {
+      // As doubles, a marker such as the least long would equal its neighbours.
+      return nullTexts.stream().anyMatch(marker -> isLong(marker, row.integer(slot)));
     }
     for (double marker : nullNumbers) {
       if (row.real(slot) == marker) {
@@ -206,6 +229,10 @@ final class Conversion {
       }
     }
     return false;
+  }
+
+  private static boolean isLong(String text, long value) {
+    return text.equals(Long.toString(value)) || text.equalsIgnoreCase("0x" + Long.toHexString(value));
   }
 
   double real(Row row, int slot) {

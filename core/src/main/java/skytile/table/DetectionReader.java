@@ -1,5 +1,8 @@
 package skytile.table;
 
+import skytile.exposure.ExtrasBuffer;
+import skytile.exposure.Extras;
+import java.util.Arrays;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Band;
@@ -12,7 +15,9 @@ import skytile.world.BadInput;
 public final class DetectionReader {
   private final Binding binding;
   private final OptionalInt tableChip;
+  private final ExtrasBuffer extras = new ExtrasBuffer();
   private @Nullable Field reading;
+  private @Nullable DeclaredColumn readingOwn;
   private int chip;
   private int otherChip = RowBatch.NO_CHIP;
 
@@ -24,6 +29,7 @@ public final class DetectionReader {
 
   /** Reads which exposure a file's row belongs to. */
   public ExposureStamp stamp(Row row) {
+    readingOwn = null;
     reading = null;
     row.checkShape();
     reading = Field.EXPOSURE_ID;
@@ -37,6 +43,7 @@ public final class DetectionReader {
   }
 
   public Detection read(Row row) {
+    readingOwn = null;
     reading = null;
     otherChip = RowBatch.NO_CHIP;
     chip = tableChip.orElse(binding.has(Field.CHIP) ? RowBatch.NO_CHIP : RowBatch.UNSTATED_CHIP);
@@ -51,7 +58,17 @@ public final class DetectionReader {
         Detection.checkDec(real(row, Field.DEC)),
         Detection.checkFlux(real(row, Field.FLUX)),
         Detection.checkFlux(real(row, Field.FLUX_ERR)),
-        readFlags(row));
+        readFlags(row),
+        binding.declared().isEmpty() ? Extras.NONE : readExtras(row));
+  }
+
+  private Extras readExtras(Row row) {
+    extras.clear();
+    for (DeclaredColumn column : binding.declared()) {
+      readingOwn = column;
+      column.read(row, extras);
+    }
+    return Extras.ofRow(Arrays.copyOf(extras.bytes(), extras.length()));
   }
 
   /** The chip that is given for all rows of a file's table, unless that is no chip's number. */
@@ -65,6 +82,9 @@ public final class DetectionReader {
 
   /** The column at which reading failed, or empty if the fault was the whole row's. */
   public String failedColumn() {
+    if (readingOwn != null) {
+      return readingOwn.name();
+    }
     return reading == null ? "" : binding.nameOf(reading);
   }
 

@@ -1,5 +1,11 @@
 package skytile.table;
 
+import skytile.world.Invariants;
+import skytile.exposure.ExtraCells;
+import skytile.exposure.Column;
+import java.util.OptionalLong;
+import java.util.List;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayOutputStream;
@@ -23,18 +29,6 @@ import skytile.sky.Position;
  */
 public final class ExposureWriter {
   private static final int AVRO_ROW_BYTES = 32;
-  private static final Schema SCHEMA =
-      SchemaBuilder.record("Row")
-          .namespace("skytile")
-          .fields()
-          .requiredInt("chip")
-          .requiredInt("source")
-          .requiredDouble("ra")
-          .requiredDouble("dec")
-          .requiredFloat("flux")
-          .requiredFloat("fluxErr")
-          .requiredInt("flags")
-          .endRecord();
 
   /** Only a reader that seeks needs a random marker, and a fixed one makes files repeatable. */
   private static final byte[] SYNC = "skytile exposure".getBytes(US_ASCII);
@@ -47,10 +41,29 @@ public final class ExposureWriter {
 
   /** The rows from the first index to just before the second, such as one chip's. */
   public static byte[] write(UploadFormat format, Exposure exposure, int from, int to) {
+    return write(format, exposure, List.of(), from, to);
+  }
+
+  /** The same with a survey's own columns, among which are all that the rows have values in. */
+  public static byte[] write(
+      UploadFormat format, Exposure exposure, List<Column> declared, int from, int to) {
     return switch (format) {
-      case CSV -> csv(exposure, from, to);
-      case AVRO -> avro(exposure, from, to);
+      case CSV -> csv(exposure, declared, from, to);
+      case AVRO -> avro(exposure, declared, from, to);
     };
+  }
+
+  /** A row's values by their columns' numbers. */
+  private static OptionalLong[] ownValues(Exposure exposure, int row, List<Column> declared) {
+    OptionalLong[] values = new OptionalLong[declared.size()];
+    Arrays.fill(values, OptionalLong.empty());
+    for (ExtraCells cell = exposure.extras().cells(row); cell.next(); ) {
+      Invariants.check(
+          cell.number() < values.length && declared.get(cell.number()).type() == cell.type(),
+          "a table is written with the columns that its rows have");
+      values[cell.number()] = OptionalLong.of(cell.bits());
+    }
+    return values;
   }
 
   /** As CSV. */
@@ -70,17 +83,34 @@ public final class ExposureWriter {
     return text.toString().getBytes(US_ASCII);
   }
 
-  private static byte[] csv(Exposure exposure, int from, int to) {
-    StringBuilder text = new StringBuilder("chip,source,ra,dec,flux,fluxErr,flags\n");
+  private static byte[] csv(Exposure exposure, List<Column> declared, int from, int to) {
+    StringBuilder text = new StringBuilder("chip,source,ra,dec,flux,fluxErr,flags");
+    declared.forEach(column -> text.append(',').append(column.name()));
+    text.append('\n');
     for (int row = from; row < to; row++) {
       text.append(Ids.chipOf(exposure.keys()[row])).append(',');
       text.append(Ids.sourceOf(exposure.keys()[row])).append(',');
       text.append(exposure.ra()[row]).append(',').append(exposure.dec()[row]).append(',');
       text.append(decimal(exposure.flux()[row])).append(',');
       text.append(decimal(exposure.fluxErr()[row])).append(',');
-      text.append(Integer.toUnsignedLong(exposure.flags()[row])).append('\n');
+      text.append(Integer.toUnsignedLong(exposure.flags()[row]));
+      OptionalLong[] own = ownValues(exposure, row, declared);
+      for (int number = 0; number < own.length; number++) {
+        Column.Type type = declared.get(number).type();
+        text.append(',').append(own[number].isEmpty() ? "" : text(type, own[number].getAsLong()));
+      }
+      text.append('\n');
     }
     return text.toString().getBytes(US_ASCII);
+  }
+
+  private static String text(Column.Type type, long bits) {
+    return switch (type) {
+      case BOOLEAN -> Boolean.toString(bits != 0);
+      case INT, LONG -> Long.toString(bits);
+      case FLOAT -> decimal(Float.intBitsToFloat((int) bits));
+      case DOUBLE -> Double.toString(Double.longBitsToDouble(bits));
+    };
   }
 
   /** Text is read as a double and then rounded, which changes the shortest form of one float. */
@@ -88,13 +118,32 @@ public final class ExposureWriter {
     return Math.abs(value) == 7.038531E-26f ? Double.toString(value) : Float.toString(value);
   }
 
-  private static byte[] avro(Exposure exposure, int from, int to) {
+  private static Schema schema(List<Column> declared) {
+    SchemaBuilder.FieldAssembler<Schema> fields =
+        SchemaBuilder.record("Row")
+            .namespace("skytile")
+            .fields()
+            .requiredInt("chip")
+            .requiredInt("source")
+            .requiredDouble("ra")
+            .requiredDouble("dec")
+            .requiredFloat("flux")
+            .requiredFloat("fluxErr")
+            .requiredInt("flags");
+    for (Column column : declared) {
+      Schema type = Schema.create(Schema.Type.valueOf(column.type().name()));
+      fields = fields.name(column.name()).type().optional().type(type);
+    }
+    return fields.endRecord();
+  }
+
+  private static byte[] avro(Exposure exposure, List<Column> declared, int from, int to) {
     ByteArrayOutputStream out = new ByteArrayOutputStream(512 + AVRO_ROW_BYTES * (to - from));
-    try (DataFileWriter<Integer> file = new DataFileWriter<>(new RowWriter(exposure))) {
+    try (DataFileWriter<Integer> file = new DataFileWriter<>(new RowWriter(exposure, declared))) {
       int blockBytes =
           Math.clamp(
               (long) AVRO_ROW_BYTES * (to - from), 64, DataFileConstants.DEFAULT_SYNC_INTERVAL);
-      file.setSyncInterval(blockBytes).create(SCHEMA, out, SYNC);
+      file.setSyncInterval(blockBytes).create(schema(declared), out, SYNC);
       for (int row = from; row < to; row++) {
         file.append(row);
       }
@@ -104,7 +153,7 @@ public final class ExposureWriter {
     return out.toByteArray();
   }
 
-  private record RowWriter(Exposure exposure) implements DatumWriter<Integer> {
+  private record RowWriter(Exposure exposure, List<Column> declared) implements DatumWriter<Integer> {
     @Override
     public void setSchema(Schema schema) {
       // There is only one schema.
@@ -119,6 +168,22 @@ public final class ExposureWriter {
       out.writeFloat(exposure.flux()[row]);
       out.writeFloat(exposure.fluxErr()[row]);
       out.writeInt(exposure.flags()[row]);
+      OptionalLong[] own = ownValues(exposure, row, declared);
+      for (int number = 0; number < own.length; number++) {
+        out.writeIndex(own[number].isEmpty() ? 0 : 1);
+        if (own[number].isPresent()) {
+          write(declared.get(number).type(), own[number].getAsLong(), out);
+        }
+      }
+    }
+
+    private static void write(Column.Type type, long bits, Encoder out) throws IOException {
+      switch (type) {
+        case BOOLEAN -> out.writeBoolean(bits != 0);
+        case INT, LONG -> out.writeLong(bits);
+        case FLOAT -> out.writeFloat(Float.intBitsToFloat((int) bits));
+        case DOUBLE -> out.writeDouble(Double.longBitsToDouble(bits));
+      }
     }
   }
 }

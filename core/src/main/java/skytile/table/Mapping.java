@@ -1,5 +1,7 @@
 package skytile.table;
 
+import skytile.exposure.Column;
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -11,16 +13,30 @@ import java.util.Optional;
  * @param units a field's unit
  * @param values a field's value in every row
  * @param skipsOtherTables whether a table without the columns of a position is surely not wanted
+ * @param declared the survey's own columns, by their numbers
  */
 public record Mapping(
     Map<Field, String> columns,
     Map<Field, String> units,
     Map<Field, String> values,
-    boolean skipsOtherTables) {
+    boolean skipsOtherTables,
+    List<Column> declared) {
   public static final Mapping NONE = new Mapping(Map.of(), Map.of(), Map.of());
 
   public Mapping(Map<Field, String> columns, Map<Field, String> units, Map<Field, String> values) {
     this(columns, units, values, false);
+  }
+
+  public Mapping(
+      Map<Field, String> columns,
+      Map<Field, String> units,
+      Map<Field, String> values,
+      boolean skipsOtherTables) {
+    this(columns, units, values, skipsOtherTables, List.of());
+  }
+
+  public Mapping with(List<Column> ownColumns) {
+    return new Mapping(columns, units, values, skipsOtherTables, ownColumns);
   }
 
   /** Version 2 read a coverage's depth in the unit that was given for the flux. */
@@ -28,6 +44,6 @@ public record Mapping(
     Map<Field, String> all = new HashMap<>(units);
     Optional.ofNullable(units.get(Field.FLUX))
         .ifPresent(unit -> all.putIfAbsent(Field.LIMIT_FLUX, unit));
-    return new Mapping(columns, all, values, skipsOtherTables);
+    return new Mapping(columns, all, values, skipsOtherTables, declared);
   }
 }

@@ -75,7 +75,7 @@ final class ParquetCells {
           setWhole(row, slot, cell.getLong(), meaning);
         }
       }
-      case BOOLEAN -> row.parse(slot, String.valueOf(cell.getBoolean()));
+      case BOOLEAN -> row.setBoolean(slot, cell.getBoolean());
       case BINARY, INT96, FIXED_LEN_BYTE_ARRAY -> setBytes(row, slot, cell.getBinary(), meaning);
     }
   }

@@ -21,12 +21,15 @@ public final class Row {
   private static final int QUOTED_CHARS = 40;
   private static final char MINUS_SIGN = '\u2212';
   private static final int DIGITS_THAT_FIT = 18;
+  private static final String LEAST_LONG = Long.toString(Long.MIN_VALUE);
   private static final double EXACT_INTEGERS = 0x1p53;
 
   private enum Kind {
     EMPTY,
     INTEGER,
     REAL,
+    /** A word such as NA. As a number it is NaN. */
+    NO_VALUE,
     TEXT
   }
 
@@ -37,6 +40,7 @@ public final class Row {
   private final double[] reals;
   private final String[] texts;
   private int textSlot = ABSENT;
+  private int firstDeclaredSlot = Integer.MAX_VALUE;
   private long number;
   private long line;
   private @Nullable String defect;
@@ -94,7 +98,7 @@ public final class Row {
     return switch (kinds[slot]) {
       case REAL -> reals[slot];
       case INTEGER -> (double) integers[slot];
-      case EMPTY -> Double.NaN;
+      case EMPTY, NO_VALUE -> Double.NaN;
       case TEXT ->
           throw new BadInput(
               quote(texts[slot])
@@ -124,6 +128,7 @@ public final class Row {
       case TEXT -> texts[slot];
       case REAL -> Double.toString(reals[slot]);
       case INTEGER -> Long.toString(integers[slot]);
+      case NO_VALUE -> "NaN";
       case EMPTY -> "";
     };
   }
@@ -139,7 +144,25 @@ public final class Row {
 
   /** Whether the cell holds a number with a point or an exponent, or of a floating type. */
   boolean isReal(int slot) {
-    return kinds[slot] == Kind.REAL;
+    return kinds[slot] == Kind.REAL || kinds[slot] == Kind.NO_VALUE;
+  }
+
+  /** Whether the cell is empty, or has a word for that. NaN is a value. */
+  boolean saysNoValue(int slot) {
+    return kinds[slot] == Kind.EMPTY || kinds[slot] == Kind.NO_VALUE;
+  }
+
+  boolean isTrue(int slot) {
+    return kinds[slot] == Kind.TEXT && texts[slot].equalsIgnoreCase("true");
+  }
+
+  /** Says that the slots from this one on show a survey's own columns. */
+  void declareFrom(int slot) {
+    firstDeclaredSlot = slot;
+  }
+
+  boolean isDeclared(int slot) {
+    return slot >= firstDeclaredSlot;
   }
 
   /** Makes this slot take text as it is written, so that a name such as 007 or NA stays one. */
@@ -151,9 +174,12 @@ public final class Row {
     return slot == textSlot;
   }
 
-  /** Whether this column may hold any text, because it is not read or is kept as text. */
+  /**
+   * Whether text in this column says nothing of what its line is, because it is not read, or is
+   * kept as text. Nor does a declared one, so that declaring it changes no line's meaning.
+   */
   boolean takesAnyText(int column) {
-    return slotOf(column) == ABSENT || slotOf(column) == textSlot;
+    return slotOf(column) == ABSENT || slotOf(column) == textSlot || isDeclared(slotOf(column));
   }
 
   int slotOf(int column) {
@@ -197,6 +223,11 @@ public final class Row {
   void setReal(int slot, double value) {
     kinds[slot] = Kind.REAL;
     reals[slot] = value;
+  }
+
+  void setBoolean(int slot, boolean value) {
+    kinds[slot] = Kind.TEXT;
+    texts[slot] = String.valueOf(value);
   }
 
   /** Sets a cell that is longer than {@link #MAX_TEXT_BYTES}, and was not read. */
@@ -253,7 +284,8 @@ public final class Row {
     }
     try {
       setReal(slot, JavaDoubleParser.parseDouble(chars, offset, length));
-      return true;
+      // A declared column may hold an infinity, so a number that is too large must not become one.
+      return !isDeclared(slot) || Double.isFinite(reals[slot]);
     } catch (NumberFormatException notANumber) {
       return false;
     }
@@ -276,6 +308,7 @@ public final class Row {
       setEmpty(slot);
     } else if (meansNoValue(text)) {
       setReal(slot, Double.NaN);
+      kinds[slot] = text.toLowerCase(Locale.ROOT).endsWith("nan") ? Kind.REAL : Kind.NO_VALUE;
     } else if (fitsLong(text)) {
       setWhole(slot, Long.parseLong(text), text.startsWith("-"));
     } else if (!parseReal(slot, text.toCharArray(), 0, text.length())) {
@@ -296,7 +329,8 @@ public final class Row {
     return !text.isEmpty()
         && text.chars().allMatch(Row::isDigit)
         && (text.length() <= DIGITS_THAT_FIT
-            || (text.length() == DIGITS_THAT_FIT + 1 && text.compareTo("" + Long.MAX_VALUE) <= 0));
+            || (text.length() == DIGITS_THAT_FIT + 1 && text.compareTo("" + Long.MAX_VALUE) <= 0)
+            || signed.equals(LEAST_LONG));
   }
 
   private static boolean isDigit(int character) {

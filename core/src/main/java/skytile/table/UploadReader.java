@@ -1,5 +1,6 @@
 package skytile.table;
 
+import skytile.exposure.Column;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ public final class UploadReader {
 
   private static final int PARALLEL_BYTES = 64 << 10;
   private static final int ROWS_PER_COUNT = 1024;
+  private static final int BYTES_PER_COUNT = 64 << 10;
 
   /**
    * One table of a body. Its bytes, on the heap or off it, are not used once {@link #read} returns.
@@ -61,9 +63,12 @@ public final class UploadReader {
   private final ReadBudget budget;
   private final int maxRows;
   private final AtomicLong rowsRead = new AtomicLong();
+  private final AtomicLong extraBytesRead = new AtomicLong();
+  private final List<Column> declared;
   private final boolean parallel;
 
-  private UploadReader(List<Part> parts, int maxRows) {
+  private UploadReader(List<Part> parts, List<Column> declared, int maxRows) {
+    this.declared = declared;
     this.maxRows = maxRows;
     budget = new ReadBudget(ReadBudget.UPLOAD_BYTES * maxRows / Exposure.MAX_DETECTIONS);
     parallel = parts.stream().mapToLong(part -> part.bytes().remaining()).sum() > PARALLEL_BYTES;
@@ -77,16 +82,16 @@ public final class UploadReader {
    * @throws BadInput if a table cannot be read as a whole
    */
   public static CheckedExposure read(Heading heading, List<Part> parts) {
-    return read(heading, parts, Optional.empty(), Exposure.MAX_DETECTIONS);
+    return read(heading, parts, Optional.empty(), List.of(), Exposure.MAX_DETECTIONS);
   }
 
   /**
-   * The same with a coverage, and a lower limit on rows, which lowers that on unpacked bytes in
+   * The same with a coverage, the survey's own columns, and a lower limit on rows, which lowers that on unpacked bytes in
    * proportion.
    */
   public static CheckedExposure read(
-      Heading heading, List<Part> parts, Optional<ByteBuffer> coverage, int maxRows) {
-    UploadReader upload = new UploadReader(parts, maxRows);
+      Heading heading, List<Part> parts, Optional<ByteBuffer> coverage, List<Column> declared, int maxRows) {
+    UploadReader upload = new UploadReader(parts, declared, maxRows);
     List<Reading> readings =
         upload.stream(parts).map(upload::readPart).toList().stream().flatMap(List::stream).toList();
     List<BadInput> faults = new ArrayList<>();
@@ -147,7 +152,7 @@ public final class UploadReader {
   private List<Reading> readPart(Part part) {
     try {
       Table table = part.format().open(MemorySegment.ofBuffer(part.bytes()), budget);
-      Binding binding = Binding.ofRequest(table);
+      Binding binding = Binding.ofRequest(table, declared);
       List<Reading> readings =
           stream(table.pieces()).map(piece -> readPiece(part, binding, piece)).toList();
       long rows = 0;
@@ -170,6 +175,7 @@ public final class UploadReader {
     try {
       piece.scan(cursor, row -> add(row, reader, batch));
       Assembly.checkSize(rowsRead.addAndGet(cursor.number() % ROWS_PER_COUNT), maxRows);
+      countExtras(batch.extraBytes() % BYTES_PER_COUNT);
       return new Reading(batch, cursor.line(), null);
     } catch (BadInput e) {
       return new Reading(batch, cursor.line(), located(part, e));
@@ -180,6 +186,7 @@ public final class UploadReader {
     if (row.number() % ROWS_PER_COUNT == 0) {
       Assembly.checkSize(rowsRead.addAndGet(ROWS_PER_COUNT), maxRows);
     }
+    int extraBytes = batch.extraBytes();
     try {
       batch.add(row.number(), row.line(), reader.read(row));
     } catch (BadInput e) {
@@ -187,6 +194,14 @@ public final class UploadReader {
       batch.reject(row.number(), row.line(), reader.failedChip(), reader.failedColumn(), problem);
       batch.doubt(reader.otherChip());
     }
+    // They are counted in whole steps, so that threads seldom meet, and the rest at the end.
+    if (batch.extraBytes() / BYTES_PER_COUNT > extraBytes / BYTES_PER_COUNT) {
+      countExtras(BYTES_PER_COUNT);
+    }
+  }
+
+  private void countExtras(int bytes) {
+    Assembly.checkExtraBytes(extraBytesRead.addAndGet(bytes), maxRows);
   }
 
   private static BadInput located(Part part, BadInput fault) {

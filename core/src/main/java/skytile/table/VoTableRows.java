@@ -1,5 +1,6 @@
 package skytile.table;
 
+import java.util.Locale;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -97,12 +98,21 @@ final class VoTableRows {
         && (slot != Field.NAME.slot || datatype.matches("unsignedByte|short|int|long"))) {
       row.setInteger(slot, Long.decode(cell));
     } else if (datatype.equals("boolean")) {
-      row.parse(slot, String.valueOf(cell.matches("(?i)t|true|1")));
+      setBoolean(row, slot, cell);
     } else {
       row.parse(slot, cell);
       if (datatype.equals("float") && !row.isText(slot) && !row.isEmpty(slot)) {
         row.setReal(slot, (float) row.real(slot));
       }
+    }
+  }
+
+  static void setBoolean(Row row, int slot, String cell) {
+    switch (cell.toLowerCase(Locale.ROOT)) {
+      case "t", "true", "1" -> row.setBoolean(slot, true);
+      case "f", "false", "0" -> row.setBoolean(slot, false);
+      case "?", "", " ", "\0" -> row.setEmpty(slot);
+      default -> row.parse(slot, "a boolean " + cell);
     }
   }
 

@@ -1,5 +1,6 @@
 package skytile.telescope;
 
+import skytile.exposure.Extras;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,13 +25,14 @@ import skytile.exposure.Detection;
  */
 final class Spool implements Closeable {
   private static final long NONE = -1;
-  private static final int ENTRY_BYTES = 56;
+  /** Its extras follow. */
+  private static final int ENTRY_BYTES = 58;
 
   /** These many are held and then written chain by chain, so that shuffled rows read back fast. */
   private static final int MAX_HELD = 1 << 16;
 
   private static final ValueLayout.OfLong PREVIOUS =
-      ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   /** For a bad row, only the detection's chip means anything. */
   record Entry(int table, int row, int line, boolean bad, Detection detection) {}
@@ -77,10 +79,11 @@ final class Spool implements Closeable {
   }
 
   private void write(Chain chain, Entry entry) {
-    if (!pending.hasRemaining()) {
+    Detection row = entry.detection();
+    byte[] extras = row.extras().bytes();
+    if (pending.remaining() < ENTRY_BYTES + extras.length) {
       flush();
     }
-    Detection row = entry.detection();
     pending.putLong(chain.last).putInt(entry.table()).putInt(entry.row()).putInt(entry.line());
     pending
         .putShort((short) (entry.bad() ? 1 : 0))
@@ -88,13 +91,15 @@ final class Spool implements Closeable {
         .putInt(row.source());
     pending.putDouble(row.ra()).putDouble(row.dec());
     pending.putFloat(row.flux()).putFloat(row.fluxErr()).putInt(row.flags());
-    chain.last = size++;
+    pending.putShort((short) extras.length).put(extras);
+    chain.last = size;
+    size += ENTRY_BYTES + extras.length;
   }
 
   void endAppending() throws IOException {
     writeHeld();
     flush();
-    entries = file.map(FileChannel.MapMode.READ_ONLY, 0, size * ENTRY_BYTES, arena);
+    entries = file.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
   }
 
   /** A chain's entries, in the order in which they were appended. */
@@ -103,13 +108,15 @@ final class Spool implements Closeable {
     long index = chain.last;
     for (int at = indexes.length - 1; at >= 0; at--) {
       indexes[at] = index;
-      index = entries.get(PREVIOUS, index * ENTRY_BYTES);
+      index = entries.get(PREVIOUS, index);
     }
     return indexes;
   }
 
   Entry get(long index) {
-    ByteBuffer in = entries.asSlice(index * ENTRY_BYTES, ENTRY_BYTES).asByteBuffer();
+    ByteBuffer in = entries.asSlice(index, ENTRY_BYTES).asByteBuffer();
+    MemorySegment extras =
+        entries.asSlice(index + ENTRY_BYTES, in.getShort(ENTRY_BYTES - Short.BYTES));
     in.position(Long.BYTES);
     return new Entry(
         in.getInt(),
@@ -123,7 +130,8 @@ final class Spool implements Closeable {
             in.getDouble(),
             in.getFloat(),
             in.getFloat(),
-            in.getInt()));
+            in.getInt(),
+            Extras.ofRow(extras.toArray(ValueLayout.JAVA_BYTE))));
   }
 
   private void flush() {

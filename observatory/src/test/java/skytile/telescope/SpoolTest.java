@@ -1,5 +1,7 @@
 package skytile.telescope;
 
+import skytile.exposure.ExtraCells;
+import skytile.exposure.Extras;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,7 +24,9 @@ class SpoolTest {
     try (Spool spool = new Spool()) {
       for (int row = 0; row < 200_000; row++) {
         Spool.Chain chain = chains.get(random.nextInt(1 + row / 5000));
-        Detection detection = new Detection(row % 256, row, random.nextDouble(360), -1, 2, 3, -row);
+        byte[] extras = new byte[row % 50 == 0 ? random.nextInt(ExtraCells.MAX_ROW_BYTES + 1) : 0];
+        random.nextBytes(extras);
+        Detection detection = new Detection(row % 256, row, random.nextDouble(360), -1, 2, 3, -row, Extras.ofRow(extras));
         Spool.Entry entry = new Spool.Entry(row / 70_000, row, row + 1, row % 9 == 0, detection);
         spool.append(chain, entry);
         expected.computeIfAbsent(chain, _ -> new ArrayList<>()).add(entry);

@@ -233,7 +233,7 @@ final class IngestRoute {
           most,
           () -> {
             bodies.awaitWithinBudget();
-            return UploadReader.read(heading, tables.detections(), tables.coverage(), most);
+            return UploadReader.read(heading, tables.detections(), tables.coverage(), List.of(), most);
           });
     } catch (BadInput.TooLarge past) {
       throw MemoryShare.explain(past, memoryMib);

@@ -1,0 +1,86 @@
+package skytile.table;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import skytile.exposure.Column;
+import skytile.world.BadInput;
+
+/**
+ * Where a table has a survey's own columns.
+ *
+ * @param found in the order of a row's extras
+ * @param columnOfSlot those of the fields, and then the slots that these add
+ */
+record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
+  /**
+   * A column is found by its name, or else by another spelling of it, as a field is. One that a
+   * field is read from too, such as psfFlux, gives both.
+   *
+   * @param nesting what the names of columns beside nested positions begin with
+   */
+  static DeclaredBinding of(Table table, List<Column> declared, int[] ofFields, String nesting) {
+    if (declared.isEmpty()) {
+      return new DeclaredBinding(List.of(), ofFields);
+    }
+    List<Table.Column> all = table.columns();
+    List<String> titles = all.stream().map(Table.Column::title).toList();
+    Map<String, List<Integer>> byKey =
+        IntStream.range(0, all.size())
+            .boxed()
+            .collect(Collectors.groupingBy(at -> ColumnNames.key(all.get(at).name())));
+    IntArrayList slots = new IntArrayList(ofFields);
+    List<DeclaredColumn> found = new ArrayList<>();
+    Map<Integer, Column> taken = new HashMap<>();
+    for (int number : Column.inRowOrder(declared)) {
+      Column wanted = declared.get(number);
+      int at = find(all, byKey, "", wanted, declared);
+      at = at == Row.ABSENT ? find(all, byKey, nesting, wanted, declared) : at;
+      if (at != Row.ABSENT) {
+        Table.Column source = all.get(at);
+        Column rival = taken.put(at, wanted);
+        if (rival != null) {
+          throw new BadInput(
+              "the column %s could be %s or %s; spell it as it was declared"
+                  .formatted(Row.quote(source.title()), rival.name(), wanted.name()));
+        }
+        int slot = slotOf(at, slots);
+        int mask = slotOf(titles.indexOf(source.title() + ".mask"), slots);
+        found.add(
+            new DeclaredColumn(
+                number, wanted, source.name(), slot, mask, Conversion.asStored(source)));
+      }
+    }
+    return new DeclaredBinding(found, slots.toIntArray());
+  }
+
+  /** What is spelt just as another declared column is that one's alone. */
+  private static int find(
+      List<Table.Column> all,
+      Map<String, List<Integer>> byKey,
+      String prefix,
+      Column wanted,
+      List<Column> declared) {
+    List<Integer> near =
+        byKey.getOrDefault(ColumnNames.key(prefix + wanted.name()), List.of()).stream()
+            .filter(
+                at ->
+                    declared.stream()
+                        .filter(other -> !other.equals(wanted))
+                        .noneMatch(other -> all.get(at).name().equals(prefix + other.name())))
+            .toList();
+    int among = ColumnNames.find(near.stream().map(all::get).toList(), prefix + wanted.name());
+    return among == Row.ABSENT ? Row.ABSENT : near.get(among);
+  }
+
+  private static int slotOf(int column, IntArrayList slots) {
+    if (!slots.contains(column)) {
+      slots.add(column);
+    }
+    return slots.indexOf(column);
+  }
+}

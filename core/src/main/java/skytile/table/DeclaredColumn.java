@@ -1,0 +1,86 @@
+package skytile.table;
+
+import java.util.Locale;
+import java.util.OptionalLong;
+import skytile.exposure.Column;
+import skytile.exposure.ExtrasBuffer;
+import skytile.world.BadInput;
+
+/**
+ * One of a survey's own columns, as a table has it. Its values are kept as they are, in whatever
+ * unit. A number is rounded to a float or a double, but never to a whole number.
+ *
+ * @param name as the table spells it
+ * @param slot where a {@link Row} shows it
+ */
+record DeclaredColumn(
+    int number, Column column, String name, int slot, int maskSlot, Conversion storage) {
+  private static final double EXACT_INTEGERS = 0x1p53;
+
+  /** Adds the row's value, unless it has none. */
+  void read(Row row, ExtrasBuffer into) {
+    if (!row.saysNoValue(slot) && !row.isTrue(maskSlot) && !storage.isNull(row, slot)) {
+      bits(row).ifPresent(bits -> into.put(0, number, column, bits));
+    }
+  }
+
+  private OptionalLong bits(Row row) {
+    return switch (column.type()) {
+      case DOUBLE -> OptionalLong.of(Double.doubleToLongBits(real(row)));
+      case FLOAT -> OptionalLong.of(Float.floatToIntBits(asFloat(real(row))));
+      case BOOLEAN -> isNan(row) ? OptionalLong.empty() : OptionalLong.of(truth(row));
+      case LONG -> isNan(row) ? OptionalLong.empty() : OptionalLong.of(whole(row));
+      case INT -> isNan(row) ? OptionalLong.empty() : OptionalLong.of(asInt(whole(row)));
+    };
+  }
+
+  /** Programs keep whole numbers with gaps as reals, with NaN in the gaps. */
+  private boolean isNan(Row row) {
+    return row.isReal(slot) && Double.isNaN(row.real(slot));
+  }
+
+  private double real(Row row) {
+    if (!row.isText(slot)) {
+      return row.real(slot);
+    }
+    return switch (row.text(slot).toLowerCase(Locale.ROOT)) {
+      case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default -> row.real(slot);
+    };
+  }
+
+  private static float asFloat(double value) {
+    if (Float.isInfinite((float) value) && Double.isFinite(value)) {
+      throw new BadInput(value + " is too large for a float");
+    }
+    return (float) value;
+  }
+
+  private long whole(Row row) {
+    if (row.isReal(slot) && Math.abs(row.real(slot)) >= EXACT_INTEGERS) {
+      throw new BadInput(
+          "%s is too large for %s, or is a real that may have lost digits"
+              .formatted(
+                  Row.quote(row.text(slot)), column.type() == Column.Type.INT ? "an int" : "a long"));
+    }
+    return storage.integer(row, slot);
+  }
+
+  private static long asInt(long value) {
+    if (value != (int) value) {
+      throw new BadInput(
+          "%s is not within %s to %s, as an int is"
+              .formatted(value, Integer.MIN_VALUE, Integer.MAX_VALUE));
+    }
+    return value;
+  }
+
+  private long truth(Row row) {
+    return switch (row.text(slot).toLowerCase(Locale.ROOT)) {
+      case "true", "t", "1", "1.0" -> 1;
+      case "false", "f", "0", "0.0" -> 0;
+      default -> throw new BadInput(Row.quote(row.text(slot)) + " is not true, false, 1 or 0");
+    };
+  }
+}
