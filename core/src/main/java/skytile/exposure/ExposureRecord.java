@@ -17,6 +17,7 @@ import java.util.OptionalInt;
  * @param newObjects how many objects its decision founded, if the release that decided it counted
  *     them. No alert or digest depends on it.
  * @param missingChips as in {@link Heading}
+ * @param extraBytes what its extras take of memory. No alert or digest depends on it.
  */
 public record ExposureRecord(
     long id,
@@ -31,6 +32,7 @@ public record ExposureRecord(
     Optional<Footprint> covered,
     OptionalInt newObjects,
     List<Integer> missingChips,
+    int extraBytes,
     Optional<Premises> premises) {
   public ExposureRecord(
       long id,
@@ -53,7 +55,13 @@ public record ExposureRecord(
         Optional.empty(),
         OptionalInt.empty(),
         List.of(),
+        0,
         Optional.empty());
+  }
+
+  /** How many detections without extras take as much memory. Batches are bounded by it. */
+  public int bulk() {
+    return detections + extraBytes / DetectionRows.CORE_BYTES;
   }
 
   /** Those that take effect with it. */
@@ -80,6 +88,7 @@ public record ExposureRecord(
         covered,
         newObjects,
         missingChips,
+        extraBytes,
         Optional.of(fixed));
   }
 
@@ -97,6 +106,7 @@ public record ExposureRecord(
         covered,
         founded,
         missingChips,
+        extraBytes,
         premises);
   }
 
@@ -114,6 +124,7 @@ public record ExposureRecord(
         covered,
         newObjects,
         missingChips,
+        extraBytes,
         premises);
   }
 
@@ -131,6 +142,7 @@ public record ExposureRecord(
         Footprint.of(exposure.coverage()),
         OptionalInt.empty(),
         exposure.missingChips(),
+        exposure.extras().size(),
         Optional.empty());
   }
 }

@@ -129,7 +129,8 @@ final class BinaryRows {
       case "int" -> row.setInteger(slot, in.readInt());
       case "short" -> row.setInteger(slot, in.readShort());
       case "unsignedByte" -> row.setInteger(slot, in.readUnsignedByte());
-      case "boolean" -> VoTableRows.setBoolean(row, slot, Character.toString(in.readUnsignedByte()));
+      case "boolean" ->
+          VoTableRows.setBoolean(row, slot, Character.toString(in.readUnsignedByte()));
       case "bit" -> row.setBoolean(slot, in.readByte() != 0);
       default -> {
         in.skipNBytes(size);

@@ -49,7 +49,7 @@ public final class Binding {
   /** Such as "source." if the positions are nested: other fields may then lie beside them. */
   private String nesting = "";
 
-  private DeclaredBinding declared = new DeclaredBinding(List.of(), columns);
+  private DeclaredBinding declared = DeclaredBinding.none(columns);
 
   private Binding(Table table, Mapping mapping) {
     this.table = table;
@@ -475,7 +475,7 @@ public final class Binding {
 
   public Row newRow() {
     Row row = new Row(table, declared.columnOfSlot());
-    row.declareFrom(columns.length);
+    row.declare(columns.length, declared.keys());
     row.keepAsText(Field.NAME.slot);
     constants.forEach((field, value) -> row.parse(field.slot, value));
     return row;
@@ -508,7 +508,8 @@ public final class Binding {
   /** The titles of the columns that nothing is read from. */
   public List<String> leftOut() {
     return IntStream.range(0, table.columns().size())
-        .filter(column -> Arrays.stream(declared.columnOfSlot()).noneMatch(taken -> taken == column))
+        .filter(
+            column -> Arrays.stream(declared.columnOfSlot()).noneMatch(taken -> taken == column))
         .mapToObj(column -> Row.quote(table.columns().get(column).title()))
         .toList();
   }

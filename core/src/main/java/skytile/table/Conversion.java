@@ -1,8 +1,8 @@
 package skytile.table;
 
-import java.util.function.Function;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import skytile.table.Declaration.Aspect;
@@ -232,7 +232,8 @@ final class Conversion {
   }
 
   private static boolean isLong(String text, long value) {
-    return text.equals(Long.toString(value)) || text.equalsIgnoreCase("0x" + Long.toHexString(value));
+    return text.equals(Long.toString(value))
+        || text.equalsIgnoreCase("0x" + Long.toHexString(value));
   }
 
   double real(Row row, int slot) {

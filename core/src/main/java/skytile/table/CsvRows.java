@@ -256,8 +256,6 @@ final class CsvRows extends CsvCallbackHandler<Row> {
         }
         hasName |= shape.mayBeAName(row.text(slot));
         differs |= !shape.isNameOf(column, row.text(slot));
-      } else if (column < fields && row.isDeclared(slot)) {
-        differs |= row.isText(slot) && !shape.isNameOf(column, row.text(slot));
       }
     }
     if (hasName && differs) {

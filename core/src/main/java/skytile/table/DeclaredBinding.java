@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import skytile.exposure.Column;
@@ -15,8 +16,13 @@ import skytile.world.BadInput;
  *
  * @param found in the order of a row's extras
  * @param columnOfSlot those of the fields, and then the slots that these add
+ * @param keys of all the declared names, as {@link ColumnNames#key} gives them
  */
-record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
+record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot, Set<String> keys) {
+  static DeclaredBinding none(int[] ofFields) {
+    return new DeclaredBinding(List.of(), ofFields, Set.of());
+  }
+
   /**
    * A column is found by its name, or else by another spelling of it, as a field is. One that a
    * field is read from too, such as psfFlux, gives both.
@@ -25,7 +31,7 @@ record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
    */
   static DeclaredBinding of(Table table, List<Column> declared, int[] ofFields, String nesting) {
     if (declared.isEmpty()) {
-      return new DeclaredBinding(List.of(), ofFields);
+      return none(ofFields);
     }
     List<Table.Column> all = table.columns();
     List<String> titles = all.stream().map(Table.Column::title).toList();
@@ -55,7 +61,9 @@ record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
                 number, wanted, source.name(), slot, mask, Conversion.asStored(source)));
       }
     }
-    return new DeclaredBinding(found, slots.toIntArray());
+    Set<String> keys =
+        declared.stream().map(it -> ColumnNames.key(it.name())).collect(Collectors.toSet());
+    return new DeclaredBinding(found, slots.toIntArray(), keys);
   }
 
   /** What is spelt just as another declared column is that one's alone. */

@@ -62,7 +62,8 @@ record DeclaredColumn(
       throw new BadInput(
           "%s is too large for %s, or is a real that may have lost digits"
               .formatted(
-                  Row.quote(row.text(slot)), column.type() == Column.Type.INT ? "an int" : "a long"));
+                  Row.quote(row.text(slot)),
+                  column.type() == Column.Type.INT ? "an int" : "a long"));
     }
     return storage.integer(row, slot);
   }

@@ -1,12 +1,12 @@
 package skytile.table;
 
-import skytile.exposure.ExtrasBuffer;
-import skytile.exposure.Extras;
 import java.util.Arrays;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Band;
 import skytile.exposure.Detection;
+import skytile.exposure.Extras;
+import skytile.exposure.ExtrasBuffer;
 import skytile.exposure.Heading;
 import skytile.exposure.RowBatch;
 import skytile.world.BadInput;

@@ -1,16 +1,13 @@
 package skytile.table;
 
-import skytile.world.Invariants;
-import skytile.exposure.ExtraCells;
-import skytile.exposure.Column;
-import java.util.OptionalLong;
-import java.util.List;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -18,10 +15,13 @@ import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.Encoder;
+import skytile.exposure.Column;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExtraCells;
 import skytile.exposure.Ids;
 import skytile.sky.Position;
+import skytile.world.Invariants;
 
 /**
  * Writes an exposure's rows, or its coverage, as a table that {@link UploadReader} reads back bit
@@ -153,7 +153,8 @@ public final class ExposureWriter {
     return out.toByteArray();
   }
 
-  private record RowWriter(Exposure exposure, List<Column> declared) implements DatumWriter<Integer> {
+  private record RowWriter(Exposure exposure, List<Column> declared)
+      implements DatumWriter<Integer> {
     @Override
     public void setSchema(Schema schema) {
       // There is only one schema.

@@ -45,10 +45,12 @@ final class HeaderUnits {
   }
 
   private final List<Used> used = new ArrayList<>();
+  private final Row row;
   private final Remarks aboveRows;
   private final Remarks belowARow;
 
   HeaderUnits(CsvShape header, List<Column> declared, Mapping mapping, Row row) {
+    this.row = row;
     for (int at : row.wantedColumns()) {
       Arrays.stream(Field.values())
           .filter(field -> field.slot == row.slotOf(at) && field.hasUnits())
@@ -74,6 +76,11 @@ final class HeaderUnits {
   /** The columns that are read as a position, a brightness, a radius or a time. */
   int[] columns() {
     return used.stream().mapToInt(Used::at).toArray();
+  }
+
+  /** Whether a column of this name would be read as one of the survey's own. */
+  boolean isDeclared(Column column) {
+    return row.isDeclared(column);
   }
 
   /** Whether rows under the header's bare names would be in other units. */

@@ -154,8 +154,12 @@ final class LaterHeaders {
 
   private boolean differs(int at, List<Column> names) {
     Column theirs = at < names.size() ? names.get(at) : Column.titled("");
-    return (header.isKnown(header.columns().get(at)) || header.isKnown(theirs))
+    return (isRead(header.columns().get(at)) || isRead(theirs))
         && !header.isNameOf(at, theirs.title());
+  }
+
+  private boolean isRead(Column column) {
+    return header.isKnown(column) || units.isDeclared(column);
   }
 
   private Says saysOfUnits(String comment) {

@@ -1,10 +1,10 @@
 package skytile.table;
 
-import skytile.exposure.Column;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import skytile.exposure.Column;
 
 /**
  * What the user says of the files, over what they say themselves.

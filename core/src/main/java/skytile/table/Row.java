@@ -3,6 +3,7 @@ package skytile.table;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.BadRow;
 import skytile.world.BadInput;
@@ -41,6 +42,7 @@ public final class Row {
   private final String[] texts;
   private int textSlot = ABSENT;
   private int firstDeclaredSlot = Integer.MAX_VALUE;
+  private Set<String> declaredKeys = Set.of();
   private long number;
   private long line;
   private @Nullable String defect;
@@ -156,9 +158,18 @@ public final class Row {
     return kinds[slot] == Kind.TEXT && texts[slot].equalsIgnoreCase("true");
   }
 
-  /** Says that the slots from this one on show a survey's own columns. */
-  void declareFrom(int slot) {
-    firstDeclaredSlot = slot;
+  /**
+   * Says that the slots from this one on show a survey's own columns.
+   *
+   * @param keys of the names of all that it has declared, whether or not the table has them
+   */
+  void declare(int firstSlot, Set<String> keys) {
+    firstDeclaredSlot = firstSlot;
+    declaredKeys = keys;
+  }
+
+  boolean isDeclared(Table.Column column) {
+    return declaredKeys.contains(ColumnNames.key(ColumnNames.lastPart(column.name())));
   }
 
   boolean isDeclared(int slot) {

@@ -1,6 +1,5 @@
 package skytile.table;
 
-import skytile.exposure.Column;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Assembly;
 import skytile.exposure.CheckedExposure;
+import skytile.exposure.Column;
 import skytile.exposure.CoverageRows;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
@@ -86,11 +86,15 @@ public final class UploadReader {
   }
 
   /**
-   * The same with a coverage, the survey's own columns, and a lower limit on rows, which lowers that on unpacked bytes in
-   * proportion.
+   * The same with a coverage, the survey's own columns, and a lower limit on rows, which lowers
+   * that on unpacked bytes in proportion.
    */
   public static CheckedExposure read(
-      Heading heading, List<Part> parts, Optional<ByteBuffer> coverage, List<Column> declared, int maxRows) {
+      Heading heading,
+      List<Part> parts,
+      Optional<ByteBuffer> coverage,
+      List<Column> declared,
+      int maxRows) {
     UploadReader upload = new UploadReader(parts, declared, maxRows);
     List<Reading> readings =
         upload.stream(parts).map(upload::readPart).toList().stream().flatMap(List::stream).toList();

@@ -71,6 +71,7 @@ public final class LimitsBenchmark {
               Optional.of(cone),
               OptionalInt.empty(),
               List.of(),
+              0,
               Optional.empty()));
     }
   }

@@ -96,12 +96,14 @@ class DeclaredColumnsTest {
           assertThat(binding.leftOut()).isEmpty();
           DetectionReader reader = new DetectionReader(binding, OptionalInt.empty());
           table.scan(
-              binding.newRow(), row -> rows.add(RandomColumns.valuesOf(reader.read(row).extras(), 0)));
+              binding.newRow(),
+              row -> rows.add(RandomColumns.valuesOf(reader.read(row).extras(), 0)));
         });
     assertThat(rows)
         .containsExactly(
             Map.of(0, 1L, 1, -2147483647L, 2, Long.MAX_VALUE, 3, bits(0.1f), 4, bits(1e-300 / 3)),
-            Map.of(0, 0L, 1, 7L, 2, -(1L << 53) - 1, 3, bits(Float.NEGATIVE_INFINITY), 4, bits(-0.0)),
+            Map.of(
+                0, 0L, 1, 7L, 2, -(1L << 53) - 1, 3, bits(Float.NEGATIVE_INFINITY), 4, bits(-0.0)),
             file.startsWith("tnull")
                 ? Map.of(0, 0L, 3, bits(Float.NaN), 4, bits(Double.NaN))
                 : Map.of());
@@ -186,9 +188,11 @@ class DeclaredColumnsTest {
     assertThat(RandomColumns.valuesOf(read.extras(), 0)).isEqualTo(Map.of(0, bits(0.1)));
   }
 
-  @Test
-  void aLaterHeaderThatSwapsTwoOfThemIsRefused() {
-    String body = CORE + "a,b\n1,2,3,4,5,6\n" + CORE + "b,a\n1,2,3,4,6,5\n";
+  @ParameterizedTest
+  @ValueSource(strings = {"x,a", "y,x", "a,b"})
+  void aLaterHeaderThatMovesLosesOrAddsOneIsRefused(String later) {
+    String body = CORE + "a,x\n1,2,3,4,5,6\n" + CORE + later + "\n1,2,3,4,6,5\n";
+    assertThat(csv(body, List.of()).exposure().size()).isEqualTo(2);
     assertThatThrownBy(() -> csv(body, List.of(named("a"), named("b"))))
         .hasMessageContaining("line 3");
   }

@@ -1,6 +1,5 @@
 package skytile.telescope;
 
-import skytile.exposure.Extras;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import skytile.exposure.Detection;
+import skytile.exposure.Extras;
 
 /**
  * Rows on their way from files to exposures, in a temporary file, so that input of any size and in
@@ -25,6 +25,7 @@ import skytile.exposure.Detection;
  */
 final class Spool implements Closeable {
   private static final long NONE = -1;
+
   /** Its extras follow. */
   private static final int ENTRY_BYTES = 58;
 

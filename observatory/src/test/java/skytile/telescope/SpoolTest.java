@@ -1,7 +1,5 @@
 package skytile.telescope;
 
-import skytile.exposure.ExtraCells;
-import skytile.exposure.Extras;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +12,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Detection;
+import skytile.exposure.ExtraCells;
+import skytile.exposure.Extras;
 
 class SpoolTest {
   @Test
@@ -26,7 +26,9 @@ class SpoolTest {
         Spool.Chain chain = chains.get(random.nextInt(1 + row / 5000));
         byte[] extras = new byte[row % 50 == 0 ? random.nextInt(ExtraCells.MAX_ROW_BYTES + 1) : 0];
         random.nextBytes(extras);
-        Detection detection = new Detection(row % 256, row, random.nextDouble(360), -1, 2, 3, -row, Extras.ofRow(extras));
+        Detection detection =
+            new Detection(
+                row % 256, row, random.nextDouble(360), -1, 2, 3, -row, Extras.ofRow(extras));
         Spool.Entry entry = new Spool.Entry(row / 70_000, row, row + 1, row % 9 == 0, detection);
         spool.append(chain, entry);
         expected.computeIfAbsent(chain, _ -> new ArrayList<>()).add(entry);

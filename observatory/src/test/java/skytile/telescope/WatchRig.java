@@ -177,6 +177,7 @@ final class WatchRig implements AutoCloseable {
                 UploadReader.Part.whole(
                     UploadFormat.AVRO, bytes(parts.getOrDefault("detections", body)))),
             Optional.ofNullable(parts.get("coverage")).map(WatchRig::bytes),
+            List.of(),
             Exposure.MAX_DETECTIONS)
         .whole();
   }

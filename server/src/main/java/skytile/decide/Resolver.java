@@ -186,7 +186,7 @@ public final class Resolver {
     List<HeldExposure> held = waitingAfter(batch.through());
     long detections =
         Stream.concat(heldOf(batch).stream(), held.stream())
-            .mapToLong(one -> one.exposure().detections())
+            .mapToLong(one -> one.exposure().bulk())
             .sum();
     return held.isEmpty() || detections > MAX_DETECTIONS_OF_TWO
         ? Optional.empty()

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import skytile.exposure.Exposure;
 
 /**
  * Jobs that take much of the heap for a second or so. They take turns within one share, the earlier
@@ -18,6 +19,10 @@ public final class BulkWork {
   private static final long DECIDING_BYTES_A_ROW = 288;
 
   private static final long PARSING_BYTES_A_ROW = 120;
+
+  /** They are in batches that grow, and then in the exposure. */
+  private static final long PARSING_EXTRA_BYTES_A_ROW = 3L * Exposure.EXTRA_BYTES_A_ROW;
+
   private static final long SHARE_BYTES = MemoryShare.BULK_WORK.bytes();
   private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Limiter TURNS = new Limiter("bytes for parsing and deciding", SHARE_BYTES);
@@ -39,8 +44,9 @@ public final class BulkWork {
   }
 
   /** Blocks. A small compressed body may hold as many rows as any. */
-  public static <T> T parse(int maxDetections, Supplier<T> job) {
-    return inTurn(PARSING, maxDetections * PARSING_BYTES_A_ROW, job);
+  public static <T> T parse(int maxDetections, boolean withExtras, Supplier<T> job) {
+    long bytesARow = PARSING_BYTES_A_ROW + (withExtras ? PARSING_EXTRA_BYTES_A_ROW : 0);
+    return inTurn(PARSING, maxDetections * bytesARow, job);
   }
 
   /** Blocks. Anyone may send a filter, so only one at a time gets near the share. */

@@ -121,7 +121,7 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
               List<Held> batch = new ArrayList<>();
               long detections = 0;
               for (DecidedExposure next : exposures) {
-                detections += next.exposure().detections();
+                detections += next.exposure().bulk();
                 if (!holds(next) || (!batch.isEmpty() && detections > maxDetections)) {
                   break;
                 }
@@ -138,7 +138,7 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
     Charter charter = register.charter();
     return new Held(
         Lineage.of(entry),
-        entry.exposure().detections(),
+        entry.exposure().bulk(),
         charter.shards(),
         () ->
             rows.get()

@@ -145,7 +145,7 @@ public final class Feed {
 
   /** About the size of the file of its rows. */
   public static long rowsBytes(ExposureRecord exposure) {
-    return FILE_OVERHEAD_BYTES + (long) exposure.detections() * ROW_BYTES;
+    return FILE_OVERHEAD_BYTES + (long) exposure.detections() * ROW_BYTES + exposure.extraBytes();
   }
 
   /** About the size of the file of its decision. */

@@ -11,7 +11,7 @@ import skytile.wire.Envelope;
  */
 public record FileHead(ExposureRecord exposure, int bytes, int checksum) {
   /** Over the file of the largest exposure. */
-  public static final int MAX_BYTES = 128 << 20;
+  public static final int MAX_BYTES = 192 << 20;
 
   public static FileHead of(ExposureRecord exposure, byte[] file) {
     return new FileHead(exposure, file.length, ByteBuffer.wrap(file).getInt());

@@ -15,11 +15,12 @@ public interface HeldExposures {
   /**
    * One of them.
    *
+   * @param bulk as in {@link skytile.exposure.ExposureRecord#bulk}
    * @param cut reads its files, and gives each shard's slice
    */
   record Held(
       Lineage place,
-      int detections,
+      int bulk,
       int shards,
       Supplier<CompletableFuture<List<Optional<Slice>>>> cut) {}
 

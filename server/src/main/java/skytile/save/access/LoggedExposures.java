@@ -102,7 +102,7 @@ public final class LoggedExposures implements HeldExposures {
     Ledger ledger = stateMachine.ledger();
     return new Held(
         ledger.register().lineage(held.exposure().id()),
-        held.exposure().detections(),
+        held.exposure().bulk(),
         ledger.map().orElseThrow().charter().shards(),
         () -> cut(held));
   }

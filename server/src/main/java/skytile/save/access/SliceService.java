@@ -79,7 +79,7 @@ public final class SliceService {
     var cut = cuts.get(held.place());
     if (cut == null || cut.isCompletedExceptionally()) {
       cut = held.cut().get();
-      cuts.put(held.place(), cut, (long) (held.detections() + held.shards()) * BYTES_A_DETECTION);
+      cuts.put(held.place(), cut, (long) (held.bulk() + held.shards()) * BYTES_A_DETECTION);
     }
     return cut;
   }

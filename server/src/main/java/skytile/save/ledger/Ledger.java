@@ -193,7 +193,7 @@ public final class Ledger {
     List<HeldExposure> batch = new ArrayList<>();
     long detections = 0;
     for (HeldExposure next : held.tailMap(after, false).values()) {
-      detections += next.exposure().detections();
+      detections += next.exposure().bulk();
       if (next.exposure().id() > through
           || batch.size() == maxExposures
           || (!batch.isEmpty() && detections > maxDetections)) {

@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skytile.exposure.Band;
 import skytile.exposure.CheckedExposure;
+import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
@@ -60,6 +61,12 @@ final class IngestRoute {
   /** Its columns, and as much again for its form on the way to the log. */
   private static final int SAVING_BYTES_A_ROW = 64;
 
+  /** Its extras are in it, in its file, and in that file's stripes. */
+  private static final int SAVING_COPIES_OF_EXTRAS = 3;
+
+  /** With the usual columns, with none, with its own, and again if more were declared meanwhile. */
+  private static final int MAX_READINGS = 5;
+
   private static final int RETRY_AFTER_SECONDS = 5;
   private static final String MULTIPART = "multipart/form-data";
   private static final List<String> UNTYPED = List.of("", "application/octet-stream", "text/plain");
@@ -67,13 +74,23 @@ final class IngestRoute {
       Pattern.compile("csv|tab-separated|avro|fits|votable|xml|parquet|gzip");
   private static final Heading ANY_HEADING = new Heading(1, 60_000, Band.R);
 
-  private record Tables(List<UploadReader.Part> detections, Optional<ByteBuffer> coverage) {}
+  private record Tables(List<UploadReader.Part> detections, Optional<ByteBuffer> coverage) {
+    long heapBytes() {
+      return Stream.concat(detections.stream().map(UploadReader.Part::bytes), coverage.stream())
+          .filter(ByteBuffer::hasArray)
+          .mapToLong(ByteBuffer::remaining)
+          .sum();
+    }
+  }
 
   private final Saver saver;
   private final Finder finder;
   private final IntSupplier leastMemoryMib;
   private final BodyReader bodies =
       new BodyReader(MAX_BODY_BYTES, BUDGET_BYTES, MemoryShare.UPLOADS.statedBytes() / 3);
+
+  /** Those of the last new exposure that came here, which nearly always are the next one's. */
+  private volatile List<Column> usualColumns = List.of();
 
   /**
    * Makes the route.
@@ -115,21 +132,56 @@ final class IngestRoute {
     Heading heading = parameters.map(IngestParameters::heading).orElse(ANY_HEADING);
     Optional<BitSet> chips = parameters.flatMap(IngestParameters::chips);
     try (BodyReader.Body body = bodies.open(call, heading.id())) {
-      Optional<CheckedExposure> checked =
-          held(
-              mistakes,
-              () ->
-                  check(
-                      heading,
-                      tables(type, body, heading, chips, mistakes),
-                      parameters.flatMap(IngestParameters::receipt),
-                      mistakes));
+      Optional<Tables> tables = held(mistakes, () -> tables(type, body, heading, chips, mistakes));
       if (!mistakes.isEmpty()) {
+        tables.ifPresent(it -> held(mistakes, () -> parse(heading, it, List.of())));
         throw mistakes.getFirst();
       }
-      body.hold((long) checked.orElseThrow().exposure().size() * SAVING_BYTES_A_ROW);
-      return save(parameters.orElseThrow(), checked.orElseThrow());
+      return save(parameters.orElseThrow(), tables.orElseThrow(), body);
     }
+  }
+
+  /**
+   * Only the ledger knows which of the survey's own columns count for an exposure: a resend has
+   * those of its time. So the body is read under a guess, and again if the ledger names others. A
+   * fault under a guess may lie in a column that does not count, so it is not yet a refusal.
+   */
+  private Response save(IngestParameters parameters, Tables tables, BodyReader.Body body) {
+    List<Column> columns = usualColumns;
+    boolean isGuess = true;
+    for (int reading = 0; reading < MAX_READINGS; reading++) {
+      CheckedExposure checked;
+      Exposure exposure;
+      try {
+        checked = check(parameters, tables, columns);
+        body.hold(tables.heapBytes() + savingBytes(checked.exposure()));
+        exposure = toSave(parameters, checked);
+      } catch (BadInput fault) {
+        if (!isGuess || columns.isEmpty()) {
+          throw fault;
+        }
+        columns = List.of();
+        continue;
+      }
+      Terms terms = new Terms(columns, parameters.receipt(), parameters.previousReceipt());
+      Admission admission =
+          Call.await(saver.save(exposure, parameters.previous(), parameters.jump(), terms));
+      if (admission instanceof Admission.Saved) {
+        usualColumns = columns;
+      }
+      if (!(admission instanceof Admission.OtherColumns other)) {
+        return answer(admission, parameters, exposure, checked);
+      }
+      columns = other.columns();
+      isGuess = false;
+      body.hold(tables.heapBytes());
+    }
+    throw new Unavailable("the survey's columns keep changing; send it again");
+  }
+
+  private static long savingBytes(Exposure exposure) {
+    return (long) exposure.size() * SAVING_BYTES_A_ROW
+        + (long) exposure.extras().size() * SAVING_COPIES_OF_EXTRAS;
   }
 
   private static <T> Optional<T> held(List<BadInput> mistakes, Supplier<T> step) {
@@ -212,12 +264,9 @@ final class IngestRoute {
   }
 
   /** Forgotten detections would pass for limits, but an earlier release may have saved them so. */
-  private CheckedExposure check(
-      Heading heading, Tables tables, Optional<UploadReceipt> receipt, List<BadInput> mistakes) {
-    CheckedExposure checked = parse(heading, tables);
-    if (mistakes.isEmpty()
-        && tables.detections().isEmpty()
-        && !wasSaved(checked.exposure(), receipt)) {
+  private CheckedExposure check(IngestParameters parameters, Tables tables, List<Column> columns) {
+    CheckedExposure checked = parse(parameters.heading(), tables, columns);
+    if (tables.detections().isEmpty() && !wasSaved(checked.exposure(), parameters.receipt())) {
       throw new BadInput(
           "the body has coverage, but no table of detections; if there are none, add a part"
               + " detections with a table of no rows");
@@ -225,31 +274,33 @@ final class IngestRoute {
     return checked;
   }
 
-  private CheckedExposure parse(Heading heading, Tables tables) {
+  private CheckedExposure parse(Heading heading, Tables tables, List<Column> columns) {
     int memoryMib = leastMemoryMib.getAsInt();
     int most = MemoryShare.maxDetections(memoryMib);
     try {
       return BulkWork.parse(
           most,
+          !columns.isEmpty(),
           () -> {
             bodies.awaitWithinBudget();
-            return UploadReader.read(heading, tables.detections(), tables.coverage(), List.of(), most);
+            return UploadReader.read(
+                heading, tables.detections(), tables.coverage(), columns, most);
           });
     } catch (BadInput.TooLarge past) {
       throw MemoryShare.explain(past, memoryMib);
     }
   }
 
-  private Response save(IngestParameters parameters, CheckedExposure checked) {
-    Exposure exposure = toSave(parameters, checked);
-    Terms terms = new Terms(List.of(), parameters.receipt(), parameters.previousReceipt());
-    return switch (Call.await(
-        saver.save(exposure, parameters.previous(), parameters.jump(), terms))) {
+  private static Response answer(
+      Admission admission,
+      IngestParameters parameters,
+      Exposure exposure,
+      CheckedExposure checked) {
+    return switch (admission) {
       case Admission.Saved(var receipt) -> saved(201, receipt.orElseThrow(), exposure, checked);
       case Admission.AlreadySaved(var receipt) ->
           saved(200, receipt.orElseThrow(), exposure, checked);
-      case Admission.OtherColumns other ->
-          throw new Unavailable("this node cannot read the survey's columns " + other.columns());
+      case Admission.OtherColumns _ -> throw new IllegalStateException("it must be read again");
       case Admission.Conflict conflict -> throw new HttpError(409, conflict.reason());
       case Admission.TooEarly early -> {
         String error =

@@ -7,6 +7,7 @@ import static skytile.serve.http.RawClient.assertRefused;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,9 +16,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
+import skytile.exposure.RandomColumns;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Terms;
 import skytile.serve.http.Bodies;
@@ -43,6 +46,7 @@ class IngestRouteTest {
   private volatile CompletableFuture<Admission> outcome =
       CompletableFuture.completedFuture(Admissions.SAVED);
   private volatile Terms terms = Terms.NONE;
+  private volatile List<Column> counting = List.of();
   private volatile int memoryMib = 4096;
   private ProbeServer server;
 
@@ -53,7 +57,9 @@ class IngestRouteTest {
             (exposure, previous, jump, given) -> {
               terms = given;
               saves.add(new Save(exposure, previous, jump));
-              return outcome;
+              return given.columns().equals(counting)
+                  ? outcome
+                  : CompletableFuture.completedFuture(new Admission.OtherColumns(counting));
             },
             _ -> CompletableFuture.completedFuture(List.of()),
             () -> memoryMib);
@@ -85,6 +91,29 @@ class IngestRouteTest {
     assertRefused(
         put(GOOD, bytes(HEADER + ROW + "oops,1,1,1\n"), CSV), 400, "row 2 (line 3), column ra");
     assertThat(saves).isEmpty();
+  }
+
+  @Test
+  void aBodyIsReadUnderTheColumnsThatTheLedgerNames() throws IOException {
+    String table = HEADER.strip() + ",n\n" + ROW.strip() + ",";
+    counting = List.of(new Column("n", Column.Type.INT, false));
+    assertRefused(put(GOOD, bytes(table + "x"), CSV), 400, "row 1 (line 2), column n");
+    assertThat(put(GOOD, bytes(table + "7"), CSV).status()).isEqualTo(201);
+    assertThat(RandomColumns.valuesOf(saves.getLast().exposure().extras(), 0))
+        .isEqualTo(Map.of(0, 7L));
+
+    saves.clear();
+    assertThat(put(GOOD, bytes(table + "8"), CSV).status()).isEqualTo(201);
+    assertThat(saves).as("the usual columns are tried first").hasSize(1);
+    assertRefused(put(GOOD, bytes(table + "1.5"), CSV), 400, "column n");
+
+    // An exposure from before the column is a repeat, whatever it has under that name.
+    counting = List.of();
+    outcome = CompletableFuture.completedFuture(Admissions.REPEAT);
+    for (String value : List.of("7", "x")) {
+      assertThat(put(GOOD, bytes(table + value), CSV).status()).isEqualTo(200);
+      assertThat(saves.getLast().exposure().extras().isEmpty()).isTrue();
+    }
   }
 
   @Test
