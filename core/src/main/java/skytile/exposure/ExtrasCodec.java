@@ -142,7 +142,7 @@ public final class ExtrasCodec {
       byte[] in, int from, int to, int rows, ExtrasBuffer into, int firstRow) {
     int at = from;
     for (int row = 0; row < rows - 1; row++) {
-      int length = in[at++] & 0xff | (in[at++] & 0xff) << Byte.SIZE;
+      int length = Byte.toUnsignedInt(in[at++]) + (Byte.toUnsignedInt(in[at++]) << Byte.SIZE);
       into.add(firstRow + row, in, at, at + length);
       at += length;
     }

@@ -11,15 +11,14 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import skytile.exposure.Column.Type;
 
 class ExtrasTest {
   private static final List<Column> FOUR =
       List.of(
-          new Column("ssObjectId", Type.LONG, false),
-          new Column("reliability", Type.FLOAT, true),
-          new Column("templateFlux", Type.FLOAT, true),
-          new Column("isDipole", Type.BOOLEAN, false));
+          new Column("ssObjectId", Column.Type.LONG, false),
+          new Column("reliability", Column.Type.FLOAT, true),
+          new Column("templateFlux", Column.Type.FLOAT, true),
+          new Column("isDipole", Column.Type.BOOLEAN, false));
 
   private static Exposure plain(int size) {
     Exposure exposure = Exposure.blank(7, 61_000.5, Band.R, size);
@@ -63,8 +62,8 @@ class ExtrasTest {
                     withOne(0, 2, real, 0),
                     withOne(0, 1, real, Float.floatToIntBits(-0f)),
                     withOne(0, 1, real, Float.floatToIntBits(Float.NaN)),
-                    withOne(0, 1, new Column("reliability", Type.INT, true), 0),
-                    withOne(0, 1, new Column("reliability", Type.FLOAT, false), 0))
+                    withOne(0, 1, new Column("reliability", Column.Type.INT, true), 0),
+                    withOne(0, 1, new Column("reliability", Column.Type.FLOAT, false), 0))
                 .stream()
                 .map(ContentHash::of))
         .doesNotHaveDuplicates();

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.CheckedExposure;
 import skytile.exposure.Column;
-import skytile.exposure.Column.Type;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.RandomColumns;
@@ -29,11 +28,11 @@ class DeclaredColumnsTest {
   private static final String CORE = "ra,dec,flux,fluxErr,";
   private static final List<Column> FIVE =
       List.of(
-          new Column("isDipole", Type.BOOLEAN, false),
-          new Column("nPixels", Type.INT, true),
-          new Column("ssObjectId", Type.LONG, false),
-          new Column("reliability", Type.FLOAT, true),
-          new Column("templateFlux", Type.DOUBLE, false));
+          new Column("isDipole", Column.Type.BOOLEAN, false),
+          new Column("nPixels", Column.Type.INT, true),
+          new Column("ssObjectId", Column.Type.LONG, false),
+          new Column("reliability", Column.Type.FLOAT, true),
+          new Column("templateFlux", Column.Type.DOUBLE, false));
 
   private static CheckedExposure read(
       UploadFormat format, byte[] body, List<Column> declared, int maxRows) {
@@ -50,7 +49,7 @@ class DeclaredColumnsTest {
   }
 
   private static Column named(String name) {
-    return new Column(name, Type.LONG, false);
+    return new Column(name, Column.Type.LONG, false);
   }
 
   @Test
@@ -134,7 +133,7 @@ class DeclaredColumnsTest {
     "FLOAT,   Inf,  2139095040",
     "DOUBLE,  '',    "
   })
-  void aCellMeansWhatItSays(Type type, String cell, Long bits) {
+  void aCellMeansWhatItSays(Column.Type type, String cell, Long bits) {
     assertThat(firstRow(CORE + "x\n1,2,3,4," + cell, new Column("x", type, false)).get(0))
         .isEqualTo(bits);
   }
@@ -153,7 +152,7 @@ class DeclaredColumnsTest {
     "FLOAT,   star,                 not a number",
     "DOUBLE,  1e999,                1e999"
   })
-  void aValueThatItsTypeCannotHoldIsABadRow(Type type, String cell, String cause) {
+  void aValueThatItsTypeCannotHoldIsABadRow(Column.Type type, String cell, String cause) {
     String body = CORE + "X\n1,2,3,4,1\n1,2,3,4," + cell + "\n1,99,3,4,1\n1,2,3,4,0\n";
     CheckedExposure checked = csv(body, List.of(new Column("x", type, true)));
     assertThat(checked.badRows().getFirst().message())
@@ -182,7 +181,7 @@ class DeclaredColumnsTest {
 
   @Test
   void aColumnThatAFieldIsReadFromGivesBothAndIsNotConverted() {
-    Column psfFlux = new Column("psfFlux", Type.DOUBLE, false);
+    Column psfFlux = new Column("psfFlux", Column.Type.DOUBLE, false);
     Exposure read = csv("ra,dec,psfFlux [uJy],fluxErr\n1,2,0.1,4", List.of(psfFlux)).whole();
     assertThat(read.flux()).containsExactly(100);
     assertThat(RandomColumns.valuesOf(read.extras(), 0)).isEqualTo(Map.of(0, bits(0.1)));

@@ -37,7 +37,7 @@ import skytile.world.Futures;
  */
 class ExtrasSimulationTest {
   private static final int EXPOSURES = 24;
-  private static final Duration PROMISE = Duration.ofSeconds(120);
+  private static final Duration PROMISE = Duration.ofMinutes(2);
 
   @Test
   void everyCopyEndsWithTheValuesThatWereSent() {

@@ -56,7 +56,7 @@ sealed interface Layer permits MemoryLayer, Run {
     /** No id in the piece is higher, and all in later pieces are. Or else {@link #UNKNOWN_ID}. */
     long lastId();
 
-    /** Asks for the piece, which can be used once the {@link #batch} is read. */
+    /** Asks for the piece, which can be used once the {@link #batches} are read. */
     Piece piece(ExtrasWanted extras);
 
     /** The reads that the pieces need, once the last has been asked for. None in memory. */
