@@ -33,6 +33,7 @@ import skytile.node.Services;
 import skytile.publish.stream.ResumeDigest;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamPart;
+import skytile.publish.stream.StreamRange;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Outlook;
 import skytile.save.log.ReplicatedLog;
@@ -312,6 +313,7 @@ final class EditionSimulation {
     }
     Outlook _ = answer(node -> node.ledger().stateLastLost(last + 1));
     timeline.rest(Duration.ofSeconds(10));
+    mirror.path.isCut = true; // so it must answer from its own disk
     restartAll(mirror::restart);
     assertThat(rows().get(ALL).riders()).isEqualTo(waiting);
     assertThat(outlookOf(mirror)).isEqualTo(outlook());
@@ -328,7 +330,16 @@ final class EditionSimulation {
   }
 
   private boolean refusesToResume(Listener.Server server, long exposureId) {
-    Selection.Bounds bounds = Selection.Bounds.after(Ids.alertId(exposureId, 0));
+    Optional<Long> after = Optional.of(Ids.alertId(exposureId, 0));
+    Selection.Bounds bounds =
+        new Selection.Bounds(
+            Optional.empty(),
+            Optional.empty(),
+            after,
+            Optional.empty(),
+            exposureId,
+            Double.POSITIVE_INFINITY,
+            true);
     Selection selection = new Selection(bounds, StreamPart.WHOLE, Optional.empty(), false);
     return this.<Boolean>await(
         done ->
@@ -341,7 +352,12 @@ final class EditionSimulation {
                         .thenAccept(stream -> stream.close())
                         .thenApply(_ -> false),
                 done::complete,
-                failure -> done.complete(failure instanceof ResumeDigest.OtherHistory)));
+                failure -> {
+                  assertThat(failure)
+                      .isInstanceOfAny(
+                          ResumeDigest.OtherHistory.class, StreamRange.NoSuchAlert.class);
+                  done.complete(failure instanceof ResumeDigest.OtherHistory);
+                }));
   }
 
   private Admission offer(

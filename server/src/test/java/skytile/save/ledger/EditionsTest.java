@@ -19,6 +19,8 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.exposure.Rider;
 import skytile.exposure.UploadReceipt;
+import skytile.serve.backup.BackupContents;
+import skytile.world.SimulatedDisk;
 
 /** The ledger's rules for editions, riders and losses, one at a time. */
 class EditionsTest {
@@ -139,6 +141,33 @@ class EditionsTest {
       assertThat(row(3).riders()).isEqualTo(isSame ? List.of(withdrawal) : List.of());
       assertThat(ledger.outlook().waiting()).isEmpty();
     }
+  }
+
+  /** A backup reads the outlook before the rows, so a rider may be in both. */
+  @Test
+  void aBackupCarriesTheRidersThatHaveLeftAndThoseThatWait() {
+    Rider waiting = new Rider.NewColumn(new Column("depth", Column.Type.INT, false));
+    ledger.riders().add(new Rider.NewColumn(WIDTH));
+    ledger.riders().add(waiting);
+    BackupContents contents = BackupContents.empty(MAP.charter()).with(ledger.outlook());
+    ledger = founded(FeatureLevel.EDITIONS);
+    ledger.riders().add(new Rider.NewColumn(WIDTH));
+    for (long id = 1; id <= 2; id++) {
+      save(id, new Terms(List.of(WIDTH), Optional.empty(), Optional.empty()));
+      decide(id);
+      contents = contents.plus(contents.next(row(id)));
+    }
+    ledger.riders().add(waiting);
+    Outlook before = ledger.outlook();
+
+    Loss loss = new Loss(NOW_MJD, 9);
+    SimulatedDisk disk = new SimulatedDisk(1);
+    contents.after(loss).write(disk);
+    BackupContents read = BackupContents.read(disk).orElseThrow();
+    ledger = new Ledger();
+    ledger.found(new Command.Found(MAP, read.base(), read.outlook()), List.of());
+    assertThat(ledger.outlook()).isEqualTo(before.after(loss));
+    assertThat(ledger.outlook().waiting()).containsExactly(waiting);
   }
 
   private static Ledger founded(int level) {
