@@ -53,3 +53,14 @@ Kafka's publisher resumes with `after` and checks its digest by itself. The firs
 
 `EditionSimulationTest` sends a survey while leaders die, riders are logged and the level rises. It loses the second half by a rollback or a cut, gives the lost orders again in any order, and resends with receipts.
 It found one real bug: a node that had not yet heard of the level's rise checked a receipt of recipe 3 by the old rule, and gave a false 409. Such a node now asks for the map before it refuses.
+
+600 seeds pass. Six bugs were then planted, one at a time, and the suite's 60 seeds were run.
+
+| planted | how it showed |
+| --- | --- |
+| A snapshot drops the riders that wait | Voters' ledgers diverged, and an invariant of `Decide` broke |
+| A snapshot drops the losses | The same |
+| A cut forgets the riders of the exposures that it cuts off | A rider was neither carried nor waiting |
+| A resend gets the newest recipe | Its receipt differed |
+| `Decide` binds the recipe of every row | The next `previousReceipt` was refused |
+| A mirror does not store the outlook | At first not at all, since the restarted mirror heard it again. The mirror is now restarted out of touch, and then it showed |

@@ -95,7 +95,7 @@ class EditionsTest {
   @Test
   void aColumnIsNeverChangedAndTheirNumberIsBounded() {
     IntStream.rangeClosed(0, Column.MAX_COUNT)
-        .mapToObj(n -> new Column("c%063d".formatted(n), Column.Type.BOOLEAN, true))
+        .mapToObj(n -> new Column("c".repeat(60) + (1000 + n), Column.Type.BOOLEAN, true))
         .forEach(it -> ledger.riders().add(new Rider.NewColumn(it)));
     List<Column> columns = ledger.outlook().edition().columns();
     assertThat(columns).hasSize(Column.MAX_COUNT);
