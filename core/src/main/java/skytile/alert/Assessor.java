@@ -143,7 +143,7 @@ final class Assessor {
 
   private Curve withIds() {
     if (withIds.size == 0) {
-      withIds.startObject(0, lastExposure);
+      withIds.startIds(lastExposure);
       curves.read(object, withIds);
     }
     return withIds;

@@ -33,6 +33,7 @@ public final class Curve {
   public final ExtrasBuffer extras = new ExtrasBuffer();
 
   private long firstAlertExposure;
+  private long firstWithExtras;
   private long lastAlertExposure;
 
   // Known only from the first alert's exposure on.
@@ -47,11 +48,18 @@ public final class Curve {
   /** Empties the columns, for an object with alerts in this range of exposures. */
   public void startObject(long firstAlertExposure, long lastAlertExposure) {
     this.firstAlertExposure = firstAlertExposure;
+    firstWithExtras = firstAlertExposure;
     this.lastAlertExposure = lastAlertExposure;
     size = 0;
     flagged = 0;
     extras.clear();
     recordsEnd = keepsRecords ? recordsEnd : 0;
+  }
+
+  /** Empties the columns, for every row's {@link #id} up to an exposure, and none of its extras. */
+  public void startIds(long lastExposure) {
+    startObject(0, lastExposure);
+    firstWithExtras = Long.MAX_VALUE;
   }
 
   /** Rows from this exposure on must be added with their record and confidence. */
@@ -61,7 +69,7 @@ public final class Curve {
 
   /** The alerts' rows have all their columns, and those with records the columns of histories. */
   public ExtrasWanted extrasWanted() {
-    return new ExtrasWanted(firstAlertExposure, keepsRecords);
+    return new ExtrasWanted(firstWithExtras, keepsRecords);
   }
 
   /** Gives a row that was just added what is wanted of its extras. */

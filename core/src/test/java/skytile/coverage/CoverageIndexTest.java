@@ -2,6 +2,7 @@ package skytile.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,9 +18,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.Chips;
 import skytile.exposure.Coverage;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Withdrawals;
+import skytile.exposure.Withdrawals.Withdrawal;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
@@ -415,6 +418,68 @@ class CoverageIndexTest {
       costs.add(reads);
     }
     return costs;
+  }
+
+  @Test
+  void aWithdrawnChipGivesNoLimitButOneThatOverlapsItDoes() {
+    Cameras sky = new Cameras(150, 2);
+    CoverageIndex index = index(1 << 20);
+    List<Position> corners = sky.chip(-1, -1, 1, -1, 1, 1, -1, 1).corners();
+    Coverage both =
+        Coverage.of(
+            List.of(new Coverage.Chip(3, 100, corners), new Coverage.Chip(7, 200, corners)));
+    LongStream.rangeClosed(1, 2).forEach(id -> add(index, id, 61_000 + id, both));
+    Withdrawals withdrawals =
+        new Withdrawals(
+            List.of(
+                new Withdrawal(2, Chips.parse("3"), 4), new Withdrawal(2, Chips.parse("5-9"), 5)));
+    long star = sky.objectAt(0, 0);
+    LastLimits limits = index.lastLimits();
+
+    assertThat(
+            LongStream.of(3, 4, 5, 3)
+                .mapToObj(
+                    id ->
+                        limits.before(
+                            star,
+                            Healpix.centreVector(star),
+                            id,
+                            62_000,
+                            new long[0],
+                            0,
+                            withdrawals)))
+        .extracting(UpperLimit::exposureId, UpperLimit::limitFlux)
+        .containsExactly(tuple(2L, 100f), tuple(2L, 200f), tuple(1L, 100f), tuple(2L, 100f));
+  }
+
+  /** The search that passes a withdrawn visit is long enough for its findings to be kept. */
+  @Test
+  void aReplayFromBeforeAWithdrawalStillHasItsLimit() {
+    SplittableRandom random = new SplittableRandom(1);
+    Cameras sky = new Cameras(150, 2);
+    CoverageIndex index = index(1 << 18);
+    long star = sky.objectAt(0.2, 0.2);
+    Vector anchor = Healpix.centreVector(star);
+    List<Long> covering = new ArrayList<>();
+    for (long id = 1; id <= 3000; id++) {
+      Coverage coverage =
+          sky.mosaic(4, 0.1, 0.8, 0.1 * random.nextDouble() + 0.05, 0.06, 0, random);
+      add(index, id, 61_000, coverage);
+      if (coverage.limitAt(anchor).isPresent()) {
+        covering.add(id);
+      }
+    }
+    long missed = covering.remove(covering.size() / 2);
+    long[] seen = covering.stream().mapToLong(id -> id).toArray();
+    Withdrawals withdrawals =
+        new Withdrawals(List.of(new Withdrawal(missed, Chips.parse("0-255"), 3002)));
+    LastLimits limits = index.lastLimits();
+
+    assertThat(limits.before(star, anchor, 3002, 61_000, seen, seen.length, withdrawals)).isNull();
+    assertThat(limits.before(star, anchor, 3001, 61_000, seen, seen.length, withdrawals))
+        .isNotNull()
+        .extracting(UpperLimit::exposureId)
+        .isEqualTo(missed);
   }
 
   /** Overlapping fields, late times and replays, for stars that nearly every chip detects. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
@@ -167,6 +168,7 @@ final class Check {
           in.readInt(),
           Float.NaN,
           ReceivedAlert.LastLimit.NONE,
+          Optional.empty(),
           ra,
           dec,
           flux,

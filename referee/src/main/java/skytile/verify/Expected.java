@@ -5,10 +5,12 @@ import static skytile.verify.Promise.LAST_LIMIT;
 import static skytile.verify.Promise.ONE_ALERT;
 import static skytile.verify.Promise.ONE_OBJECT;
 import static skytile.verify.Promise.REDELIVERY;
+import static skytile.verify.Promise.SUMMARY;
 
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.List;
 
 /** What each alert of one saved exposure must say, and the bytes that it first came with. */
 final class Expected {
@@ -18,7 +20,7 @@ final class Expected {
   private final ReceivedAlert.LastLimit[] limits;
   private final int[] nHistory;
   private final long[] histories;
-  private final boolean[] primary;
+  private final int[] primaryRows;
   private final long[] fullBytes;
   private final long[] lightBytes;
 
@@ -31,7 +33,6 @@ final class Expected {
     confidences = assignment.confidences();
     nHistory = Arrays.stream(objects).mapToInt(object -> object.detections).toArray();
     histories = Arrays.stream(objects).mapToLong(object -> object.history).toArray();
-    primary = new boolean[sent.size()];
     fullBytes = new long[sent.size()];
     lightBytes = new long[sent.size()];
     Comparator<Integer> order = sent.strongestFirst();
@@ -39,7 +40,7 @@ final class Expected {
     for (int row = 0; row < sent.size(); row++) {
       strongest.merge(objects[row], row, (a, b) -> order.compare(a, b) < 0 ? a : b);
     }
-    strongest.values().forEach(row -> primary[row] = true);
+    primaryRows = Arrays.stream(objects).mapToInt(strongest::get).toArray();
   }
 
   /** All the alerts that are due. */
@@ -62,26 +63,33 @@ final class Expected {
         () -> "%s: alert %s holds a detection that was not sent".formatted(who, id))) {
       return;
     }
+    boolean isPrimary = primaryRows[row] == row;
     findings.check(
         ONE_OBJECT,
-        objects[row].id == alert.objectId() && alert.isPrimary() == primary[row],
+        objects[row].id == alert.objectId() && alert.isPrimary() == isPrimary,
         () ->
             "%s: alert %s has object %s and isPrimary %b, but should have %s and %b"
                 .formatted(
-                    who, id, alert.objectId(), alert.isPrimary(), objects[row].id, primary[row]));
+                    who, id, alert.objectId(), alert.isPrimary(), objects[row].id, isPrimary));
     findings.check(
         ONE_OBJECT,
         Float.compare(alert.matchConfidence(), confidences[row]) == 0,
         () ->
             "%s: alert %s has matchConfidence %s, but should have %s"
                 .formatted(who, id, alert.matchConfidence(), confidences[row]));
-    findings.check(
-        HISTORY,
-        alert.nHistory() == nHistory[row]
-            && alert.history() == (light ? DetectionDigest.EMPTY : histories[row]),
-        () ->
-            "%s: alert %s has nHistory %s, and not the history of %s detections that is due"
-                .formatted(who, id, alert.nHistory(), nHistory[row]));
+    boolean isHistoryRight =
+        findings.check(
+            HISTORY,
+            alert.nHistory() == nHistory[row]
+                && alert.history() == (light ? DetectionDigest.EMPTY : histories[row]),
+            () ->
+                "%s: alert %s has nHistory %s, and not the history of %s detections that is due"
+                    .formatted(who, id, alert.nHistory(), nHistory[row]));
+    if (isHistoryRight && !light && alert.summary().isPresent()) {
+      List<String> mistakes = alert.summary().get().mistakes(sent.flux()[primaryRows[row]]);
+      findings.check(
+          SUMMARY, mistakes.isEmpty(), () -> "%s: in alert %s, %s".formatted(who, id, mistakes));
+    }
     findings.check(
         LAST_LIMIT,
         alert.lastLimit().equals(limits[row]),

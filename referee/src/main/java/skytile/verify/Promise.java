@@ -6,6 +6,7 @@ public enum Promise {
   ONE_ALERT("every saved detection yields exactly one alert, with its id and its values"),
   ONE_OBJECT("every detection belongs to the one object that the association rule gives"),
   HISTORY("a history holds every earlier detection of its object, and nothing else"),
+  SUMMARY("a summary counts each exposure once, by its primary detection, from recipe 3 on"),
   LAST_LIMIT("limits are the exposures that covered an object and missed it; alerts have the last"),
   ORDER("alerts come in order of exposure, object and id"),
   REDELIVERY("any redelivery is byte-identical"),

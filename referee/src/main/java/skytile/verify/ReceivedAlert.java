@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.zip.CRC32C;
 import org.apache.avro.Schema;
@@ -18,6 +19,7 @@ import skytile.client.StreamEvent;
  * A received alert, read by stock Avro and cut down to what is checked.
  *
  * @param matchConfidence NaN if it has none
+ * @param summary absent before recipe 3
  * @param detection a digest, as is {@code history}
  * @param bytes their number and their checksum, so never 0
  */
@@ -29,6 +31,7 @@ public record ReceivedAlert(
     int nHistory,
     float matchConfidence,
     LastLimit lastLimit,
+    Optional<ReferenceSummary> summary,
     double ra,
     double dec,
     float flux,
@@ -94,6 +97,7 @@ public record ReceivedAlert(
             (Double) optional(alert, "lastLimitMjd"),
             Objects.toString(optional(alert, "lastLimitBand"), null),
             (Float) optional(alert, "lastLimitFlux")),
+        Optional.of(alert).filter(it -> recipe(it.getSchema()) >= 3).map(ReferenceSummary::new),
         (Double) detection.get("ra"),
         (Double) detection.get("dec"),
         (Float) detection.get("flux"),

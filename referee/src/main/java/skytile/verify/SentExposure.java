@@ -44,7 +44,11 @@ public record SentExposure(
   }
 
   private double strength(int row) {
-    double ratio = Math.abs((double) flux[row]) / (double) fluxErr[row];
+    return strength(flux[row], fluxErr[row]);
+  }
+
+  static double strength(float flux, float fluxErr) {
+    double ratio = Math.abs((double) flux) / (double) fluxErr;
     return Double.isFinite(ratio) && ratio != 0 ? ratio : 0;
   }
 

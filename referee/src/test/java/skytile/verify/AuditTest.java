@@ -10,6 +10,7 @@ import static skytile.verify.Promise.ONE_OBJECT;
 import static skytile.verify.Promise.ORDER;
 import static skytile.verify.Promise.REDELIVERY;
 import static skytile.verify.Promise.SAVED;
+import static skytile.verify.Promise.SUMMARY;
 import static skytile.verify.Story.history;
 import static skytile.verify.Story.with;
 
@@ -93,6 +94,17 @@ class AuditTest {
         editLookUp(
             "a look-up's limit is past asOf",
             limits -> limits.addObject().put("exposureId", 99).put("limitFlux", 1)),
+        edit("nNights is wrong", a -> with(a, "nNights", 99), SUMMARY),
+        edit("firstMjd is wrong", a -> with(a, "firstMjd", 6e4), SUMMARY),
+        edit("daysSincePrevious is wrong", a -> with(a, "daysSincePrevious", -1.0), SUMMARY),
+        edit("score is wrong", a -> with(a, "score", 2f), SUMMARY),
+        edit("baselineFlux is wrong", a -> with(a, "baselineFlux", 0.5f), SUMMARY),
+        edit("peakFlux is wrong", a -> with(a, "peakFlux", 0.5f), SUMMARY),
+        edit("rise30 is wrong", a -> with(a, "rise30", 0.5f), SUMMARY),
+        edit("rise180 is wrong", a -> with(a, "rise180", 0.5f), SUMMARY),
+        edit("riseRate is wrong", a -> with(a, "riseRate", 50f), SUMMARY),
+        edit("one is counted as withdrawn", a -> with(a, "nWithdrawn", 1), SUMMARY),
+        edit("one is listed as withdrawn", a -> with(a, "withdrawnIds", List.of(1L)), SUMMARY),
         edit("nHistory is wrong", a -> with(a, "nHistory", 1), HISTORY),
         editHistory("a history is cut short", (a, h) -> h.removeFirst()),
         editHistory("a history was appended to twice", (a, h) -> h.add(h.getLast())),
@@ -103,7 +115,8 @@ class AuditTest {
             "a redelivery has another score",
             s -> {
               List<GenericRecord> again = new ArrayList<>(s.alerts);
-              again.set(7, with(again.get(7), "score", 0.4f));
+              again.set(
+                  7, with(again.get(7), "score", Math.nextUp((Float) again.get(7).get("score"))));
               s.streams.add(new Story.Stream(Subscription.live(), again));
             },
             REDELIVERY),

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,9 +22,11 @@ import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 import skytile.alert.Recipe;
 import skytile.association.Association;
@@ -32,9 +35,12 @@ import skytile.client.Client.SavedExposure;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
+import skytile.coverage.LastLimits;
 import skytile.exposure.Coverage;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
+import skytile.exposure.LightCurves;
+import skytile.exposure.Withdrawals;
 import skytile.sky.Healpix;
 import skytile.survey.ForVerifier;
 import skytile.survey.SimulatedSurvey;
@@ -48,8 +54,20 @@ final class Story {
 
   private static final Schema DETECTION =
       Recipe.of(Recipe.NEWEST).schema().avro().getField("detection").schema();
+  private static final Schema BUILT = Recipe.of(3).schema().avro();
+
+  /** The fields of recipe 3 that are taken from the server's builder. */
+  private static final List<String> SUMMARY =
+      List.of(
+          """
+          nNights firstMjd daysSincePrevious separationArcsec baselineFlux peakFlux rise30 rise180
+          riseRate nWithdrawn withdrawnIds\
+          """
+              .split("\\s"));
+
   private static final Schema OF_RECIPE_1 = schema(1);
   private static final Schema OF_RECIPE_2 = schema(2);
+  private static final Schema OF_RECIPE_3 = schema(3);
 
   record Attempt(Upload upload, int status) {}
 
@@ -73,7 +91,7 @@ final class Story {
     this(seed, 0);
   }
 
-  /** Of a survey that was upgraded after this exposure. */
+  /** Of a survey that was upgraded after this exposure, and again three exposures later. */
   Story(long seed, long lastOfRecipe1) {
     SimulatedSurvey survey = new SimulatedSurvey(new SurveyPlan(seed, 50, 1, 0, 6, 1, true));
     for (long id = 1; id <= EXPOSURES; id++) {
@@ -94,7 +112,8 @@ final class Story {
       if (id <= lastOfRecipe1) {
         publish(exposure, byRecipe1(exposure), OF_RECIPE_1);
       } else {
-        publish(exposure, Association.prepare(exposure, 2).decide(known), OF_RECIPE_2);
+        Schema schema = lastOfRecipe1 > 0 && id <= lastOfRecipe1 + 3 ? OF_RECIPE_2 : OF_RECIPE_3;
+        publish(exposure, Association.prepare(exposure, 2).decide(known), schema);
       }
     }
     streams.add(new Stream(Subscription.live(), alerts));
@@ -197,13 +216,16 @@ final class Story {
             .requiredBoolean("isPrimary")
             .requiredInt("nHistory")
             .requiredFloat("score");
-    if (recipe == 2) {
+    if (recipe >= 2) {
       fields =
           fields
               .optionalFloat("matchConfidence")
               .optionalDouble("lastLimitMjd")
               .optionalString("lastLimitBand")
               .optionalFloat("lastLimitFlux");
+    }
+    for (String name : recipe == 3 ? SUMMARY : List.<String>of()) {
+      fields = fields.name(name).type(BUILT.getField(name).schema()).noDefault();
     }
     return fields.name("history").type().array().items(DETECTION).noDefault().endRecord();
   }
@@ -236,9 +258,18 @@ final class Story {
               .set("nHistory", history.size())
               .set("score", 0.5f)
               .set("history", history);
-      if (schema.equals(OF_RECIPE_2)) {
+      if (!schema.equals(OF_RECIPE_1)) {
         alert.set("matchConfidence", Byte.toUnsignedInt(decision.confidences()[row]) / 255f);
         setLastLimit(alert, objects[row], history);
+      }
+      if (schema.equals(OF_RECIPE_3)) {
+        List<GenericRecord> curve = new ArrayList<>(history);
+        rows.stream()
+            .filter(twin -> objects[twin] == objects[row])
+            .forEach(twin -> curve.add(detection(exposure, twin)));
+        GenericRecord built = build(objects[row], exposure.alertId(row), curve);
+        SUMMARY.forEach(name -> alert.set(name, built.get(name)));
+        alert.set("score", built.get("score"));
       }
       alerts.add(alert.build());
     }
@@ -248,6 +279,27 @@ final class Story {
             curves
                 .computeIfAbsent(objects[row], _ -> new ArrayList<>())
                 .add(detection(exposure, row)));
+  }
+
+  private static GenericRecord build(long object, long alertId, List<GenericRecord> curve) {
+    try {
+      ByteArrayOutputStream records = new ByteArrayOutputStream();
+      for (GenericRecord detection : curve) {
+        new GenericDatumWriter<>(DETECTION)
+            .write(detection, EncoderFactory.get().directBinaryEncoder(records, null));
+      }
+      long[] ids = {object};
+      LightCurves curves =
+          LightCurves.ofRecipe1(ids, records.toByteArray(), new int[] {records.size()});
+      byte[] alert =
+          Recipe.of(3)
+              .build(ids, new long[] {alertId}, curves, LastLimits.NONE, Withdrawals.NONE, false)
+              .bytes(0);
+      return new GenericDatumReader<GenericRecord>(BUILT)
+          .read(null, DecoderFactory.get().binaryDecoder(alert, null));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void setLastLimit(GenericRecordBuilder alert, long object, List<GenericRecord> history) {

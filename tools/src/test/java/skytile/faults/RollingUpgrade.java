@@ -3,12 +3,16 @@ package skytile.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import skytile.alert.Recipe;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.deployment.LocalCluster;
@@ -23,6 +27,9 @@ import skytile.world.FolderDisk;
  * builds' launchers. Each build leads the other, and the fault tests' clients are recorded
  * throughout. A node is rolled back, which must be refused if NEW has a later format. The log is
  * compacted all the time, so snapshots cross between builds too.
+ *
+ * <p>No issued alert may change, and a new recipe may start only after the last old node has
+ * stopped. A mirror of the old build must then stop and say why, and go on once it is upgraded.
  */
 public final class RollingUpgrade {
   private static final SimulatedSurvey SURVEY =
@@ -52,8 +59,16 @@ public final class RollingUpgrade {
                 Endpoints.ofDirectory(upgrade.dir),
                 work.resolve("record"),
                 id -> Uploads.avro(SURVEY.observe(id).exposure()),
-                Duration.ofMillis(400))) {
-      upgrade.roll(args[1], args[2], args.length > 3);
+                Duration.ofMillis(400));
+        UpgradedMirror mirror = new UpgradedMirror(work, upgrade.cluster.urls(), args[1]);
+        Client ofMirror = new Client(mirror.endpoints())) {
+      observatory.listenTo("mirror", ofMirror);
+      upgrade.rollAllButOne(args[1], args[2]);
+      upgrade.rollTheLast(args[2], observatory, mirror);
+      if (args.length > 3) {
+        upgrade.assertRefused(2, args[1], "Upgrade this node");
+        upgrade.restart(2, args[2]);
+      }
       Observatory.Verdict verdict = observatory.finish();
       System.out.println(verdict.audit());
       assertThat(verdict.broken()).isEmpty();
@@ -61,7 +76,7 @@ public final class RollingUpgrade {
     }
   }
 
-  private void roll(String old, String next, boolean raisesLevel) throws Exception {
+  private void rollAllButOne(String old, String next) throws Exception {
     restart(0, next);
     for (int turn = 0; turn < 2; turn++) {
       int leader = leader();
@@ -75,11 +90,51 @@ public final class RollingUpgrade {
     }
     restart(2, next);
     assertThat(ledWhileMixed).containsExactlyInAnyOrder(old, next);
+  }
+
+  private void rollTheLast(String next, Observatory observatory, UpgradedMirror mirror)
+      throws Exception {
+    long issued = observatory.acknowledged();
+    byte[] before = alertsThrough(cluster.urls().get(1), issued);
+    assertThat(alertsThrough(mirror.url(), issued)).as("the old mirror's alerts").isEqualTo(before);
+    cluster.node(1).stop();
+    Thread.sleep(BETWEEN_STEPS);
+    long lastWhileMixed = observatory.acknowledged();
     restart(1, next);
-    if (raisesLevel) {
-      assertRefused(2, old, "Upgrade this node");
-      restart(2, next);
+    Thread.sleep(BETWEEN_STEPS);
+
+    List<Integer> recipes = recipesThrough(observatory.acknowledged());
+    assertThat(recipes).isSorted().endsWith(Recipe.NEWEST);
+    assertThat(recipes.subList(0, (int) lastWhileMixed)).containsOnly(recipes.getFirst());
+    System.out.printf(
+        "the last old node was away from exposure %d to %d, and recipe %d began with %d%n",
+        issued, lastWhileMixed, Recipe.NEWEST, recipes.indexOf(Recipe.NEWEST) + 1);
+    if (recipes.getFirst() < Recipe.NEWEST) {
+      System.out.println("the old mirror stopped: " + mirror.awaitStop("Upgrade this mirror"));
     }
+    mirror.restart(next);
+    for (URI server : Stream.concat(cluster.urls().stream(), Stream.of(mirror.url())).toList()) {
+      assertThat(alertsThrough(server, issued)).as("the alerts of " + server).isEqualTo(before);
+    }
+    System.out.printf("%,d bytes of issued alerts are unchanged everywhere%n", before.length);
+  }
+
+  /** A stream's bytes depend on its alerts alone. */
+  private static byte[] alertsThrough(URI server, long id) throws IOException {
+    try (InputStream stream =
+        server.resolve("/v1/alerts?from=1&until=" + id).toURL().openStream()) {
+      return stream.readAllBytes();
+    }
+  }
+
+  private List<Integer> recipesThrough(long last) throws IOException, InterruptedException {
+    List<Integer> recipes = new ArrayList<>();
+    try (Client client = new Client(Endpoints.ofDirectory(dir))) {
+      for (long id = 1; id <= last; id++) {
+        recipes.add(client.json("/v1/exposures/" + id).required("recipe").asInt());
+      }
+    }
+    return recipes;
   }
 
   /** A data folder has one for each format that it was opened in. */

@@ -20,6 +20,7 @@ import skytile.alert.Recipe;
 import skytile.coverage.LastLimits;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.Band;
+import skytile.exposure.Chips;
 import skytile.exposure.CurveSource;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
@@ -28,6 +29,7 @@ import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
 import skytile.exposure.Withdrawals;
+import skytile.exposure.Withdrawals.Withdrawal;
 import skytile.sky.Healpix;
 import skytile.world.SimulatedDisk;
 
@@ -72,11 +74,12 @@ class LongCurveTest {
     assertThat(whole.bytes().length).isGreaterThan(3 * ShardStore.HELD_CURVE_BYTES / 2);
     long[] wanted = alertIds.stream().mapToLong(id -> id).toArray();
     long[] objects = LongStream.generate(() -> OBJECT[0]).limit(wanted.length).toArray();
+    Withdrawals withdrawals = new Withdrawals(List.of(new Withdrawal(3, Chips.parse("0-255"), 12)));
     for (int recipe = 1; recipe <= Recipe.NEWEST; recipe++) {
       for (boolean withHistory : List.of(false, true)) {
         Recipe of = Recipe.of(recipe);
         Function<CurveSource, Alerts> build =
-            it -> of.build(objects, wanted, it, TELLTALE, Withdrawals.NONE, withHistory);
+            it -> of.build(objects, wanted, it, TELLTALE, withdrawals, withHistory);
         Alerts expected = build.apply(whole);
         Alerts paged =
             store.readCurves(OBJECT, EXPOSURES, ExtrasWanted.ALL, false, build).orElseThrow();
@@ -88,6 +91,8 @@ class LongCurveTest {
               .isEqualTo(
                   withHistory && columns.longs(AlertField.N_HISTORY)[row] > LongHistory.MOST_SHORT);
         }
+        assertThat(columns.longs(AlertField.N_WITHDRAWN)[wanted.length - 1] > 0)
+            .isEqualTo(recipe > 2);
         assertThat(paged.longHistories()).isEqualTo(expected.longHistories());
         assertThat(Arrays.stream(columns.doubles(AlertField.OUTBURST)).max().orElseThrow())
             .isPositive();

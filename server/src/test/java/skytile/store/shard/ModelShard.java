@@ -26,6 +26,7 @@ import skytile.association.SearchArea;
 import skytile.cluster.Charter;
 import skytile.coverage.LastLimits;
 import skytile.exposure.Band;
+import skytile.exposure.Chips;
 import skytile.exposure.Curve;
 import skytile.exposure.CurveSource;
 import skytile.exposure.Decision;
@@ -43,6 +44,7 @@ import skytile.exposure.RandomColumns;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
 import skytile.exposure.Withdrawals;
+import skytile.exposure.Withdrawals.Withdrawal;
 import skytile.save.access.Slicer;
 import skytile.save.ledger.Lineage;
 import skytile.sky.Healpix;
@@ -296,6 +298,8 @@ final class ModelShard {
     }
     long[] ids = objectIds.longStream().sorted().distinct().toArray();
     Recipe recipe = Recipe.of(1 + (int) (first % Recipe.NEWEST));
+    Withdrawals withdrawals =
+        new Withdrawals(List.of(new Withdrawal(first / 2, Chips.parse("0-127"), first + 1)));
     Function<CurveSource, Alerts> build =
         curves ->
             recipe.build(
@@ -303,7 +307,7 @@ final class ModelShard {
                 alertIds.toLongArray(),
                 curves,
                 LastLimits.NONE,
-                Withdrawals.NONE,
+                withdrawals,
                 last % 3 > 0);
     Alerts expected = build.apply(lightCurves(ids, 0, last));
     ExtrasWanted wanted = new ExtrasWanted(first, last % 3 > 0);
