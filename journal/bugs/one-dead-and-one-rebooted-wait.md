@@ -1,6 +1,6 @@
 # With one voter dead and another rebooted, two of three wait for an operator
 
-**Found by** a review of the promises. It stays, because no rule can end this wait safely.
+**Found by** a review of the promises. It is a limit, because no rule can end this wait safely.
 
 Let A run on, B reboot, and C fall silent. Either C died and B has its own folder. Or A was cut off, B and C acknowledged an exposure, and B then got
 its earlier folder back. A has seen the same in both cases, and B has the same bytes and no memory. So they must act alike, and going on would lose that
@@ -12,4 +12,4 @@ of the machine. Dropping C from the voters while it is silent only moves the wai
 What changed is the advice: the message and the runbook now say when `go-on` loses nothing. Five voters do not wait here.
 
 **Tests.** `RejoinTest.aLeaderThatNeverStoppedCannotVouchForARebootedVoter` plays the second case, so that no later change ends the wait.
-`twoOfThreeVotersGoOnThoughOneHasRebooted` is expected to fail.
+`twoOfThreeVotersWaitWhenOneHasRebootedAndTheOperatorLosesNothing` plays the first.

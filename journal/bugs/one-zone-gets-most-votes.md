@@ -1,6 +1,6 @@
 # one-zone-gets-most-votes
 
-**Open: no choice of voters keeps every promise.** **Found by** an independent test of placement. With the zones a, b, c, c, c, all five nodes vote, and the loss of zone c stops the log while every shard has two of its three replicas.
+**A limit: no choice of voters keeps every promise.** **Found by** an independent test of placement. With the zones a, b, c, c, c, all five nodes vote, and the loss of zone c stops the log while every shard has two of its three replicas.
 
 **Proof.** Three promises meet.
 
@@ -14,4 +14,4 @@ The second and third contradict each other. Weighted votes do not help: if a and
 
 **What was done.** `problems` names a zone whose loss would stop the log and leave every shard its majority, so `status` exits 3. One more node in another zone ends it.
 
-**Tests.** `ResizingTest.aZoneWhoseLossWouldStopOnlyTheLogIsAProblem`. `PlacementTest.noZoneOfThreeHasMostOfTheVotes` is expected to fail.
+**Tests.** `ResizingTest.aZoneWhoseLossWouldStopOnlyTheLogIsAProblem`. `PlacementTest.unevenZonesKeepFiveVotersThoughOneZoneThenHasThree`.

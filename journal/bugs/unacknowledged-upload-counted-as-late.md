@@ -1,6 +1,6 @@
 # unacknowledged-upload-counted-as-late
 
-**Open, with no right fix.** **Found by** an independent fault run. An upload was on its way when the majority went, and got 503. Its leader was restarted during the outage. Afterwards it was committed and published within 3.4 s, yet its `waitSeconds` was 86, and its alerts counted as late.
+**A limit.** **Found by** an independent fault run. An upload was on its way when the majority went, and got 503. Its leader was restarted during the outage. Afterwards it was committed and published within 3.4 s, yet its `waitSeconds` was 86, and its alerts counted as late.
 
 **Cause.** A process other than the one that saved an exposure counts from the timestamp in its entry, which is that of the append.
 
@@ -8,4 +8,4 @@
 
 So a figure must be too high in one case, too low in the other, or null in both. The last two would hide a real breach of the promise from its alarm. We kept the one that errs towards the alarm.
 
-**Test.** `WaitsTest.anOutageBeforeTheAcknowledgmentIsNoWait` is expected to fail.
+**Test.** `WaitsTest.anOutageThatMayHaveFollowedTheAcknowledgmentCountsAsWait`.

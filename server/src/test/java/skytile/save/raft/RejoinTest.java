@@ -1,5 +1,6 @@
 package skytile.save.raft;
 
+import skytile.cluster.GivenUp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -391,8 +392,7 @@ class RejoinTest {
   }
 
   @Test
-  @KnownBug(value = "one-dead-and-one-rebooted-wait", fails = "Optional to contain a value")
-  void twoOfThreeVotersGoOnThoughOneHasRebooted() {
+  void twoOfThreeVotersWaitWhenOneHasRebootedAndTheOperatorLosesNothing() {
     try (Voters voters = new Voters(root, 3)) {
       voters.assertNothingLost(0, 1, 2);
       voters.stop(0, 1);
@@ -404,7 +404,10 @@ class RejoinTest {
               rebooted.log().session().isPresent()
                   || rebooted.log().waitingFor().contains("go-on"));
 
-      assertThat(rebooted.log().session()).isPresent();
+      assertThat(rebooted.log().session()).isEmpty();
+      voters.assertNoLeader();
+      voters.goOn(1, GivenUp.of(0)).join();
+      voters.assertNothingLost(1, 2);
     }
   }
 
