@@ -132,6 +132,13 @@ public final class SimulatedDisk implements Disk {
     return copy;
   }
 
+  /** A copy for a checker, whose making leaves this disk's faults to fall as they would have. */
+  public synchronized SimulatedDisk peek() {
+    SimulatedDisk copy = new SimulatedDisk(0);
+    copy.restore(this);
+    return copy;
+  }
+
   /** Puts back an earlier {@link #copy}. Files that were open fail from now on. */
   public synchronized void restore(SimulatedDisk copy) {
     restart(copyOf(copy.files));

@@ -1,5 +1,6 @@
 package skytile.archive;
 
+import skytile.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,9 +112,26 @@ public final class Preload implements AutoCloseable {
     List<Loader.Target> targets = new ArrayList<>();
     for (int at = 0; at < nodes.size(); at++) {
       Store store = new SegmentStore(new FolderDisk(folders.get(at).loading()));
-      targets.add(new Loader.Target(store, map.shardsOf(nodes.get(at).nodeId())));
+      targets.add(new Loader.Target(store, shardsOf(nodes.get(at).nodeId())));
     }
     return targets;
+  }
+
+  /**
+   * Machines that load apart may differ in {@code replicas} or {@code zones}, and so in their
+   * placements. Each shard is therefore also written to a node that depends on neither. The cluster
+   * moves it from there if no replica has it, and otherwise deletes that copy.
+   */
+  private List<Integer> shardsOf(int node) {
+    List<Integer> holders =
+        map.members().stream().filter(Member::holdsTiles).map(Member::id).sorted().toList();
+    boolean loadsApart = !nodes.stream().map(Settings::nodeId).toList().containsAll(holders);
+    return map.allShards().stream()
+        .filter(
+            shard ->
+                map.replicas().get(shard).contains(node)
+                    || (loadsApart && holders.get(shard % holders.size()) == node))
+        .toList();
   }
 
   /** The nodes' registers, which are empty. */

@@ -170,9 +170,18 @@ public final class Controller {
         () -> duties.flatMap(LeaderDuties::heir).map(log::handOver).orElse(completedFuture(null)));
   }
 
-  /** Whether this node leads, and the log has committed the voters that the map names. */
-  public boolean logHasTheMapsVoters() {
-    return duties.filter(LeaderDuties::logHasTheMapsVoters).isPresent();
+  /** Why a member with no shard and no vote in the map may still be needed; empty if it is not. */
+  public Optional<String> needFor(int node) {
+    if (duties.filter(LeaderDuties::logHasTheMapsVoters).isEmpty()) {
+      return Optional.of("the log's voters are still changing; keep node " + node + " running");
+    }
+    return duties
+        .map(LeaderDuties::unservedShards)
+        .filter(unserved -> unserved > 0)
+        .map(
+            unserved ->
+                ("no replica answers for %s of the shards, and node %s may hold the only copy, as after a load. Start it if it is down, and keep its data until every shard is served")
+                    .formatted(unserved, node));
   }
 
   private CompletableFuture<List<Payload.InFile>> rejoin(int node) {

@@ -1,5 +1,6 @@
 package skytile.control;
 
+import skytile.save.ledger.TileQuorum;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -240,9 +241,10 @@ final class LeaderDuties {
   private void raiseWatermark(ClusterMap map) {
     Ledger ledger = stateMachine.ledger();
     boolean isShort = reports.isShortOfSpace(map);
+    List<Integer> givenUp = isShort ? rebalancer.stranded(map) : List.of();
     long synced =
         isShort
-            ? reports.syncedByAllOrMostVoters(map, rebalancer.stranded(map))
+            ? reports.synced(new TileQuorum(map, givenUp))
             : reports.synced(map, replicas -> replicas);
     long lost = reports.lastWithoutFiles(map, ledger.lastPublished());
     (lost > ledger.custody().deleteWatermark() && !isShort
@@ -251,7 +253,7 @@ final class LeaderDuties {
         .stream()
             .mapToObj(
                 deleteWatermark ->
-                    new Command.RaiseWatermark(reports.receipts(map, deleteWatermark), isShort))
+                    new Command.RaiseWatermark(reports.receipts(map, deleteWatermark), isShort, givenUp))
             .filter(ledger::allows)
             .forEach(raise -> start(Task.RAISE_WATERMARK, () -> stateMachine.record(raise)));
   }
@@ -326,6 +328,11 @@ final class LeaderDuties {
         .min(
             Comparator.comparing((Integer node) -> !reports.isWell(node))
                 .thenComparing(node -> reports.fitness(map(), node)));
+  }
+
+  /** How many shards no replica has just reported that it serves. */
+  int unservedShards() {
+    return ClusterStatus.Tiles.of(map(), reports::serves).unavailable();
   }
 
   boolean logHasTheMapsVoters() {

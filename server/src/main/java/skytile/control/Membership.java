@@ -1,9 +1,10 @@
 package skytile.control;
 
+import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
@@ -21,15 +22,15 @@ import skytile.world.Unavailable;
 public final class Membership {
   private final LedgerStateMachine stateMachine;
   private final Replication replication;
-  private final BooleanSupplier logHasTheMapsVoters;
+  private final IntFunction<Optional<String>> needFor;
 
   public Membership(
       LedgerStateMachine stateMachine,
       Peers peers,
       Replication replication,
-      BooleanSupplier logHasTheMapsVoters) {
+      IntFunction<Optional<String>> needFor) {
     this.replication = replication;
-    this.logHasTheMapsVoters = logHasTheMapsVoters;
+    this.needFor = needFor;
     this.stateMachine = stateMachine;
     peers.handleOnLoop(
         LeaderRequests.PutMember.class, request -> change(map -> with(map, request.member())));
@@ -64,14 +65,15 @@ public final class Membership {
     }
   }
 
-  /** The log's voters follow the map's later, and until then a majority may need this node. */
+  /** The map does not tell all: the log's voters follow it later, and a load may not match it. */
   private List<Member> without(ClusterMap map, int node) {
     if (map.voters().contains(node) || !map.shardsOf(node).isEmpty()) {
       throw new BadInput(
           "node " + node + " still has shards or a vote; they must move to other nodes first");
     }
-    if (!logHasTheMapsVoters.getAsBoolean()) {
-      throw new Unavailable("the log's voters are still changing; keep node " + node + " running");
+    Optional<String> need = needFor.apply(node);
+    if (need.isPresent()) {
+      throw new Unavailable(need.get());
     }
     return others(map, node);
   }

@@ -31,6 +31,11 @@ final class MoveRoom {
     return left(node) >= size(shard);
   }
 
+  /** Whether the node has no room beyond the copies that it has begun, or not even for those. */
+  boolean isUsedUp(int node) {
+    return left(node) <= 0;
+  }
+
   private long left(int node) {
     return leftBytes.computeIfAbsent(
         node,

@@ -1,5 +1,6 @@
 package skytile.control;
 
+import skytile.save.ledger.TileQuorum;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -317,39 +318,21 @@ final class NodeReports {
         .orElse(0);
   }
 
-  /**
-   * The last exposure that each shard has freshly reported as synced on all its replicas, or on
-   * most of them if those include a majority of the voters.
-   *
-   * @param givenUp nodes whose replicas count as lost, so that most replicas do without them
-   */
-  long syncedByAllOrMostVoters(ClusterMap map, Set<Integer> givenUp) {
-    int majority = map.voters().size() / 2 + 1;
-    return Math.min(
-        synced(map, replicas -> replicas / 2 + 1),
-        map.allShards().stream()
-            .mapToLong(
-                shard -> {
-                  long[] rising =
-                      map.voters().stream()
-                          .filter(map.replicas().get(shard)::contains)
-                          .mapToLong(
-                              node ->
-                                  replica(node, shard).map(NodeReport.Replica::synced).orElse(0L))
-                          .sorted()
-                          .toArray();
-                  return Math.max(
-                      map.replicas().get(shard).stream()
-                          .filter(node -> !givenUp.contains(node))
-                          .mapToLong(
-                              node ->
-                                  replica(node, shard).map(NodeReport.Replica::synced).orElse(0L))
-                          .min()
-                          .orElse(0),
-                      rising.length < majority ? 0 : rising[rising.length - majority]);
-                })
-            .min()
-            .orElse(0));
+  /** The last exposure that such a quorum of each shard has freshly reported as synced. */
+  long synced(TileQuorum quorum) {
+    return quorum.map().allShards().stream()
+        .mapToLong(
+            shard ->
+                positions(quorum.map(), shard, NodeReport.Replica::synced)
+                    .filter(through -> quorum.isMet(shard, node -> hasSynced(node, shard, through)))
+                    .max()
+                    .orElse(0))
+        .min()
+        .orElse(0);
+  }
+
+  boolean hasSynced(int node, int shard, long through) {
+    return replica(node, shard).filter(it -> it.synced() >= through).isPresent();
   }
 
   /** The last exposure that any replica has freshly reported as applied. */

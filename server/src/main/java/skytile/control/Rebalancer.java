@@ -66,11 +66,13 @@ final class Rebalancer {
    * The nodes that have been given up for dead, and whose shards wait for room to move to. The
    * files that are kept for them may be what takes that room.
    */
-  Set<Integer> stranded(ClusterMap map) {
+  List<Integer> stranded(ClusterMap map) {
     return lackingRoom.keySet().stream()
         .flatMap(shard -> map.replicas().get(shard).stream())
         .filter(node -> isGivenUp(map, node))
-        .collect(Collectors.toSet());
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /**
@@ -175,11 +177,23 @@ final class Rebalancer {
                       .replica(node, shard)
                       .filter(replica -> replica.current() && replica.synced() >= needed)
                       .isPresent())) {
+        noteLostRoom(shard, now.subList(wanted.size(), now.size()), needed, room);
         return now;
       }
     }
     moving.remove(shard);
     return wanted;
+  }
+
+  /** Uploads may take the room that a move had when it began. */
+  private void noteLostRoom(int shard, List<Integer> newcomers, long needed, MoveRoom room) {
+    List<Integer> full =
+        newcomers.stream()
+            .filter(it -> reports.isReady(it) && !reports.hasSynced(it, shard, needed) && room.isUsedUp(it))
+            .toList();
+    if (!full.isEmpty()) {
+      lackingRoom.put(shard, full);
+    }
   }
 
   /** A shard with too few replicas gains each that it can, without waiting for the others. */

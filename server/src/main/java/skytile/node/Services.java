@@ -189,7 +189,7 @@ public final class Services {
             config.deadAfter(),
             config.files().slackBytes(),
             resolver::lackOfMemory);
-    new Membership(stateMachine, peers, config.replication(), controller::logHasTheMapsVoters);
+    new Membership(stateMachine, peers, config.replication(), controller::needFor);
   }
 
   public void start() {

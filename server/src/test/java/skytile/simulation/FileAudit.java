@@ -45,6 +45,7 @@ final class FileAudit {
   }
 
   private final Site site;
+  private final TileAudit tiles;
   private final LedgerStateMachine committed;
   private Predicate<Machine> isDamaged = _ -> false;
   private long filesSeen;
@@ -52,6 +53,7 @@ final class FileAudit {
 
   FileAudit(Site site) {
     this.site = site;
+    this.tiles = new TileAudit(site);
     AtOnce now = new AtOnce();
     World world =
         new World(
@@ -103,6 +105,7 @@ final class FileAudit {
   }
 
   private void checkChange() {
+    ledger().map().ifPresent(_ -> tiles.check(ledger(), isDamaged));
     List<Integer> voters = ledger().map().map(ClusterMap::voters).orElse(List.of());
     if (ledger().custody().filesLogged() != filesSeen || !voters.equals(votersSeen)) {
       filesSeen = ledger().custody().filesLogged();
@@ -112,6 +115,7 @@ final class FileAudit {
   }
 
   private void checkEverySecond() {
+    tiles.notePresence();
     check();
     site.timeline.after(Timeline.SECOND, this::checkEverySecond);
   }

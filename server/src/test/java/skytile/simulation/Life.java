@@ -90,6 +90,7 @@ final class Life implements Scheduler {
   }
 
   void jumpClock(long nanos) {
+    timeline.jumpedNanos += nanos;
     clockOffset += nanos;
   }
 

@@ -15,7 +15,6 @@ import skytile.save.files.FileSettings;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /** A cluster that has grown or shrunk is as safe as one that was founded at its size. */
@@ -109,7 +108,6 @@ class ResizingTest {
   }
 
   @Test
-  @KnownBug(value = "slow-move-loses-its-room-to-files", fails = "element did: \"rows-2-")
   void filesThatHaveTakenTheRoomOfAMoveUnderWayAreDeleted() {
     try (Drill drill = movingOntoFullDisks()) {
       drill.rest(300);

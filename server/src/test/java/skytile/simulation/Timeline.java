@@ -21,6 +21,9 @@ final class Timeline {
   static final long SECOND = 1000 * MILLI;
 
   final SplittableRandom random;
+
+  /** The sum of all processes' clock jumps, each of which is time that has passed for one. */
+  long jumpedNanos;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final StringBuilder story = new StringBuilder();
   private long now;

@@ -48,7 +48,6 @@ import skytile.serve.backup.BackupContents;
 import skytile.store.shard.SegmentStore;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
-import skytile.world.KnownBug;
 
 /** Loads and restores that are cut short, run twice, or given a folder in the wrong state. */
 @Timeout(300)
@@ -85,9 +84,6 @@ class FolderStatesTest {
   }
 
   @Test
-  @KnownBug(
-      value = "loads-with-unlike-replicas-pass-the-check",
-      fails = "Expected size: 12 but was: 11")
   void nodesThatAreLoadedWithUnlikeReplicasHaveEveryShardBetweenThem() throws IOException {
     LocalSetup.create(dir, 3, Ports.freeBase(3), Map.of("shards", "12", "replicas", "1"));
     ClusterFolder plan = new ClusterFolder(dir);

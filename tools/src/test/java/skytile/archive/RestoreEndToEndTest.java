@@ -44,7 +44,6 @@ import skytile.serve.backup.SurveySnapshot;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
-import skytile.world.KnownBug;
 import skytile.world.LongRun;
 
 /**
@@ -174,14 +173,19 @@ class RestoreEndToEndTest {
   }
 
   @Test
-  @KnownBug(value = "remove-node-frees-an-unstarted-loaded-node", fails = "node 3 has left")
   void suchANodeIsNotRemovedBeforeItHasRun() throws Exception {
     Path dir = loadWithAShardOnlyOnAStreamOnlyNode();
     try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
       for (int node = 0; node < 3; node++) {
         cluster.startNode(node);
       }
-      assertThat(fails("cluster", "remove-node", 3, "--dir", dir)).contains("shard");
+      assertThat(fails("cluster", "remove-node", 3, "--dir", dir)).contains("node 3 may hold the only copy");
+
+      cluster.startNode(3);
+      succeeds("cluster", "remove-node", 3, "--dir", dir);
+      try (Client client = clientOf(dir)) {
+        assertThat(stream(client, 3)).isEqualTo(SHA_256_OF_ALERTS);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package skytile.save.ledger;
 
+import skytile.cluster.FeatureLevel;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ import skytile.wire.Tag;
  * The part of the ledger that counts receipts: which files are logged, who has vouched for them,
  * and how far they may be deleted. It keeps one invariant. <b>Every logged file above the delete
  * watermark is synced on a majority of the voters, and every shard is synced up to the watermark on
- * a majority of its replicas, where a node that is damaged or is mending itself counts as having
+ * a {@link TileQuorum} of its replicas, where a node that is damaged or is mending itself counts as having
  * its copy.</b>
  *
  * <p>Four commands could break that: logging a file, raising the watermark, changing the voters and
@@ -114,9 +115,8 @@ public final class Custody {
   boolean allows(Command.RaiseWatermark raise, ClusterMap map) {
     BiPredicate<Integer, Integer> synced = synced(raise.tiles(), map);
     for (int shard : map.allShards()) {
-      List<Integer> replicas = map.replicas().get(shard);
       Predicate<Integer> hasIt = node -> synced.test(node, shard);
-      if (!(raise.byMajority() ? isMajority(replicas, hasIt) : replicas.stream().allMatch(hasIt))) {
+      if (!(raise.byMajority() ? areEnough(map, shard, raise.givenUp(), hasIt) : map.replicas().get(shard).stream().allMatch(hasIt))) {
         return false;
       }
     }
@@ -146,11 +146,18 @@ public final class Custody {
       if (deleteWatermark > 0
           && !staying.containsAll(map.replicas().get(shard))
           && (move.tiles().through() < deleteWatermark
-              || !isMajority(staying, node -> synced.test(node, shard)))) {
+              || !areEnough(move.map(), shard, List.of(), node -> synced.test(node, shard)))) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Earlier releases took any majority, and an entry must replay as it was first applied. */
+  private static boolean areEnough(ClusterMap map, int shard, List<Integer> givenUp, Predicate<Integer> hasIt) {
+    return map.has(FeatureLevel.EDITIONS)
+        ? new TileQuorum(map, givenUp).isMet(shard, hasIt)
+        : isMajority(map.replicas().get(shard), hasIt);
   }
 
   void raiseWatermark(long through) {
@@ -182,7 +189,7 @@ public final class Custody {
     return receipt.incarnation() == incarnation(receipt.node());
   }
 
-  private static boolean isMajority(List<Integer> nodes, Predicate<Integer> counts) {
+  static boolean isMajority(List<Integer> nodes, Predicate<Integer> counts) {
     return 2 * nodes.stream().filter(counts).count() > nodes.size();
   }
 }

@@ -1,5 +1,6 @@
 package skytile.serve.api;
 
+import skytile.world.BadInput;
 import java.util.List;
 import java.util.Optional;
 import skytile.cluster.ClusterMap;
@@ -68,11 +69,24 @@ public final class MemberRoutes {
       Member now = member.get();
       Call.await(ledger.putMember(new Member(id, now.host(), now.port(), now.zone(), false)));
     } else if (shards == 0 && !votes) {
-      Call.await(ledger.dropMember(id));
-      return Response.json(200, new Leaving(true, 0, false, List.of()));
+      return Response.json(200, drop(id));
     }
     return Response.json(
         200, new Leaving(false, shards, votes, Call.await(ledger.status()).hazards()));
+  }
+
+  /** While the leader waits, it may find loaded shards on the node, which must then move. */
+  private Leaving drop(int id) {
+    try {
+      Call.await(ledger.dropMember(id));
+      return new Leaving(true, 0, false, List.of());
+    } catch (BadInput refused) {
+      int shards = Call.await(ledger.freshMap()).shardsOf(id).size();
+      if (shards == 0) {
+        throw refused;
+      }
+      return new Leaving(false, shards, false, List.of());
+    }
   }
 
   private static int idOf(Call call) {

@@ -1,5 +1,6 @@
 package skytile.save.ledger;
 
+import skytile.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -68,20 +69,20 @@ class CustodyTest {
     publish(1);
     TileReceipts all = tiles(1, 0, 1, 2);
 
-    assertThat(ledger.allows(new Command.RaiseWatermark(all, false))).isTrue();
-    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 1), false))).isFalse();
-    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 1), true))).isTrue();
-    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 3, 4), true))).isFalse();
-    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(2, 0, 1, 2), false)))
+    assertThat(ledger.allows(new Command.RaiseWatermark(all, false, List.of()))).isTrue();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 1), false, List.of()))).isFalse();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 1), true, List.of()))).isTrue();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 3, 4), true, List.of()))).isFalse();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(2, 0, 1, 2), false, List.of())))
         .as("unpublished")
         .isFalse();
 
     ledger.custody().rejoin(2);
-    assertThat(ledger.allows(new Command.RaiseWatermark(all, false))).isFalse();
+    assertThat(ledger.allows(new Command.RaiseWatermark(all, false, List.of()))).isFalse();
 
     all = tiles(1, 0, 1, 2);
     ledger.remap(map().withFeatureLevel(1));
-    assertThat(ledger.allows(new Command.RaiseWatermark(all, false)))
+    assertThat(ledger.allows(new Command.RaiseWatermark(all, false, List.of())))
         .as("under another map")
         .isFalse();
   }
@@ -90,7 +91,7 @@ class CustodyTest {
   void aReplicaIsDroppedOnlyIfMostThatStayHaveSyncedUpToTheMark() {
     publish(1);
     publish(2);
-    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(2, 0, 1, 2), false));
+    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(2, 0, 1, 2), false, List.of()));
     ledger.move(replicas(List.of(0, 1, 2, 3, 4), TileReceipts.NONE));
     List<Integer> staying = List.of(2, 3, 4);
 
@@ -101,9 +102,48 @@ class CustodyTest {
   }
 
   @Test
+  void fromLevel2TwoReplicasOfThreeWillNotDoAmongFiveVoters() {
+    publish(1);
+    voteWithAllFive();
+    assertThat(allowsShortRaise(List.of(), 0, 1)).as("as earlier releases applied it").isTrue();
+
+    ledger.remap(map().withFeatureLevel(FeatureLevel.EDITIONS));
+    assertThat(allowsShortRaise(List.of(), 0, 1)).isFalse();
+    assertThat(allowsShortRaise(List.of(), 0, 1, 3, 4)).as("voters without the shard").isFalse();
+    assertThat(allowsShortRaise(List.of(), 0, 1, 2)).isTrue();
+    assertThat(allowsShortRaise(List.of(2), 0, 1)).isTrue();
+    assertThat(allowsShortRaise(List.of(1, 2), 0)).isFalse();
+
+    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(1, 0, 1, 2), false, List.of()));
+    ledger.move(new Command.Move(map().withPlacement(map().voters(), List.of(List.of(0, 1, 2, 3))), TileReceipts.NONE, 0, List.of()));
+    ClusterMap dropped = map().withPlacement(map().voters(), List.of(List.of(0, 1, 3)));
+    assertThat(ledger.allows(new Command.Move(dropped, tiles(1, 0, 1, 2), 0, List.of()))).isFalse();
+    assertThat(ledger.allows(new Command.Move(dropped, tiles(1, 0, 1, 3), 0, List.of()))).isTrue();
+  }
+
+  @Test
+  void theNewcomerForANodeThatIsGivenUpHoldsNoFilesBack() {
+    ledger.remap(map().withFeatureLevel(FeatureLevel.EDITIONS));
+    publish(1);
+    ledger.move(replicas(List.of(0, 1, 2, 3), TileReceipts.NONE));
+
+    assertThat(allowsShortRaise(List.of(), 0, 1)).isFalse();
+    assertThat(allowsShortRaise(List.of(2), 0, 1)).isTrue();
+    assertThat(allowsShortRaise(List.of(2), 0, 3)).isFalse();
+  }
+
+  private void voteWithAllFive() {
+    ledger.remap(map().withPlacement(List.of(0, 1, 2, 3, 4), map().replicas()));
+  }
+
+  private boolean allowsShortRaise(List<Integer> givenUp, Integer... synced) {
+    return ledger.allows(new Command.RaiseWatermark(tiles(1, synced), true, givenUp));
+  }
+
+  @Test
   void aSnapshotHoldsTheRowsOfEverySavedExposureAndCountsAsTheLedgerDid() {
     publish(1);
-    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(1, 0, 1, 2), false));
+    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(1, 0, 1, 2), false, List.of()));
     save(2, receipts(0, 1));
     ledger.save(command(3), Stored.inline(new byte[] {7}));
     List<Receipt> beforeRejoin = receipts(1, 2);
