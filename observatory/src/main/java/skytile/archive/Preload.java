@@ -1,6 +1,5 @@
 package skytile.archive;
 
-import skytile.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.Member;
 import skytile.node.DataFolder;
 import skytile.node.Wiring;
 import skytile.node.settings.Setting;

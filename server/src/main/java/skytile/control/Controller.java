@@ -180,7 +180,9 @@ public final class Controller {
         .filter(unserved -> unserved > 0)
         .map(
             unserved ->
-                ("no replica answers for %s of the shards, and node %s may hold the only copy, as after a load. Start it if it is down, and keep its data until every shard is served")
+                ("no replica answers for %s of the shards, and node %s may hold the only copy, as"
+                     + " after a load. Start it if it is down, and keep its data until every shard"
+                     + " is served")
                     .formatted(unserved, node));
   }
 

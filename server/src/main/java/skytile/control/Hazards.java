@@ -32,8 +32,22 @@ final class Hazards {
         .map(
             node ->
                 ("The settings of node %s say replicas=%s, but the cluster keeps %s, which cannot"
-                     + " be lowered. Set replicas=%s there, and restart it.")
+                        + " be lowered. Set replicas=%s there, and restart it.")
                     .formatted(node, reports.replicasWanted(node), inForce, inForce));
+  }
+
+  /** After a go-on the log does without the other of two voters, but exposure files do not. */
+  static Optional<String> lostHalfOfTwo(
+      ClusterMap map, List<Integer> votersOfLog, NodeReports reports) {
+    return map.voters().stream()
+        .filter(_ -> map.voters().size() == 2)
+        .filter(node -> !votersOfLog.contains(node) && !reports.isReady(node))
+        .findFirst()
+        .map(
+            node ->
+                ("Uploads and alerts need two voters, and node %s is away. Start it, or run"
+                     + " add-node and then remove-node %s.")
+                    .formatted(node, node));
   }
 
   /** A zone without which every shard would have its majority, and the log would not. */

@@ -1,6 +1,5 @@
 package skytile.control;
 
-import skytile.save.ledger.TileQuorum;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -26,6 +25,7 @@ import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Command;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
+import skytile.save.ledger.TileQuorum;
 import skytile.save.log.ReplicatedLog;
 import skytile.world.Futures;
 import skytile.world.World;
@@ -186,6 +186,7 @@ final class LeaderDuties {
     return Stream.of(
             Hazards.tooFewReplicas(map, replication),
             Hazards.lowReplicasSetting(map, reports),
+            Hazards.lostHalfOfTwo(map, log.voters(), reports),
             Hazards.zoneWithMostVotes(map),
             rebalancer.waitForRoom())
         .flatMap(Optional::stream)
@@ -253,7 +254,8 @@ final class LeaderDuties {
         .stream()
             .mapToObj(
                 deleteWatermark ->
-                    new Command.RaiseWatermark(reports.receipts(map, deleteWatermark), isShort, givenUp))
+                    new Command.RaiseWatermark(
+                        reports.receipts(map, deleteWatermark), isShort, givenUp))
             .filter(ledger::allows)
             .forEach(raise -> start(Task.RAISE_WATERMARK, () -> stateMachine.record(raise)));
   }

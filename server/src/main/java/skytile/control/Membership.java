@@ -1,11 +1,11 @@
 package skytile.control;
 
-import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;

@@ -1,12 +1,10 @@
 package skytile.control;
 
-import skytile.save.ledger.TileQuorum;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -22,6 +20,7 @@ import skytile.save.access.ClusterStatus;
 import skytile.save.access.NodeReport;
 import skytile.save.files.FileName;
 import skytile.save.files.Receipt;
+import skytile.save.ledger.TileQuorum;
 import skytile.save.ledger.TileReceipts;
 import skytile.world.Scheduler;
 

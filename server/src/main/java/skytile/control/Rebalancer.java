@@ -189,7 +189,11 @@ final class Rebalancer {
   private void noteLostRoom(int shard, List<Integer> newcomers, long needed, MoveRoom room) {
     List<Integer> full =
         newcomers.stream()
-            .filter(it -> reports.isReady(it) && !reports.hasSynced(it, shard, needed) && room.isUsedUp(it))
+            .filter(
+                it ->
+                    reports.isReady(it)
+                        && !reports.hasSynced(it, shard, needed)
+                        && room.isUsedUp(it))
             .toList();
     if (!full.isEmpty()) {
       lackingRoom.put(shard, full);

@@ -14,8 +14,9 @@ import skytile.store.shard.ShardStore;
 
 /**
  * Holds the shards on the disks against each entry that deletes files or drops a replica: what is
- * left must be on all of a shard's replicas, or on a majority of the voters. A machine that has been
- * away long enough to be given up counts as damaged, and then its shard's newcomers need nothing.
+ * left must be on all of a shard's replicas, or on a majority of the voters. A machine that has
+ * been away long enough to be given up counts as damaged, and then its shard's newcomers need
+ * nothing.
  */
 final class TileAudit {
   /** The leader counts from the last report, which may be somewhat before the fault. */
@@ -34,7 +35,8 @@ final class TileAudit {
   void notePresence() {
     for (Machine machine : site.machines) {
       int id = machine.member.id();
-      if (machine.life.isRunning() && site.log.leader().stream().anyMatch(leader -> site.links.bothWays(id, leader))) {
+      if (machine.life.isRunning()
+          && site.log.leader().stream().anyMatch(leader -> site.links.bothWays(id, leader))) {
         lastPresentNanos.put(id, latestNanos());
       }
     }
@@ -46,8 +48,14 @@ final class TileAudit {
     long watermark = ledger.custody().deleteWatermark();
     Map<Integer, SegmentStore> stores = new HashMap<>();
     for (int shard : map.allShards()) {
-      if (watermark > watermarkSeen || (watermark > 0 && !map.replicas().get(shard).containsAll(replicasSeen.get(shard)))) {
-        check(map, shard, node -> isDamaged.test(site.machines.get(node)) || synced(stores, node, shard) >= watermark);
+      if (watermark > watermarkSeen
+          || (watermark > 0 && !map.replicas().get(shard).containsAll(replicasSeen.get(shard)))) {
+        check(
+            map,
+            shard,
+            node ->
+                isDamaged.test(site.machines.get(node))
+                    || synced(stores, node, shard) >= watermark);
       }
     }
     watermarkSeen = watermark;

@@ -24,6 +24,7 @@ final class Timeline {
 
   /** The sum of all processes' clock jumps, each of which is time that has passed for one. */
   long jumpedNanos;
+
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final StringBuilder story = new StringBuilder();
   private long now;

@@ -140,7 +140,8 @@ class WaitsTest {
     site.insist(node -> node.ledger().exposures(1, 0, 1), register::addAll);
     site.timeline.rest(Duration.ofSeconds(5));
     site.close();
-    assertThat(register.getFirst().waitSeconds().orElseThrow()).isBetween((double) HELD.toSeconds(), HELD.toSeconds() + 32.0);
+    assertThat(register.getFirst().waitSeconds().orElseThrow())
+        .isBetween((double) HELD.toSeconds(), HELD.toSeconds() + 32.0);
   }
 
   private static Stream<Story> stories() {

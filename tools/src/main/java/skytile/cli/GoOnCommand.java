@@ -80,6 +80,7 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
       if (lastLostId > 0) {
         stateLastLost(admin, lastLostId);
       }
+      status.path("problems").forEach(problem -> out().println(problem.asText()));
       return 0;
     }
   }

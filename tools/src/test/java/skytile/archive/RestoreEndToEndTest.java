@@ -179,7 +179,8 @@ class RestoreEndToEndTest {
       for (int node = 0; node < 3; node++) {
         cluster.startNode(node);
       }
-      assertThat(fails("cluster", "remove-node", 3, "--dir", dir)).contains("node 3 may hold the only copy");
+      assertThat(fails("cluster", "remove-node", 3, "--dir", dir))
+          .contains("node 3 may hold the only copy");
 
       cluster.startNode(3);
       succeeds("cluster", "remove-node", 3, "--dir", dir);

@@ -25,7 +25,6 @@ import skytile.deployment.LocalNode;
 import skytile.node.DiskFaults;
 import skytile.node.Ports;
 import skytile.node.SteadyLoad;
-import skytile.world.KnownBug;
 import skytile.world.LongRun;
 
 /** The operator's commands, on real processes. */
@@ -117,16 +116,21 @@ class OperationsEndToEndTest {
     }
   }
 
-  /** Whether it would take go-on first, or add-node alone, neither works. */
   @Test
-  @KnownBug(value = "two-nodes-cannot-lose-an-address", fails = "no node can answer")
   void aClusterOfTwoReplacesANodeWhoseAddressIsGone() throws Exception {
     run(up + " --nodes 2").succeeds();
-    local().node(1).kill();
+    try (Client client = new Client(Endpoints.ofDirectory(dir))) {
+      assertThat(client.save(SteadyLoad.exposure(1), Duration.ofMinutes(1)))
+          .isInstanceOf(Outcome.Saved.class);
+      local().node(1).kill();
 
-    run("go-on --accept-loss --without 1");
-    run("cluster add-node").succeeds();
-    run("cluster remove-node 1").succeeds();
+      assertThat(run("go-on --accept-loss --without 1").succeeds())
+          .contains("saved exposure is 1", "add-node");
+      run("cluster add-node").succeeds();
+      run("cluster remove-node 1").succeeds();
+      assertThat(client.save(SteadyLoad.exposure(2), Duration.ofMinutes(1)))
+          .isInstanceOf(Outcome.Saved.class);
+    }
   }
 
   @Test

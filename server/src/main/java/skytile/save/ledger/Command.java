@@ -40,7 +40,8 @@ public sealed interface Command {
   /**
    * Replaces the map whose version is one lower, to change its voters or replicas.
    *
-   * @param tiles from a {@link TileQuorum} of the replicas that stay, up to the watermark, where one is dropped
+   * @param tiles from a {@link TileQuorum} of the replicas that stay, up to the watermark, where
+   *     one is dropped
    * @param keepers new voters that hold the first {@code filesKept} logged files, as far as those
    *     are above the watermark. With the receipts that each file was logged with, they must be a
    *     majority
@@ -171,12 +172,13 @@ public sealed interface Command {
   /**
    * Raises the delete watermark to the exposure that the replicas have synced.
    *
-   * @param byMajority whether a {@link TileQuorum} of each shard will do, as when disks are nearly full.
-   *     Otherwise all its replicas must have synced it
+   * @param byMajority whether a {@link TileQuorum} of each shard will do, as when disks are nearly
+   *     full. Otherwise all its replicas must have synced it
    * @param givenUp the nodes that the leader has given up for dead
    */
   @Tag("RaiseMark")
-  record RaiseWatermark(TileReceipts tiles, boolean byMajority, List<Integer> givenUp) implements Command {}
+  record RaiseWatermark(TileReceipts tiles, boolean byMajority, List<Integer> givenUp)
+      implements Command {}
 
   /** Format 1's way to raise the watermark, when every replica had synced this exposure. */
   record Trim(long through) implements Command {}

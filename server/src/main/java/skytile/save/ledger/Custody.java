@@ -1,6 +1,5 @@
 package skytile.save.ledger;
 
-import skytile.cluster.FeatureLevel;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.save.files.FileName;
 import skytile.save.files.Receipt;
@@ -21,8 +21,8 @@ import skytile.wire.Tag;
  * The part of the ledger that counts receipts: which files are logged, who has vouched for them,
  * and how far they may be deleted. It keeps one invariant. <b>Every logged file above the delete
  * watermark is synced on a majority of the voters, and every shard is synced up to the watermark on
- * a {@link TileQuorum} of its replicas, where a node that is damaged or is mending itself counts as having
- * its copy.</b>
+ * a {@link TileQuorum} of its replicas, where a node that is damaged or is mending itself counts as
+ * having its copy.</b>
  *
  * <p>Four commands could break that: logging a file, raising the watermark, changing the voters and
  * dropping a replica. Each carries receipts. They are counted here as the command is applied,
@@ -116,7 +116,9 @@ public final class Custody {
     BiPredicate<Integer, Integer> synced = synced(raise.tiles(), map);
     for (int shard : map.allShards()) {
       Predicate<Integer> hasIt = node -> synced.test(node, shard);
-      if (!(raise.byMajority() ? areEnough(map, shard, raise.givenUp(), hasIt) : map.replicas().get(shard).stream().allMatch(hasIt))) {
+      if (!(raise.byMajority()
+          ? areEnough(map, shard, raise.givenUp(), hasIt)
+          : map.replicas().get(shard).stream().allMatch(hasIt))) {
         return false;
       }
     }
@@ -154,7 +156,8 @@ public final class Custody {
   }
 
   /** Earlier releases took any majority, and an entry must replay as it was first applied. */
-  private static boolean areEnough(ClusterMap map, int shard, List<Integer> givenUp, Predicate<Integer> hasIt) {
+  private static boolean areEnough(
+      ClusterMap map, int shard, List<Integer> givenUp, Predicate<Integer> hasIt) {
     return map.has(FeatureLevel.EDITIONS)
         ? new TileQuorum(map, givenUp).isMet(shard, hasIt)
         : isMajority(map.replicas().get(shard), hasIt);

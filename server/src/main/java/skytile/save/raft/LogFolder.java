@@ -247,6 +247,17 @@ final class LogFolder {
     if (!stranded) {
       best.copySegments(best.equals(found.current()) ? former : best.segmentFolder(), segments);
     }
+    if (entry.grounds() == Grounds.OPERATOR
+        && entry
+            .voters()
+            .equals(best.voters().stream().filter(it -> it.id() == settings.self().id()).toList())
+        && best.voters().size() == 2) {
+      // No leader can drop the other of two voters, so the operator's order is that entry.
+      LogPosition next = new LogPosition(entry.term(), best.end().index() + 1);
+      ratis.write(
+          SegmentFile.closedName(next.index(), next.index()),
+          SegmentFile.holding(Protos.confEntry(next, entry.voters())));
+    }
     ratis.write(VOTERS, base.conf());
     String termAndVote = "term=" + entry.term() + "\nvotedFor=" + settings.self().id() + "\n";
     ratis.write(TERM_AND_VOTE, termAndVote.getBytes(UTF_8));

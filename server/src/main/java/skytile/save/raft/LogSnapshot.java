@@ -2,7 +2,6 @@ package skytile.save.raft;
 
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import skytile.save.rejoin.LogPosition;
 import skytile.save.rejoin.Voter;
 
@@ -15,13 +14,9 @@ import skytile.save.rejoin.Voter;
 public record LogSnapshot(LogPosition position, byte[] conf, byte[] state) {
   /** The snapshot that a new cluster's log begins with. It names the voters, and has no state. */
   static LogSnapshot founding(List<Voter> voters) {
-    RaftConfigurationProto conf =
-        RaftConfigurationProto.newBuilder()
-            .addAllPeers(voters.stream().map(it -> Protos.peer(it).getRaftPeerProto()).toList())
-            .build();
     return new LogSnapshot(
         LogPosition.FOUNDING,
-        Protos.confEntry(LogPosition.FOUNDING, conf).toByteArray(),
+        Protos.confEntry(LogPosition.FOUNDING, voters).toByteArray(),
         new byte[0]);
   }
 

@@ -63,6 +63,14 @@ final class Protos {
         Integer.parseInt(address.substring(colon + 1)));
   }
 
+  static LogEntryProto confEntry(LogPosition at, List<Voter> voters) {
+    RaftConfigurationProto conf =
+        RaftConfigurationProto.newBuilder()
+            .addAllPeers(voters.stream().map(it -> peer(it).getRaftPeerProto()).toList())
+            .build();
+    return confEntry(at, conf);
+  }
+
   static LogEntryProto confEntry(LogPosition at, RaftConfigurationProto conf) {
     return LogEntryProto.newBuilder()
         .setTerm(at.term())

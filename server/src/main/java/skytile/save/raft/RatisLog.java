@@ -270,7 +270,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             .thenCompose(
                 own ->
                     inquiry.askAllThatRun(
-                        own, own.isLoneVoter() ? roster.readableWitnesses() : List.of()));
+                        own, own.voters().size() <= 2 ? roster.readableWitnesses() : List.of()));
   }
 
   private Verdict.Enter overrule(Guard guard, GivenUp without) {

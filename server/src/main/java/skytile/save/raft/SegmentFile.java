@@ -3,6 +3,7 @@ package skytile.save.raft;
 import static java.util.Comparator.comparingLong;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -75,6 +76,19 @@ record SegmentFile(Path path, long first, long namedLast) {
     byte[] header = new byte[SegmentedRaftLogFormat.getHeaderLength()];
     SegmentedRaftLogFormat.getHeaderBytebuffer().get(header);
     return header;
+  }
+
+  /** The bytes of a segment that holds this one entry. */
+  static byte[] holding(LogEntryProto entry) throws IOException {
+    ByteArrayOutputStream record = new ByteArrayOutputStream();
+    entry.writeDelimitedTo(record);
+    CRC32C sum = new CRC32C();
+    sum.update(record.toByteArray());
+    return ByteBuffer.allocate(header().length + record.size() + Integer.BYTES)
+        .put(header())
+        .put(record.toByteArray())
+        .putInt((int) sum.getValue())
+        .array();
   }
 
   /** Ratis syncs a segment before it closes it, so only an open one can hold unsynced bytes. */

@@ -306,7 +306,8 @@ public final class Guard {
     // What a lone voter's log lacks may be the entry that added the others.
     boolean mayHaveGrown = isShort && voters().size() == 1;
     List<Voter> absent = mayHaveGrown ? unheardWitnesses : silent();
-    if (2 * absent.size() >= voters().size() + (mayHaveGrown ? witnessCount : 0)) {
+    boolean goesOnAlone = !isShort && isLastOfTwo();
+    if (!goesOnAlone && 2 * absent.size() >= voters().size() + (mayHaveGrown ? witnessCount : 0)) {
       return new Verdict.Wait(
           "a majority of the voters must be running, if only with empty folders, and "
               + names(absent)
@@ -334,7 +335,28 @@ public final class Guard {
     long term =
         (ReplicatedLog.goOns(highestTerm()) + 1) * ReplicatedLog.TERMS_A_GO_ON
             + random.nextLong(GO_ON_TERMS);
-    return enter(Grounds.OPERATOR, term, best.log(), broken(term, true), false);
+    return new Verdict.Enter(
+        Grounds.OPERATOR,
+        term,
+        best.log(),
+        starts + 1,
+        goesOnAlone ? voters(id -> id == own.node()) : voters(),
+        broken(term, true).breaks(),
+        false);
+  }
+
+  /**
+   * Two voters commit nothing without each other, so a whole log of either has everything. But its
+   * folder may be from before the cluster grew, so every other node must have answered. If both
+   * voters are told to go on alone, their breaks make rivals of them.
+   */
+  private boolean isLastOfTwo() {
+    List<Integer> silent = silent().stream().map(Voter::id).toList();
+    return voters().size() == 2
+        && silent.size() == 1
+        && best.node() == own.node()
+        && !own.cutShort()
+        && unheardWitnesses.stream().allMatch(it -> silent.contains(it.id()));
   }
 
   /**

@@ -1,6 +1,5 @@
 package skytile.serve.api;
 
-import skytile.world.BadInput;
 import java.util.List;
 import java.util.Optional;
 import skytile.cluster.ClusterMap;
@@ -11,6 +10,7 @@ import skytile.serve.http.HttpError;
 import skytile.serve.http.Query;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
+import skytile.world.BadInput;
 
 /** An operator's changes to who is in the cluster. Each request may safely be sent again. */
 public final class MemberRoutes {

@@ -1,6 +1,5 @@
 package skytile.save.ledger;
 
-import skytile.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.exposure.Band;
 import skytile.exposure.DecisionHash;
@@ -70,9 +70,11 @@ class CustodyTest {
     TileReceipts all = tiles(1, 0, 1, 2);
 
     assertThat(ledger.allows(new Command.RaiseWatermark(all, false, List.of()))).isTrue();
-    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 1), false, List.of()))).isFalse();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 1), false, List.of())))
+        .isFalse();
     assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 1), true, List.of()))).isTrue();
-    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 3, 4), true, List.of()))).isFalse();
+    assertThat(ledger.allows(new Command.RaiseWatermark(tiles(1, 0, 3, 4), true, List.of())))
+        .isFalse();
     assertThat(ledger.allows(new Command.RaiseWatermark(tiles(2, 0, 1, 2), false, List.of())))
         .as("unpublished")
         .isFalse();
@@ -115,7 +117,12 @@ class CustodyTest {
     assertThat(allowsShortRaise(List.of(1, 2), 0)).isFalse();
 
     ledger.raiseWatermark(new Command.RaiseWatermark(tiles(1, 0, 1, 2), false, List.of()));
-    ledger.move(new Command.Move(map().withPlacement(map().voters(), List.of(List.of(0, 1, 2, 3))), TileReceipts.NONE, 0, List.of()));
+    ledger.move(
+        new Command.Move(
+            map().withPlacement(map().voters(), List.of(List.of(0, 1, 2, 3))),
+            TileReceipts.NONE,
+            0,
+            List.of()));
     ClusterMap dropped = map().withPlacement(map().voters(), List.of(List.of(0, 1, 3)));
     assertThat(ledger.allows(new Command.Move(dropped, tiles(1, 0, 1, 2), 0, List.of()))).isFalse();
     assertThat(ledger.allows(new Command.Move(dropped, tiles(1, 0, 1, 3), 0, List.of()))).isTrue();

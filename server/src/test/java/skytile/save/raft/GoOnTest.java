@@ -111,6 +111,42 @@ class GoOnTest {
     }
   }
 
+  @Test
+  void theLastOfTwoGoesOnAloneAndTheOtherMayComeBack() {
+    try (Voters voters = new Voters(root, 2)) {
+      voters.save("on both", 10);
+      voters.stop(1);
+      voters.await("the resignation", () -> !voters.node(0).log().waitingFor().isEmpty());
+      assertThatThrownBy(voters.goOn(0, GivenUp.NOBODY)::join).hasMessageContaining("--without 1");
+
+      voters.awaitGoOn(0);
+      voters.save("alone", 10);
+      voters.stop(0);
+      voters.start(0);
+      voters.assertNothingLost(0);
+      assertThat(voters.leader().log().voters()).containsExactly(0);
+
+      voters.start(1);
+      voters.changeTo(0, 1);
+      voters.assertNothingLost(0, 1);
+    }
+  }
+
+  /** To its own folder, the other two might as well have gone on without it. */
+  @Test
+  void butNotWhileAThirdNodeIsSilent() {
+    try (Voters voters = new Voters(root, 2)) {
+      voters.save("on both", 10);
+      voters.stop(0, 1);
+      voters.list(0, 1, 2);
+      voters.reboot(0);
+      voters.start(0);
+      awaitWaiting(voters, 0);
+
+      assertThatThrownBy(voters.goOn(0)::join).hasMessageContaining("a majority");
+    }
+  }
+
   /** A link to itself fails each read. Moving it away is the operator's way out. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

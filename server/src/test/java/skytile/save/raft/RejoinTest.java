@@ -1,6 +1,5 @@
 package skytile.save.raft;
 
-import skytile.cluster.GivenUp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,11 +17,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import skytile.cluster.GivenUp;
 import skytile.save.log.MustRestart;
 import skytile.save.raft.Voters.Node;
 import skytile.world.BadInput;
 import skytile.world.Folders;
-import skytile.world.KnownBug;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RejoinTest {
@@ -405,6 +404,7 @@ class RejoinTest {
                   || rebooted.log().waitingFor().contains("go-on"));
 
       assertThat(rebooted.log().session()).isEmpty();
+      voters.await("the end of any lead", () -> !voters.node(2).log().waitingFor().isEmpty());
       voters.assertNoLeader();
       voters.goOn(1, GivenUp.of(0)).join();
       voters.assertNothingLost(1, 2);
