@@ -39,7 +39,8 @@ One comparison now does the work of four mechanisms. It skips what a failed comm
 record it makes a position dispensable, so a tombstone, a deleted topic of positions and a loss from before the oldest position need no rules of their own.
 
 A position's ends are exact only because the writer ends at any record that is not its own. With a deposed writer's batch before an end, and its next one after it, the tail would begin with a later alert and look like a gap.
-Positions of 3.1 are not exact in that way, so they are taken as 3.1 took them: the rest is sent again.
+Positions of 3.1 are not exact in that way, and I first took them as 3.1 did: begin at the brokers' present ends, and send the rest again. That was worse. A deposed leader of 3.1 may still be writing,
+and its next batch would then look like a gap. Its stored ends mislead only if two changes of leader overlap, so they are used like any others.
 
 A changed filter looks like a gap too, so a position names its filter, and a tail that another chose is only skipped.
 

@@ -435,6 +435,36 @@ class TakeOverTest {
     assertHasTwoExposuresOnce("mixed");
   }
 
+  @Test
+  void aDeposedPublisherOfRelease3ThatWritesOnLeavesNoGap() throws Exception {
+    KafkaSettings settings = settings("overlap");
+    try (TestWriter first = new TestWriter(settings).begin();
+        EarlierRelease old = new EarlierRelease(settings, "");
+        var itsAlerts = settings.positionProducer()) {
+      first.publishNext();
+      old.store("overlap", first.position());
+      itsAlerts.send(row("overlap", 2, 0)).get();
+      TestWriter next = new TestWriter(settings).begin();
+      try (next) {
+        itsAlerts.send(row("overlap", 2, 1)).get();
+      }
+      try (TestWriter last = next.next().begin()) {
+        for (int row = 0; row < 3; row++) {
+          last.send(10 + row, Ids.alertId(2, row), TestWriter.SMALL);
+        }
+        last.complete(2);
+      }
+    }
+    assertThat(TopicReader.read(broker.access(), "overlap"))
+        .containsOnlyKeys(1L, 10L, 11L, 12L)
+        .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+  }
+
+  private static ProducerRecord<byte[], byte[]> row(String topic, long exposureId, int row) {
+    byte[] value = TestWriter.value(Ids.alertId(exposureId, row), TestWriter.SMALL);
+    return new ProducerRecord<>(topic, TestWriter.key(10 + row), value);
+  }
+
   private static void sendRows(TestWriter writer, int from, int to) throws Exception {
     for (int row = from; row < to; row++) {
       writer.send(row, Ids.alertId(1, row), TestWriter.SMALL);

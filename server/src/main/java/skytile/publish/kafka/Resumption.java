@@ -105,10 +105,7 @@ record Resumption(
       return ofReleaseWithoutEnds(last);
     }
     if (holds(last)) {
-      // Release 3.1 did not read tails, so their alerts may also lie before its ends.
-      return last.writer() != null
-          ? last
-          : last.withEnds(PartitionEnd.at(ends.subList(0, last.partitions())));
+      return last;
     }
     List<TopicPosition> earlier =
         stored.stream().skip(1).filter(each -> each.ends() != null && !isShortOf(each)).toList();
