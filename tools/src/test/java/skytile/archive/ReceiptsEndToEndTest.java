@@ -111,6 +111,30 @@ class ReceiptsEndToEndTest {
     }
   }
 
+  @Test
+  void aLoadedExposureHasTheReceiptThatItsUploadGets() throws Exception {
+    Path loaded = create("loaded");
+    Path file =
+        Files.writeString(
+            folder.resolve("all.csv"),
+            "exposureId,mjd,band,ra,dec,flux,fluxErr\n"
+                + "1,61001,r,10,0,100,10\n"
+                + "2,61002,r,10,0,100,10\n");
+    succeeds("load", "files", file, "--dir", loaded);
+    List<List<String>> receipts = new ArrayList<>();
+    for (Path dir : List.of(loaded, create("uploaded"))) {
+      try (LocalCluster _ = start(dir);
+          Client client = clientOf(dir)) {
+        receipts.add(
+            List.of(
+                receipt(client, upload(1, 10)),
+                receipt(client, upload(2, 10)),
+                receipt(client, upload(3, 10))));
+      }
+    }
+    assertThat(receipts.getFirst()).doesNotHaveDuplicates().isEqualTo(receipts.getLast());
+  }
+
   private Path create(String name) throws IOException {
     Path dir = folder.resolve(name);
     LocalSetup.create(dir, 1, Ports.freeBase(1), Map.of("warm-up", "false", "shards", "2"));

@@ -58,7 +58,7 @@ final class WaitingRiders {
                     .filter(_ -> columns.size() >= Column.MAX_COUNT));
   }
 
-  /** No loss reaches below the base, so there the leader's own look-up stands. */
+  /** No loss reaches below the base, so there the look-up that gave its content still holds. */
   private boolean mayBeSaved(Rider.Withdrawal withdrawal) {
     return withdrawal.exposureId() < register.start().exposureId()
         || register
