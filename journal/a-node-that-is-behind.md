@@ -23,7 +23,7 @@ Refusing the lead outright was never an option. A voter that lacks files may hav
 
 - Hand-overs ask the ranks in turn.
 - In an election a worse voter waits 3 s, and stops waiting once a candidate shows it a shorter log. The cost is at most 3 s, when the better voters have failed together with the leader.
-- A leader that is behind gives way as at any other duty, and only to a voter that has caught up. That brings the doubling rests with it, so an overload that slows each leader in turn cannot keep the lead moving.
+- A leader that is 10 s behind gives way as at any other duty, and only to a voter that has caught up. That brings the doubling rests with it, so an overload that slows each leader in turn cannot keep the lead moving. It has more grace than the others because a backlog makes it the busiest node.
 
 **Not changed.** A returning voter still fetches one file at a time.
 

@@ -77,6 +77,7 @@ public final class Controller {
   private final ClusterClock clock;
   private final PublishTimer timer;
   private final Due due;
+  private final Due longDue;
   private final List<Consumer<ExposureRecord>> publishListeners = new ArrayList<>();
   private Optional<LeaderDuties> duties = Optional.empty();
   private final IdentityHashMap<ClusterMap, byte[]> lastEncoded = new IdentityHashMap<>();
@@ -117,7 +118,8 @@ public final class Controller {
     this.replication = replication;
     this.deadAfter = deadAfter;
     this.clock = clock;
-    this.due = new Due(world.loop());
+    this.due = new Due(world.loop(), Timeouts.ANSWER);
+    this.longDue = new Due(world.loop(), Timeouts.SLOW);
     this.timer =
         new PublishTimer(
             clock, exposure -> publishListeners.forEach(listener -> listener.accept(exposure)));
@@ -159,6 +161,7 @@ public final class Controller {
             () -> {
               found();
               due.observe(stateMachine.ledger());
+              longDue.observe(stateMachine.ledger());
               duties.ifPresent(LeaderDuties::tick);
             });
   }
@@ -245,6 +248,7 @@ public final class Controller {
                   log,
                   timer,
                   due,
+                  longDue,
                   replication,
                   deadAfter,
                   slackBytes));

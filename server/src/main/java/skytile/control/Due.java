@@ -1,8 +1,9 @@
 package skytile.control;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import skytile.cluster.Timeouts;
+import skytile.save.access.NodeReport;
 import skytile.save.ledger.Ledger;
 import skytile.world.Scheduler;
 
@@ -16,19 +17,21 @@ final class Due {
   private record Seen(long nanos, long filesLogged, long published) {}
 
   private final Scheduler loop;
+  private final Duration grace;
   private final Deque<Seen> recent = new ArrayDeque<>();
   private long filesLogged;
   private long published;
 
-  Due(Scheduler loop) {
+  Due(Scheduler loop, Duration grace) {
     this.loop = loop;
+    this.grace = grace;
   }
 
   /** Called at each tick. A ledger that an operator has cut back owes no more than it has. */
   void observe(Ledger ledger) {
     Seen now = new Seen(loop.nanoTime(), ledger.custody().filesLogged(), ledger.lastPublished());
     recent.add(now);
-    while (loop.hasPassed(Timeouts.ANSWER, recent.getFirst().nanos())) {
+    while (loop.hasPassed(grace, recent.getFirst().nanos())) {
       Seen old = recent.removeFirst();
       filesLogged = old.filesLogged();
       published = old.published();
@@ -37,13 +40,11 @@ final class Due {
     published = Math.min(published, now.published());
   }
 
-  /** The number of the last logged file that every voter should hold. */
-  long filesLogged() {
-    return filesLogged;
+  boolean isMetBy(NodeReport.Files files) {
+    return files.firstMissing() == 0 || files.firstMissing() > filesLogged;
   }
 
-  /** The last exposure that every replica should have applied. */
-  long published() {
-    return published;
+  boolean isMetBy(NodeReport.Replica replica) {
+    return replica.current() && replica.applied() >= published;
   }
 }

@@ -80,6 +80,7 @@ final class LeaderDuties {
       ReplicatedLog log,
       PublishTimer timer,
       Due due,
+      Due longDue,
       Replication replication,
       Duration deadAfter,
       long slackBytes) {
@@ -94,7 +95,7 @@ final class LeaderDuties {
     this.log = log;
     this.timer = timer;
     this.reports = new NodeReports(world.loop(), peers, due);
-    this.succession = new Succession(world.loop(), peers, files, log, reports);
+    this.succession = new Succession(world.loop(), peers, files, log, reports, longDue);
     this.rebalancer = new Rebalancer(world.background(), reports, deadAfter);
     this.absences = peers.health().absences();
     this.lostFiles = new LostFiles(world.loop(), peers, stateMachine, reports);

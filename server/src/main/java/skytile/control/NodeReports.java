@@ -347,39 +347,34 @@ final class NodeReports {
   }
 
   Fitness fitness(ClusterMap map, int node) {
+    return fitness(map, node, due);
+  }
+
+  Fitness fitness(ClusterMap map, int node, Due measure) {
     List<Integer> shards = shardsOf(map, node);
-    int late = lateShards(map, node).size();
-    if (fresh(node).filter(last -> !lacksFiles(last.report())).isEmpty()
+    int late = lateShards(map, node, measure).size();
+    if (fresh(node).filter(last -> measure.isMetBy(last.report().files())).isEmpty()
         || (late > 0 && late == shards.size())) {
       return Fitness.BEHIND;
     }
     return late > 0 || shards.isEmpty() ? Fitness.PARTLY : Fitness.CAUGHT_UP;
   }
 
-  private boolean lacksFiles(NodeReport report) {
-    return report.files().firstMissing() > 0 && report.files().firstMissing() <= due.filesLogged();
-  }
-
-  /** Those that lack an exposure which is due, or that do not serve. */
-  private List<Integer> lateShards(ClusterMap map, int node) {
+  private List<Integer> lateShards(ClusterMap map, int node, Due measure) {
     return shardsOf(map, node).stream()
-        .filter(
-            shard ->
-                replica(node, shard)
-                    .filter(it -> it.current() && it.applied() >= due.published())
-                    .isEmpty())
+        .filter(shard -> replica(node, shard).filter(measure::isMetBy).isEmpty())
         .toList();
   }
 
   /** What a node has missed while it ran, in words; empty if nothing. */
   private Optional<String> arrears(ClusterMap map, Heard last, long lastDecided) {
     NodeReport report = last.report();
-    if (map.voters().contains(report.node()) && lacksFiles(report)) {
+    if (map.voters().contains(report.node()) && !due.isMetBy(report.files())) {
       int missing = report.files().missing();
       return Optional.of(
           missing == 0 ? "its log is catching up" : "it lacks " + missing + " exposure files");
     }
-    return Optional.of(lateShards(map, report.node()))
+    return Optional.of(lateShards(map, report.node(), due))
         .filter(late -> !late.isEmpty())
         .map(late -> catchingUp(last, late, lastDecided));
   }

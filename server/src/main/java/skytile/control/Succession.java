@@ -34,9 +34,16 @@ final class Succession {
   private final LocalFiles files;
   private final ReplicatedLog log;
   private final NodeReports reports;
+  private final Due longDue;
 
   Succession(
-      Scheduler loop, Peers peers, LocalFiles files, ReplicatedLog log, NodeReports reports) {
+      Scheduler loop,
+      Peers peers,
+      LocalFiles files,
+      ReplicatedLog log,
+      NodeReports reports,
+      Due longDue) {
+    this.longDue = longDue;
     this.loop = loop;
     this.peers = peers;
     this.files = files;
@@ -57,9 +64,12 @@ final class Succession {
         .toList();
   }
 
-  /** Whether this leader is behind, while a voter that could take over has caught up. */
+  /**
+   * Whether this leader is far behind, while a voter that could take over has caught up. It has
+   * more grace than they do, since in a backlog it is the busiest node, whichever node it is.
+   */
   boolean isOutdone(ClusterMap map) {
-    return reports.fitness(map, peers.self()) == Fitness.BEHIND
+    return reports.fitness(map, peers.self(), longDue) == Fitness.BEHIND
         && others(map).anyMatch(node -> reports.isWell(node) && isCaughtUp(map, node));
   }
 

@@ -17,6 +17,7 @@ import skytile.cluster.Member;
 import skytile.cluster.NoNetwork;
 import skytile.cluster.Peers;
 import skytile.cluster.Placement;
+import skytile.cluster.Timeouts;
 import skytile.save.access.NodeReport;
 import skytile.world.Scheduler;
 
@@ -50,7 +51,8 @@ class NodeReportsTest {
 
   private final Clock clock = new Clock();
   private final NodeReports nodeReports =
-      new NodeReports(clock, new Peers(0, List.of(), clock, new NoNetwork()), new Due(clock));
+      new NodeReports(
+          clock, new Peers(0, List.of(), clock, new NoNetwork()), new Due(clock, Timeouts.ANSWER));
   private final Random random = new Random(1);
 
   @Test

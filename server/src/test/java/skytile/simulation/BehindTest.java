@@ -55,6 +55,7 @@ class BehindTest {
   void oneThatLeadsThoughItIsBehindGivesWay() {
     try (Drill drill = threeWithOneBehind(1)) {
       int late = drill.followers.getLast().member.id();
+      drill.rest(4);
       drill.site.log.makeLeader(late);
       drill.rest(7);
 
