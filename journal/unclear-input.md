@@ -22,7 +22,7 @@ Both used to be read only if a list of known forms matched, and passed over othe
   Other units are common words (`mag`, `hours`), so they count only just after their subject. That is still a list, and a sentence outside it is passed over.
 - **Refusing every further table** would refuse SExtractor's LDAC and VizieR's notes. **Chosen:** pass one over only if units, UCDs or values show that it holds no place. Columns of integers count as numbering, since nearly every table of notes has two.
 
-The old and new readers were compared on 854 files: the tests' and Astropy's samples, and 20 ordinary remarks in seven formats. The first version refused 20 ECSV files for the description of another column, so an ECSV's header is now read only as YAML.
+The old and new readers were compared on about 860 files: the tests' and Astropy's samples, and 20 ordinary remarks in seven formats. The first version refused 20 ECSV files for the description of another column, so an ECSV's header is now read only as YAML.
 
 **Wrong guesses.** The first rule for remarks waited for a following row, as the rule for later headers does, and so missed a footer. It also read "ra and dec of 1950" as an equinox.
 
