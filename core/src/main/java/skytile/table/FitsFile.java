@@ -140,7 +140,7 @@ final class FitsFile {
             Column.titled(key.replaceFirst("^HIERARCH ", ""))
                 .with(Aspect.FITS_TIME, key.equals("MJD-AVG") ? key : null);
         cards.add(new Parameter(column, List.of(value.strip())));
-      } else if (card.getType() == CardType.COMMENT && card.getComment() != null) {
+      } else if (CardType.COMMENT.equals(card.getType()) && card.getComment() != null) {
         isInYaml ^= card.getComment().contains(YAML_MARK);
         cards.add(Parameter.of("COMMENT", isInYaml ? "" : card.getComment()));
       }
