@@ -1,5 +1,7 @@
 # What a copied marker proves
 
+**Overtaken** by [seals](seals.md). A marker that was copied with its time now always waits for a `touch`.
+
 ## The problem
 
 rsync sends all of a folder's files before it enters any subfolder, so `e9.done` comes before `e9/`. Take two histories. In one, an earlier

@@ -1,5 +1,7 @@
 # Whole and next
 
+Its evidence of a whole entry is **overtaken** by [seals](seals.md). Its rules of order hold.
+
 ## The problem
 
 The watcher and `ingest` guessed in five places, and each guess could lose detections for good. All were reproduced on the release before.

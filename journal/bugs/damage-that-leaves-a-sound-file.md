@@ -16,4 +16,6 @@
 
 Only something outside the rows settles these: a marker, a rename, `DATASUM`, or a format with an end, such as Parquet.
 
-**Tests.** `TextRowsTest.aBgzipFileEndsWithItsEmptyBlock` and `MeaningTest.noSectorOfZerosIsTakenForRowsWhereverItFalls`. Three tests in `WholeOrRefusedTest` show what is open, and are expected to fail.
+**A limit of files without a seal.** A [seal](../seals.md) has each file's hash, and the watcher wants one by default.
+
+**Tests.** `TextRowsTest.aBgzipFileEndsWithItsEmptyBlock`, `MeaningTest.noSectorOfZerosIsTakenForRowsWhereverItFalls`, `SealTest.aTableThatIsCutAnywhereWaits` and `CopyModelTest`.

@@ -4,7 +4,7 @@
 
 **Cause.** Only a subfolder that sorts later as text showed that rsync had been through it.
 
-**Open.** The fix below [saved a stale chip](rsync-stopped-once-saves-a-stale-chip.md), and was undone. A run that ended and one that was stopped just before `e9` leave
+The fix below [saved a stale chip](rsync-stopped-once-saves-a-stale-chip.md), and was undone. A run that ended and one that was stopped just before `e9` leave
 [the same files and times](../copied-markers.md), so no rule can free the one and hold the other. The watcher names the `touch` that ends the wait. Padded numbers or the guide's loop avoid it.
 
 **The fix that was undone.** It also went once two later runs had each filled a subfolder with no other unfinished, and neither had touched it.
@@ -17,4 +17,6 @@ The first alone would trust the sender's clock, and the second alone would pass 
 
 The test of this first passed only now and then. `stat` showed why: rsync gives a folder its time back only if the two differ in whole seconds, and the test copied each folder just after writing it. It now dates them back. In real use such a run is not counted, and a later one is.
 
-**Test.** `RsyncTest.aDoubtedSubfolderThatSortsLastGoesOnceRsyncHasFinished`, expected to fail.
+**Fix.** A [sealed](../seals.md) subfolder goes once its files are there, in any order.
+
+**Test.** `RsyncTest.withSealsNoRunsOfRsyncGetAnExposureSavedShortOrWrong`.
