@@ -21,9 +21,11 @@ import java.util.stream.Stream;
  *
  * @param paths none, if only a seal has come
  * @param seals those that lie beside the paths, whole or not
+ * @param unfinished the files beside the paths that will become its own
  * @param fingerprint of its paths when they were listed
  */
-record Arrival(String name, List<Path> paths, List<Path> seals, long fingerprint) {
+record Arrival(
+    String name, List<Path> paths, List<Path> seals, List<Path> unfinished, long fingerprint) {
   /** The queue that these entries of a folder make, in order. */
   static List<Arrival> among(List<Path> entries) throws IOException {
     // A seal keeps the place of what it seals.
@@ -60,10 +62,29 @@ record Arrival(String name, List<Path> paths, List<Path> seals, long fingerprint
       List<Path> paths = all.stream().filter(path -> !FileNames.isSeal(path)).toList();
       if (!all.stream().allMatch(FileNames::isMissingChip)) {
         List<Path> seals = all.stream().filter(FileNames::isSeal).toList();
-        queue.add(new Arrival(name, paths, seals, fingerprint(paths)));
+        queue.add(new Arrival(name, paths, seals, List.of(), fingerprint(paths)));
       }
     }
     return queue;
+  }
+
+  /**
+   * This with those of some unfinished files that only {@link Readiness} can judge: a chip's, which
+   * it may go without, and a further copy of a file that may be sealed.
+   */
+  Arrival with(List<Path> temporary) {
+    List<Path> own = new ArrayList<>();
+    for (Path file : temporary) {
+      Path later = Listing.finalPath(file);
+      Path place = FileNames.sealed(later);
+      if (FileNames.namesAChip(place)
+          ? placeOf(place).equals(name)
+          : !seals.isEmpty()
+              && pathsAndSeals().stream().map(FileNames::absolute).anyMatch(later::equals)) {
+        own.add(file);
+      }
+    }
+    return new Arrival(name, paths, seals, own, fingerprint);
   }
 
   /** By its name alone, which keeps the path as the folder's listing gave it. */
@@ -122,7 +143,7 @@ record Arrival(String name, List<Path> paths, List<Path> seals, long fingerprint
 
   /** All its files at any depth, tables or not, but for the seals beside it. */
   Listing listing() throws IOException {
-    Listing all = new Listing(new ArrayList<>(), new ArrayList<>());
+    Listing all = new Listing(new ArrayList<>(), new ArrayList<>(unfinished));
     for (Path path : paths) {
       Listing below = Listing.below(path);
       all.named().addAll(below.named());

@@ -10,16 +10,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import skytile.archive.ParquetExport;
 import skytile.client.Client;
 import skytile.exposure.Ids;
-import skytile.table.ExposureStamp;
-import skytile.telescope.FileReading.Source;
 import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
@@ -32,57 +28,37 @@ final class ChipSets {
   /** No camera is divided so that one file lacks only this part of its chips. */
   private static final double QUIET_PART = 0.1;
 
-  /** Its last number is no id, even where the two happen to be equal. */
-  private static final Pattern PART =
-      Pattern.compile("(?i)(.*[^a-z])?(part|half|quad|quadrant)[-_]?[0-9]+");
-
-  /** Such as {@code e7}, {@code 20270105_0007} or {@code 20270105T0300}. */
-  private static final Pattern ONE_EXPOSURE =
-      Pattern.compile(
-          "(?i)(e|exp|exposure|visit|20[0-9]{6}[-_.])[-_]?[0-9]+|[0-9]{1,7}|.*[0-9]T[0-9]{2}[-:]?[0-9]{2}.*");
-
   private static final String OR_AS_IT_IS =
       "If it is whole, seal it, or send it as it is with --chips any";
 
   private final Staged staged;
   private final ChipTables chipTables;
-  private final Predicate<List<Path>> areSealedTogether;
+  private final Function<List<Path>, Optional<Path>> sealOfAll;
   private final boolean isWatched;
-  private final boolean othersSpanFiles;
+  private final PartNames names;
   private final Map<String, BitSet> withoutRows;
   private final Map<Integer, Integer> exposuresInTable = new HashMap<>();
-  private final Map<Path, Integer> exposuresInFolder = new HashMap<>();
-
-  /** The names, apart from their last number, of which some file shows that this is no chip. */
-  private final Set<String> countedNames = new HashSet<>();
 
   /**
    * Makes a judge.
    *
+   * @param sealOfAll finds a seal that lists all of some files
    * @param isWatched whether the file is an entry by itself, so that its folder's name says nothing
    */
   ChipSets(
       Staged staged,
       List<Path> missingChips,
-      Predicate<List<Path>> areSealedTogether,
+      Function<List<Path>, Optional<Path>> sealOfAll,
       boolean isWatched) {
     this.staged = staged;
-    this.areSealedTogether = areSealedTogether;
+    this.sealOfAll = sealOfAll;
     this.isWatched = isWatched;
-    othersSpanFiles = staged.groups().stream().anyMatch(each -> each.spansFiles);
+    names = new PartNames(staged, isWatched);
     chipTables = staged.chipTables();
     withoutRows = bySet(Stream.concat(staged.emptyFiles().stream(), missingChips.stream()));
     staged.groups().stream()
-        .map(spooled -> FileNames.folderOf(staged.firstSource(spooled).file()))
-        .forEach(folder -> exposuresInFolder.merge(folder, 1, Integer::sum));
-    staged.groups().stream()
         .flatMap(spooled -> spooled.tables.stream())
         .forEach(table -> exposuresInTable.merge(table, 1, Integer::sum));
-    staged.groups().stream()
-        .filter(spooled -> !spooled.spansFiles && spooled.tables.size() == 1)
-        .map(staged::firstSource)
-        .filter(source -> source.chips().cardinality() > 1)
-        .forEach(source -> countedNames.add(FileNames.apartFromChip(source.file())));
   }
 
   /** The chips of these files, by {@link #setOf}. */
@@ -114,7 +90,6 @@ final class ChipSets {
       return;
     }
     boolean isAsked = given.isPresent();
-    boolean comeInParts = isAsked || othersSpanFiles;
     List<SpooledExposure> sets = new ArrayList<>();
     List<SpooledExposure> unclear = new ArrayList<>();
     for (Step step : fresh) {
@@ -124,7 +99,7 @@ final class ChipSets {
       }
       if (statesItsChips(spooled, isAsked) || (!isWatched && isChipFiles(spooled, isAsked))) {
         sets.add(spooled);
-      } else if (mayBeAPart(step, comeInParts)
+      } else if ((hasItsOwnTables(spooled) && names.mayBeAPart(step, isAsked))
           || (isWatched && isAsked && isChipFiles(spooled, true))) {
         unclear.add(spooled);
       }
@@ -159,22 +134,13 @@ final class ChipSets {
     }
   }
 
-  /** The seal of one chip's or raft's file says nothing of the others. */
   private boolean isSealedWhole(SpooledExposure spooled, boolean isAsked) {
     List<Path> files = staged.filesOf(spooled);
-    boolean isAPart =
-        FileNames.isRaft(files.getFirst())
-            || (isNamedAsAChip(spooled, isAsked)
-                && (isAsked || !isWatched)
-                && (FileNames.namesAChip(files.getFirst())
-                    || staged.firstSource(spooled).namesItsChip()
-                    || isInItsOwnFolder(spooled)));
-    return areSealedTogether.test(files)
-        && (files.size() > 1 || !isAPart || isSealedWithItsFolder(files.getFirst()));
-  }
-
-  private boolean isSealedWithItsFolder(Path file) {
-    return !isWatched && Files.exists(FileNames.sealOf(FileNames.folderOf(file)));
+    Path filesOwn = FileNames.sealOf(FileNames.absolute(files.getFirst()));
+    return sealOfAll
+        .apply(files)
+        .filter(seal -> !seal.equals(filesOwn) || !names.isAPart(spooled, isAsked))
+        .isPresent();
   }
 
   private BitSet usual(List<SpooledExposure> sets, Optional<Client> client)
@@ -186,8 +152,8 @@ final class ChipSets {
     for (SpooledExposure spooled : usual.isEmpty() ? sets : List.<SpooledExposure>of()) {
       Path file = staged.firstSource(spooled).file();
       if (chipTables.of(spooled).isPresent()
-          ? spooled.spansFiles || !isOneFileOfChipTables(spooled) || isInItsOwnFolder(spooled)
-          : isInItsOwnFolder(spooled) && !ParquetExport.isShardFile(file)) {
+          ? spooled.spansFiles || !isOneFileOfChipTables(spooled) || names.hasItsFolder(spooled)
+          : names.hasItsFolder(spooled) && !ParquetExport.isShardFile(file)) {
         throw new BadInput(
             "%s comes as chip files, such as %s, and nothing shows that all have come: there is no seal, and no earlier exposure. Have the writer run 'skytile seal' on them, or list the camera's with --chips; or send it as it is, with --chips any"
                 .formatted(spooled.stamp, file));
@@ -196,48 +162,6 @@ final class ChipSets {
     sets.forEach(spooled -> usual.or(spooled.chips));
     staged.groups().stream().filter(each -> each.spansFiles).forEach(each -> usual.or(each.chips));
     return usual;
-  }
-
-  /** Whether an exposure's only file leaves room for another, since it is not named for it. */
-  private boolean mayBeAPart(Step step, boolean comeInParts) {
-    SpooledExposure spooled = step.group();
-    Source source = staged.firstSource(spooled);
-    Path file = source.file();
-    if (spooled.spansFiles || !hasItsOwnTables(spooled) || ParquetExport.isShardFile(file)) {
-      return false;
-    }
-    String band = "(?i)[-_.]" + spooled.stamp.band().letter() + "(?=[-_.]|$)|Z$";
-    String name = FileNames.bare(file).replaceAll(band, "");
-    String id = "0*(%s|%s)".formatted(step.id(), spooled.stamp.id());
-    String own = spooled.stamp.id() == ExposureStamp.NO_ID ? "[0-9]{1,4}" : id;
-    Path folder = FileNames.folderOf(file);
-    boolean isAlone = !isWatched && exposuresBeside(file) == 1;
-    boolean hasItsFolder = isAlone && ONE_EXPOSURE.matcher(FileNames.nameOf(folder)).matches();
-    if (PART.matcher(name).matches()
-        || FileNames.isRaft(file)
-        || name.matches("(?i)(.*[^a-z])?(e|exp|exposure|visit)[-_]?" + own + "[-_.].*[0-9]")
-        || (!isWatched && FileNames.namesAChip(folder))) {
-      return true;
-    } else if (name.matches("[0-9]+")) {
-      return hasItsFolder || (isAlone && (name.matches(id) ? othersSpanFiles : comeInParts));
-    } else if (name.matches("(.*[^0-9])?" + id) && !othersSpanFiles) {
-      return false;
-    }
-    return hasItsFolder
-        || (comeInParts
-            && !FileNames.countsExposures(file)
-            && (source.namesItsChip() && !othersSpanFiles
-                ? !name.matches(".*[0-9]")
-                : source.namesItsChip() || name.matches(".*[-_.][0-9]{1,3}")));
-  }
-
-  private boolean isInItsOwnFolder(SpooledExposure spooled) {
-    Path file = staged.firstSource(spooled).file();
-    return !isWatched && Staged.isInItsOwnFolder(spooled, file) && exposuresBeside(file) == 1;
-  }
-
-  private long exposuresBeside(Path file) {
-    return exposuresInFolder.getOrDefault(FileNames.folderOf(file), 0);
   }
 
   /**
@@ -300,57 +224,13 @@ final class ChipSets {
 
   /** Unasked, this leaves alone tables of several chips or exposures, such as light curves. */
   private boolean isChipFiles(SpooledExposure spooled, boolean isAsked) {
-    return (spooled.spansFiles
-            || isNamedAsAChip(spooled, isAsked)
-            || (isAsked && isNamedAsAPart(spooled)))
+    return (spooled.spansFiles || names.isNamedAsAChip(spooled, isAsked))
         && (isAsked
             || (spooled.chips.cardinality() <= spooled.tables.size() && hasItsOwnTables(spooled)));
   }
 
-  /** Whether its file is a raft's, is in a chip's folder, or is numbered within its own folder. */
-  private boolean isNamedAsAPart(SpooledExposure spooled) {
-    Source first = staged.firstSource(spooled);
-    String folder = FileNames.nameOf(FileNames.folderOf(first.file()));
-    OptionalInt number = FileNames.chip(first.file());
-    return FileNames.isRaft(first.file())
-        || (!folder.equals(FileNames.withoutChip(folder)) && spooled.chips.cardinality() == 1)
-        || (Staged.isInItsOwnFolder(spooled, first.file())
-            && number.isPresent()
-            && (number.getAsInt() != spooled.stamp.id() || isOnlyOn(first, number.getAsInt())));
-  }
-
-  private static boolean isOnlyOn(Source source, int chip) {
-    return source.namesItsChip() && source.chips().stream().allMatch(own -> own == chip);
-  }
-
   private boolean hasItsOwnTables(SpooledExposure spooled) {
     return spooled.tables.stream().allMatch(table -> exposuresInTable.getOrDefault(table, 0) == 1);
-  }
-
-  /** Whether its file is called {@code ccd3.csv} or {@code 3.csv}, or {@code e7_003.csv}. */
-  private boolean isNamedAsAChip(SpooledExposure spooled, boolean isAsked) {
-    Source first = staged.firstSource(spooled);
-    String name = FileNames.nameOf(first.file());
-    OptionalInt chip = FileNames.chip(first.file());
-    boolean isOnlyANumber = name.matches("[0-9]+\\.[^0-9]*");
-    if (!name.equals(FileNames.withoutChip(name))) {
-      return true;
-    } else if (chip.isEmpty()) {
-      return false;
-    } else if (!first.namesItsChip()) {
-      return isOnlyANumber || (isAsked && Counters.in(name).size() > 1);
-    }
-    // In n1_0003.csv the 3 can only be exposure 3's id, but in e3_003.csv the id is given before.
-    boolean isItsId =
-        chip.getAsInt() == spooled.stamp.id()
-            && !(Counters.in(name).size() > 1 && Staged.isInItsOwnFolder(spooled, first.file()))
-            && !name.matches("(.*[^0-9])?0*" + chip.getAsInt() + "[^0-9]+[0-9].*");
-    return isOnlyOn(first, chip.getAsInt())
-        && (isOnlyANumber
-            || !(isItsId
-                || (FileNames.countsExposures(first.file())
-                    && !Staged.isInItsOwnFolder(spooled, first.file()))
-                || countedNames.contains(FileNames.apartFromChip(first.file()))));
   }
 
   /** Those that can give up an exposure. The others only set one chip's file aside. */
@@ -359,7 +239,7 @@ final class ChipSets {
     for (SpooledExposure spooled : skips.isEmpty() ? List.<SpooledExposure>of() : staged.groups()) {
       Path file = staged.firstSource(spooled).file();
       if (spooled.spansFiles
-          || (isNamedAsAChip(spooled, true)
+          || (names.isNamedAsAChip(spooled, true)
               && FileNames.chip(file).orElse(-1) != spooled.stamp.id())) {
         chipNames.add(FileNames.apartFromChip(file));
       }

@@ -165,11 +165,9 @@ final class Deliveries {
       return sent.receipts.contradicted(staged, plan, Arrival.fingerprint(paths));
     }
 
-    /** Whether the log has just this content under each of its new ids. */
+    /** Whether the log has just this content under its new ids. */
     boolean wasLost() throws IOException {
-      return isNew()
-          && plan.fresh().stream().allMatch(step -> sent.receipts.has(step.id()))
-          && contradicted().isEmpty();
+      return isNew() && sent.receipts.has(plan.fresh().getLast().id()) && contradicted().isEmpty();
     }
 
     /** Its names were judged before it was read, and its tables may say otherwise. */
@@ -178,7 +176,11 @@ final class Deliveries {
         if (arrival.isChips()) {
           ChipSets.checkContent(staged, plan.fresh(), whole.chips(), parcel.missingChips());
         } else {
-          new ChipSets(staged, List.of(), _ -> whole.seal().isPresent(), true)
+          new ChipSets(
+                  staged,
+                  List.of(),
+                  _ -> whole.seal().map(Seal::file).map(FileNames::absolute),
+                  true)
               .check(plan.fresh(), settings.chips(), Optional.of(connection.get()));
         }
       } catch (BadInput e) {

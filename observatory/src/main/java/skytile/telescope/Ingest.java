@@ -147,8 +147,7 @@ public final class Ingest {
                 : Collections.emptyNavigableMap(),
             settings,
             new SavedRows(staged, client::orElseThrow));
-    ChipSets chipSets =
-        new ChipSets(staged, inputs.missingChips(), inputs::areSealedTogether, false);
+    ChipSets chipSets = new ChipSets(staged, inputs.missingChips(), inputs::sealOfAll, false);
     Optional<String> gap = plan.gap(chipSets.ofExposures(inputs.skips()));
     if (gap.isPresent() && !settings.allowGaps()) {
       throw new BadInput(gap.get());

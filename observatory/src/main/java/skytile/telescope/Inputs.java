@@ -5,13 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ import skytile.world.BadInput;
  * need no seal; but one that is there is checked, and any sign of a writer at work refuses them.
  *
  * @param hashes what the seals demand, by {@link FileNames#absolute} path
- * @param sealedWith for each sealed table, the tables of its seal, if all of those are given
+ * @param seals for each sealed file, the longest seal that lists it
  */
 record Inputs(
     List<Path> paths,
@@ -30,16 +31,18 @@ record Inputs(
     List<Path> skips,
     List<Path> missingChips,
     Map<Path, String> hashes,
-    Map<Path, Set<Path>> sealedWith,
+    Map<Path, Seal> seals,
     long fingerprint) {
   /** Time for a writer to show that it goes on. */
   private static final long QUIET_MILLIS = 1000;
+
+  private static final Comparator<Seal> BY_LENGTH = Comparator.comparing(it -> it.hashes().size());
 
   static Inputs of(List<Path> paths, Consumer<String> notes) throws IOException {
     Set<Path> tables = new LinkedHashSet<>();
     List<Path> skips = new ArrayList<>();
     List<Path> missingChips = new ArrayList<>();
-    Set<Path> seals = new LinkedHashSet<>();
+    Set<Path> found = new LinkedHashSet<>();
     for (Path path : paths) {
       if (!Files.exists(path)) {
         throw new NoSuchFileException(path.toString());
@@ -48,7 +51,7 @@ record Inputs(
         if (FileNames.isSkipped(file)) {
           skips.add(file);
         } else if (FileNames.isSeal(file)) {
-          seals.add(FileNames.absolute(file));
+          found.add(FileNames.absolute(file));
         } else if (FileNames.isMissingChip(file)) {
           missingChips.add(file);
         } else if (file.equals(path) || FileNames.isTable(file) || !Files.isRegularFile(file)) {
@@ -58,7 +61,7 @@ record Inputs(
           notes.accept("ignoring " + file + ", which is not named as a table");
         }
       }
-      seals.addAll(sealsBeside(FileNames.absolute(path)));
+      found.addAll(sealsBeside(FileNames.absolute(path)));
     }
     BadInput.require(!tables.isEmpty(), "there are no table files in " + paths);
     List<Path> all = List.copyOf(tables);
@@ -74,7 +77,7 @@ record Inputs(
     Set<Path> given = all.stream().map(FileNames::absolute).collect(Collectors.toSet());
     Set<String> givenUp =
         skips.stream().map(FileNames::unskipped).map(FileNames::stem).collect(Collectors.toSet());
-    for (Path seal : seals) {
+    for (Path seal : found) {
       Path sealed = FileNames.sealed(seal);
       if (Files.exists(sealed) || !givenUp.contains(FileNames.stem(sealed))) {
         inputs.take(seal, given);
@@ -85,12 +88,12 @@ record Inputs(
 
   /** Its own, its folder's, and that of the loose chips that it is one of. */
   private static List<Path> sealsBeside(Path path) {
-    if (path.getParent() == null || path.getParent().getParent() == null) {
-      return path.getParent() == null ? List.of() : List.of(FileNames.sealOf(path));
-    }
     Stream<Path> loose =
         FileNames.namesAChip(path) ? Stream.of(FileNames.stemPath(path)) : Stream.empty();
-    return Stream.concat(Stream.of(path, path.getParent()), loose).map(FileNames::sealOf).toList();
+    return Stream.concat(Stream.of(path, path.getParent()), loose)
+        .filter(each -> each != null && each.getParent() != null)
+        .map(FileNames::sealOf)
+        .toList();
   }
 
   private void take(Path file, Set<Path> given) throws IOException {
@@ -115,24 +118,15 @@ record Inputs(
               || (FileNames.isCoverage(each) && Seal.read(FileNames.sealOf(each)).isPresent()),
           "%s is not in %s; delete it, or seal them anew".formatted(each, file));
     }
-    Set<Path> own = new HashSet<>(listed.keySet());
-    own.removeIf(each -> !FileNames.isTable(each) && !given.contains(each));
-    boolean isAllGiven = given.containsAll(own);
-    for (Path each : own) {
-      BadInput.require(
-          given.contains(each) || !FileNames.isCoverage(each) || Listing.isFolder(sealed),
-          "%s lists %s; give that too, since it cannot be added later".formatted(file, each));
-      if (isAllGiven) {
-        sealedWith.merge(each, own, (one, other) -> one.size() > other.size() ? one : other);
-      }
-    }
     listed.forEach(
         (each, hash) -> {
-          if (isAllGiven || given.contains(each)) {
-            BadInput.require(
-                hashes.computeIfAbsent(each, _ -> hash).equals(hash),
-                "%s and another seal give %s different hashes".formatted(file, each));
-          }
+          BadInput.require(
+              given.contains(each) || !FileNames.isTable(each),
+              "%s lists %s; give that too, since it cannot be added later".formatted(file, each));
+          BadInput.require(
+              hashes.computeIfAbsent(each, _ -> hash).equals(hash),
+              "%s and another seal give %s different hashes".formatted(file, each));
+          seals.merge(each, seal.get(), BinaryOperator.maxBy(BY_LENGTH));
         });
   }
 
@@ -157,11 +151,12 @@ record Inputs(
         Stream.concat(tables.stream(), missingChips.stream()).toList(), hashes, List.of());
   }
 
-  /** Whether one seal lists all of these files. */
-  boolean areSealedTogether(List<Path> files) {
-    return sealedWith
-        .getOrDefault(FileNames.absolute(files.getFirst()), Set.of())
-        .containsAll(files.stream().map(FileNames::absolute).toList());
+  /** The seal that lists all of these files. */
+  Optional<Path> sealOfAll(List<Path> files) {
+    List<Path> all = files.stream().map(FileNames::absolute).toList();
+    return Optional.ofNullable(seals.get(all.getFirst()))
+        .filter(seal -> seal.hashes().keySet().containsAll(all))
+        .map(Seal::file);
   }
 
   static String unfinished(Path temporary) {

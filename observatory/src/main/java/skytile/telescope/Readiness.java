@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import skytile.exposure.Chips;
 import skytile.world.BadInput;
 
 /**
@@ -105,9 +105,9 @@ final class Readiness {
         awaitCoverageOf(other);
       }
     }
-    inside.temporary().forEach(file -> doubts.put(file, Inputs.unfinished(file)));
+    doubtUnfinished(_ -> true);
     // A note that a file is missing cannot overrule the seal that lists it.
-    Set<String> listed = tablesByPlace(hashes.keySet());
+    Set<String> listed = places(hashes.keySet().stream().filter(FileNames::isTable).toList());
     Parcel parcel =
         new Parcel(files, hashes, List.of())
             .except(
@@ -137,12 +137,9 @@ final class Readiness {
       vouchFor(file, isMarked && file.startsWith(first));
     }
     boolean isSealed = tables().stream().map(FileNames::absolute).allMatch(hashes::containsKey);
-    for (Path file : inside.temporary()) {
-      if (!isSealed || FileNames.isCoverage(Listing.finalName(file))) {
-        doubts.put(file, Inputs.unfinished(file));
-      }
-    }
+    doubtUnfinished(later -> !isSealed || FileNames.isCoverage(later));
     Set<String> marked = places(files.stream().filter(FileNames::isMissingChip).toList());
+    doubtMismatches(file -> marked.contains(placeOf(file)));
     Set<Path> setAside =
         doubts.keySet().stream()
             .filter(file -> marked.contains(placeOf(file)))
@@ -156,7 +153,7 @@ final class Readiness {
     BitSet absent = (BitSet) chips.clone();
     parcel.files().forEach(file -> FileNames.chip(file).ifPresent(absent::clear));
     givenUp.forEach(absent::clear);
-    List<Integer> late = givenUp.isEmpty() && !chips.isEmpty() ? late(chips, absent) : givenUp;
+    List<Integer> late = late(chips, absent, givenUp);
     late.forEach(absent::clear);
     if (!absent.isEmpty()) {
       throw Hold.waiting(arrival, ChipSets.describe(absent, "--chips") + orSealAll());
@@ -179,22 +176,42 @@ final class Readiness {
     return ". If it is whole as it is, its writer may run: skytile seal " + arrival.sealName();
   }
 
-  /** The chips to go without, if the deadline has passed and they are few enough. */
-  private List<Integer> late(BitSet chips, BitSet absent) throws IOException {
-    BitSet late = (BitSet) absent.clone();
+  /** Those that were given up, and the unsealed ones if they are few and past the deadline. */
+  private List<Integer> late(BitSet chips, BitSet absent, List<Integer> givenUp)
+      throws IOException {
     int most = Math.min(Math.max(1, chips.cardinality() / 10), chips.cardinality() - 1);
-    if (promises.chipDeadline().filter(this::isStillFor).isEmpty()) {
-      return List.of();
+    if (promises.chipDeadline().filter(this::isStillFor).isEmpty() || absent.cardinality() > most) {
+      return givenUp;
     }
+    doubtMismatches(_ -> true);
+    BitSet late = (BitSet) absent.clone();
     doubts.keySet().forEach(file -> chipOf(file).ifPresent(late::set));
-    // A writer that began again has left a seal that is no longer of its file.
-    for (Path file : late.cardinality() <= most ? tables() : List.<Path>of()) {
+    givenUp.forEach(late::clear);
+    if (late.cardinality() > most) {
+      return givenUp;
+    }
+    givenUp.forEach(late::set);
+    return late.stream().boxed().toList();
+  }
+
+  /** A writer that began again, and died, has left a seal that is no longer of its file. */
+  private void doubtMismatches(Predicate<Path> which) throws IOException {
+    for (Path file : tables().stream().filter(which).toList()) {
       String hash = hashes.get(FileNames.absolute(file));
       if (hash != null && !hash.equals(Seal.hashOf(file))) {
-        chipOf(file).ifPresent(late::set);
+        doubts.put(file, String.valueOf(new Seal.Mismatch(file).getMessage()));
       }
     }
-    return late.cardinality() <= most ? late.stream().boxed().toList() : List.of();
+  }
+
+  /** A further copy of a seal, or of a sealed file, can add nothing. */
+  private void doubtUnfinished(Predicate<Path> byFinalPath) {
+    for (Path file : inside.temporary()) {
+      Path later = Listing.finalPath(file);
+      if (!FileNames.isSeal(later) && !hashes.containsKey(later) && byFinalPath.test(later)) {
+        doubts.put(file, Inputs.unfinished(file));
+      }
+    }
   }
 
   private void waitForDoubts(List<Integer> leftOut) throws Hold {
@@ -205,12 +222,16 @@ final class Readiness {
     }
   }
 
+  /** Returns whether it is a seal. A faulty one puts only its own file in doubt. */
   private boolean takeSeal(Path file) throws IOException {
-    Optional<Seal> seal = Seal.read(file);
-    if (seal.isPresent()) {
-      take(seal.get());
+    try {
+      Optional<Seal> seal = Seal.read(file);
+      seal.ifPresent(this::take);
+      return seal.isPresent();
+    } catch (BadInput e) {
+      doubts.put(FileNames.sealed(file), String.valueOf(e.getMessage()));
+      return true;
     }
-    return seal.isPresent();
   }
 
   private void take(Seal seal) {
@@ -323,16 +344,10 @@ final class Readiness {
     if (FileNames.isCoverage(named)) {
       return "coverage";
     }
-    return chip.isPresent()
-        ? Chips.format(List.of(chip.getAsInt()))
-        : nameOf(named).replace(MISSING, "");
+    return chip.isPresent() ? "chip " + chip.getAsInt() : nameOf(named).replace(MISSING, "");
   }
 
   private static Set<String> places(List<Path> files) {
     return files.stream().map(Readiness::placeOf).collect(Collectors.toSet());
-  }
-
-  private static Set<String> tablesByPlace(Set<Path> files) {
-    return places(files.stream().filter(FileNames::isTable).toList());
   }
 }

@@ -18,7 +18,7 @@ public final class Sealer {
 
   /**
    * Seals a file, a folder, or the loose chip files that a name such as {@code e7} stands for, with
-   * any coverage that lies beside them. Returns the seal.
+   * any coverage that lies beside them and has no seal. Returns the seal.
    */
   public static Path seal(Path name) throws IOException {
     Path entry = FileNames.absolute(name);
@@ -50,6 +50,7 @@ public final class Sealer {
       for (Path other : Listing.of(FileNames.folderOf(entry)).named()) {
         if (!other.equals(entry)
             && (FileNames.isCoverage(other) ? !FileNames.isCoverage(entry) : !exists)
+            && !(FileNames.isCoverage(other) && Files.exists(FileNames.sealOf(other)))
             && FileNames.standsForAChip(other)
             && FileNames.stem(other).equals(stem)) {
           paths.add(other);

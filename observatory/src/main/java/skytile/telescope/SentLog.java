@@ -128,6 +128,10 @@ final class SentLog {
     last = sent.values().stream().max(Comparator.comparingLong(Proof::id));
   }
 
+  String fileName() {
+    return FileNames.nameOf(log.file());
+  }
+
   boolean has(Arrival arrival) {
     return sent.containsKey(Key.of(arrival));
   }
@@ -162,6 +166,10 @@ final class SentLog {
   boolean hasSealed(Arrival arrival, Seal seal) {
     Sealed sealed = seals.get(arrival.name());
     return knows(arrival.name()) && sealed != null && sealed.digest.equals(seal.digest());
+  }
+
+  boolean hasASealOf(String name) {
+    return seals.containsKey(name);
   }
 
   /** Whether the last arrival's writer put its coverage into its seal. */

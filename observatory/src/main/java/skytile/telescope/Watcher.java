@@ -8,13 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skytile.exposure.Chips;
 import skytile.telescope.Deliveries.Delivery;
@@ -36,43 +33,24 @@ public final class Watcher {
   /** A shorter wait is part of any arrival, as its files come one by one. */
   private static final Duration WORTH_A_NOTE = Duration.ofMillis(1500);
 
-  /** So many arrivals settle side by side, so that a backlog does not wait for each in turn. */
-  private static final int LOOK_AHEAD = 1024;
-
-  /** The last arrivals sent are examined in depth, since a folder's time misses some changes. */
-  private static final int STILL_WATCHED = 3;
-
   private static final String TOO_LATE = "came too late, and is left out";
-  private static final String NO_DETECTIONS =
-      "its detections have not come, and could not be saved after the later ones. If they never"
-          + " will, delete what is there of it.";
 
   /** All that an attempt to send the head of the queue depended on, but for the cluster. */
   private record Attempt(Inbox inbox, long look, List<Integer> missingChips) {}
 
   private final Path folder;
-  private final Path log;
-  private final IngestSettings settings;
   private final Promises promises;
   private final BitSet chips;
   private final LongSupplier nanoTime;
   private final Connection connection;
   private final IngestOutput output;
-  private final FolderIndex index;
+  private final EntryQueue entries;
   private final Stillness stillness;
   private final SentLog sent;
   private final SavedExposures register;
   private final CoverageWait coverageWait;
   private final LateChips lateChips;
   private final Deliveries deliveries;
-  private final Set<Path> ignored = new HashSet<>();
-
-  /** Not in the log, but before one that is saved. They are compared when there is time. */
-  private final Set<String> unconfirmed = new HashSet<>();
-
-  /** They hold nothing new, and may be what is left of a saved exposure. Others may pass them. */
-  private final Set<String> remnants = new HashSet<>();
-
   private List<Object> lastCompared = List.of();
   private boolean knowsItsPlace;
   private long retryNanos;
@@ -97,19 +75,19 @@ public final class Watcher {
       IngestOutput output)
       throws IOException {
     this.folder = folder;
-    this.log = log;
-    this.settings = settings;
     this.promises = promises;
     this.nanoTime = nanoTime;
     this.connection = connection;
     this.output = output;
     chips = settings.chips().orElse(Chips.parse("0-199"));
-    index = new FolderIndex(folder);
     stillness = new Stillness(nanoTime);
     sent = new SentLog(log);
     register = new SavedExposures(connection);
     coverageWait = new CoverageWait(promises.coverage(), register::lastHasCoverage);
     lateChips = new LateChips(nanoTime, output);
+    entries =
+        new EntryQueue(
+            folder, settings.allowGaps(), promises.settle(), sent, stillness, lateChips, output);
     deliveries = new Deliveries(settings, connection, register, sent, output);
     retryNanos = nanoTime.getAsLong();
   }
@@ -143,9 +121,9 @@ public final class Watcher {
   }
 
   void poll() throws IOException, InterruptedException {
-    Inbox inbox = look();
-    List<Arrival> queue = queueOf(inbox);
-    if (queue.stream().allMatch(each -> remnants.contains(each.name()))) {
+    Inbox inbox = entries.look();
+    List<Arrival> queue = entries.waiting(inbox);
+    if (queue.stream().allMatch(each -> entries.remnants.contains(each.name()))) {
       waitingSinceNanos = Optional.empty();
     } else {
       startWaiting();
@@ -172,93 +150,11 @@ public final class Watcher {
     }
     long endNanos = System.nanoTime() + POLL.toNanos();
     for (Arrival arrival : inbox.unsent()) {
-      if (System.nanoTime() - endNanos < 0 && unconfirmed.contains(arrival.name())) {
+      if (System.nanoTime() - endNanos < 0 && entries.unconfirmed.contains(arrival.name())) {
         confirm(arrival);
-        unconfirmed.remove(arrival.name());
+        entries.unconfirmed.remove(arrival.name());
       }
     }
-  }
-
-  private Inbox look() throws IOException {
-    Listing listing = index.listing();
-    for (Path path : listing.named()) {
-      if (!FileNames.isSkipped(path) && !FileNames.isSeal(path) && !Arrival.isSendable(path)) {
-        if (ignored.add(path)) {
-          output.note("ignoring " + FileNames.nameOf(path) + ", which is not named as a table");
-        }
-        index.retire(List.of(path));
-      }
-    }
-    List<Path> skips = listing.named().stream().filter(FileNames::isSkipped).toList();
-    List<Arrival> all = new ArrayList<>();
-    for (Arrival each : Arrival.among(listing.named())) {
-      if (each.paths().isEmpty() && isSpent(each, skips)) {
-        index.retire(each.seals());
-      } else {
-        all.add(each);
-        if (!sent.has(each)) {
-          sent.compare(each);
-        }
-      }
-    }
-    List<Arrival> done =
-        all.stream().filter(sent::has).sorted(Comparator.comparingLong(sent::idOf)).toList();
-    for (int at = 0; at < done.size(); at++) {
-      Arrival each = done.get(at);
-      lateChips.report(each, sent.choiceFor(each).chips());
-      if (at < done.size() - STILL_WATCHED) {
-        index.retire(each.pathsAndSeals());
-      } else {
-        sent.compare(each);
-      }
-    }
-    List<Arrival> unsent = all.stream().filter(each -> !sent.has(each)).toList();
-    remnants.retainAll(unsent.stream().map(Arrival::name).collect(Collectors.toSet()));
-    return new Inbox(
-        unsent,
-        listing.temporary().stream()
-            .filter(path -> !FileNames.nameOf(path).startsWith(FileNames.nameOf(log)))
-            .filter(path -> !isOfALateChip(Listing.finalPath(path)))
-            .map(
-                path ->
-                    new Arrival(folder.relativize(path).toString(), List.of(path), List.of(), 0))
-            .toList(),
-        skips,
-        sent.last());
-  }
-
-  /** Whether seals that are alone announce nothing: they are markers, or of what is gone. */
-  private boolean isSpent(Arrival arrival, List<Path> skips) throws IOException {
-    String stem = FileNames.stem(FileNames.sealed(arrival.seals().getFirst()));
-    boolean isBlank = true;
-    for (Path seal : arrival.seals()) {
-      isBlank &= seal.toFile().length() == 0;
-    }
-    return isBlank
-        || hasTheSealThatWasSent(arrival)
-        || skips.stream().anyMatch(skip -> FileNames.stem(FileNames.unskipped(skip)).equals(stem));
-  }
-
-  private boolean hasTheSealThatWasSent(Arrival arrival) throws IOException {
-    try {
-      return sent.knows(arrival.name())
-          && arrival.ownSeal().filter(seal -> sent.hasSealed(arrival, seal)).isPresent();
-    } catch (BadInput reportedAtItsTurn) {
-      return false;
-    }
-  }
-
-  private boolean isOfALateChip(Path path) {
-    Path file = FileNames.sealed(path);
-    String name = FileNames.withoutChip(FileNames.nameOf(file));
-    return FileNames.isOfChips(file, sent.choiceFor(name).chips());
-  }
-
-  private List<Arrival> queueOf(Inbox inbox) {
-    return inbox.unsent().stream()
-        .filter(arrival -> !unconfirmed.contains(arrival.name()))
-        .limit(LOOK_AHEAD + remnants.size())
-        .toList();
   }
 
   private boolean wasRestored() throws InterruptedException {
@@ -278,15 +174,14 @@ public final class Watcher {
         sent.receipts.after(register.lastId()).stream().map(Receipts.Content::id).toList();
     if (!lost.isEmpty()) {
       output.note(
-          "the cluster lacks exposures %s to %s, which it had acknowledged; they go again"
+          "the cluster lacks exposures %s to %s, which it had acknowledged, and must get them again first"
               .formatted(lost.getFirst(), lost.getLast()));
     }
-    unconfirmed.clear();
-    remnants.clear();
-    index.reopenAll();
+    coverageWait.follow(false, sent.lastSealListedCoverage());
+    List<Arrival> all = entries.reopenAll();
     List<Arrival> unsent = new ArrayList<>();
-    for (Arrival each : look().unsent()) {
-      if (each.hasDetections(sent.choiceFor(each).chips())) {
+    for (Arrival each : entries.look().unsent()) {
+      if (entries.hasDetections(each)) {
         unsent.add(each);
       }
     }
@@ -301,9 +196,8 @@ public final class Watcher {
     }
     unsent.subList(0, saved).stream()
         .filter(each -> !sent.has(each))
-        .forEach(each -> unconfirmed.add(each.name()));
-    coverageWait.follow(false, sent.lastSealListedCoverage());
-    for (Arrival each : Arrival.among(index.listing().named())) {
+        .forEach(each -> entries.unconfirmed.add(each.name()));
+    for (Arrival each : all) {
       if (each.name().equals(sent.last().name())) {
         coverageWait.follow(each.hasCoverageFile(), sent.lastSealListedCoverage());
       }
@@ -334,7 +228,7 @@ public final class Watcher {
     if (isSavedOrARemnant(arrival, look, inbox.last())) {
       return true;
     }
-    awaitWriters(inbox.namedBefore(arrival));
+    entries.awaitWriters(inbox.namedBefore(arrival));
     Optional<Receipts.Content> lost =
         sent.receipts.after(inbox.last().id()).stream()
             .filter(content -> content.name().equals(arrival.name()))
@@ -374,31 +268,32 @@ public final class Watcher {
   private boolean isSavedOrARemnant(Arrival arrival, long look, SentLog.Proof last)
       throws Hold, IOException, InterruptedException {
     boolean isPassed = !last.name().isEmpty() && FileNames.isNoLater(arrival.name(), last.name());
-    if (arrival.hasDetections(sent.choiceFor(arrival).chips())) {
-      if (!lastCompared.equals(List.of(arrival, look)) && !remnants.contains(arrival.name())) {
+    if (entries.hasDetections(arrival)) {
+      if (!lastCompared.equals(List.of(arrival, look))
+          && !entries.remnants.contains(arrival.name())) {
         if (isPassed && confirm(arrival)) {
           return true;
         }
         lastCompared = List.of(arrival, look);
       }
-      if (!hasTheSealThatWasSent(arrival)) {
-        remnants.remove(arrival.name());
+      if (!entries.hasTheSealThatWasSent(arrival)) {
+        entries.remnants.remove(arrival.name());
         return false;
-      } else if (remnants.add(arrival.name())) {
+      } else if (entries.remnants.add(arrival.name())) {
         output.note(arrival.name() + " is saved as it was sealed, and has changed since");
       }
       return true;
     }
     // With no log, the cluster may have any exposure, unless it has none.
     if (!isPassed && !(last.name().isEmpty() && register.lastId() > 0)) {
-      throw Hold.waiting(arrival, NO_DETECTIONS);
+      throw Hold.waiting(arrival, EntryQueue.NO_DETECTIONS);
     }
     lateChips.report(arrival, sent.choiceFor(arrival).chips());
-    if (remnants.add(arrival.name()) && arrival.hasCoverageFile()) {
+    if (entries.remnants.add(arrival.name()) && arrival.hasCoverageFile()) {
       noteLateCoverage(arrival, isPassed ? TOO_LATE : "is left out, unless its detections come");
     }
     if (isPassed && arrival.came().isBefore(last.came())) {
-      index.retire(arrival.pathsAndSeals());
+      entries.retire(arrival);
     }
     return true;
   }
@@ -421,7 +316,7 @@ public final class Watcher {
       }
       try (Delivery delivery = read) {
         if (delivery.wasLost()) {
-          boolean isNext = isNext(arrival, delivery.plan, inbox);
+          boolean isNext = entries.isNext(arrival, delivery.plan, inbox);
           if (isNext) {
             send(arrival, delivery, Optional.empty());
           }
@@ -441,6 +336,10 @@ public final class Watcher {
         // The choice was for an earlier exposure of this name.
         sent.choose(arrival, delivery.mjd(), List.of());
         return false;
+      } else if (delivery.isNew()
+          && !choice.chips().isEmpty()
+          && !choice.chips().equals(delivery.parcel.missingChips())) {
+        throw Hold.waiting(arrival, "a chip that was sealed when it first went is so no longer");
       }
       Optional<Receipts.Content> lost = delivery.contradicted();
       if (lost.isPresent()) {
@@ -452,7 +351,7 @@ public final class Watcher {
         }
       }
       if (stillness.lookAt(arrival) != attempt.look
-          || (delivery.isNew() && !isNext(arrival, delivery.plan, attempt.inbox))) {
+          || (delivery.isNew() && !entries.isNext(arrival, delivery.plan, attempt.inbox))) {
         return false;
       }
       send(arrival, delivery, whole.seal());
@@ -470,43 +369,6 @@ public final class Watcher {
     if (arrival.hasCoverageFile()
         && delivery.parcel.files().stream().noneMatch(FileNames::isCoverage)) {
       noteLateCoverage(arrival, TOO_LATE);
-    }
-  }
-
-  private boolean isNext(Arrival arrival, Numbering plan, Inbox inbox) throws Hold, IOException {
-    Optional<String> gap = inbox.gap(arrival, plan);
-    waitIf(arrival, gap.filter(_ -> !settings.allowGaps()));
-    if (gap.isEmpty() && inbox.isNumbered(arrival, plan)) {
-      return true;
-    }
-    // One look may fall between two of a writer's files, and may be old by now.
-    index.examineRetired(Integer.MAX_VALUE);
-    Inbox now = look();
-    awaitWriters(inbox.maybeBefore(arrival));
-    awaitWriters(now.maybeBefore(arrival));
-    for (Arrival each : queueOf(now)) {
-      if (each.equals(arrival)) {
-        waitIf(arrival, now.mayHaveOvertaken(arrival, settings.allowGaps()));
-        return true;
-      } else if (!remnants.contains(each.name())
-          || (each.hasDetections(sent.choiceFor(each).chips()) && !hasTheSealThatWasSent(each))) {
-        break;
-      } else if (!now.isPast(each.name(), arrival)) {
-        throw Hold.waiting(each, NO_DETECTIONS);
-      }
-    }
-    return false;
-  }
-
-  private void awaitWriters(List<Arrival> temporary) throws Hold, IOException {
-    for (Arrival each : temporary) {
-      if (promises.settle().filter(time -> stillness.of(each).compareTo(time) >= 0).isEmpty()
-          || each.listing().named().stream().anyMatch(Writers::hasWriter)) {
-        throw Hold.waiting(
-            each,
-            "its writer may yet finish it, and it could not be saved after the later ones. If it"
-                + " was abandoned, delete it.");
-      }
     }
   }
 

@@ -51,10 +51,25 @@ class ChipDeadlineTest extends WatchedInbox {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"absent", "unsealed", "part", "cut seal", "written again", "only seal"})
+  @ValueSource(
+      strings = {
+        "absent",
+        "unsealed",
+        "part",
+        "cut seal",
+        "bare end",
+        "written again",
+        "only seal"
+      })
   void aChipIsLateUnlessItHasTheBytesOfAWholeSeal(String state) throws Exception {
-    writeAllBut(1);
-    Path file = inbox.resolve("e1/7.csv");
+    goesWithout(1, state);
+    layout = "e%s-chip%s.csv";
+    goesWithout(2, state);
+  }
+
+  private void goesWithout(int id, String state) throws Exception {
+    writeAllBut(id);
+    Path file = inbox.resolve(layout.formatted(id, 7));
     Path seal = FileNames.sealOf(file);
     switch (state) {
       case "absent" -> {
@@ -63,16 +78,17 @@ class ChipDeadlineTest extends WatchedInbox {
       }
       case "unsealed" -> Files.delete(seal);
       case "part" -> {
-        Files.move(file, inbox.resolve("e1/7.csv.part"));
+        Files.move(file, Path.of(file + ".part"));
         Files.delete(seal);
       }
       case "cut seal" -> Files.writeString(seal, Files.readString(seal).replace("end\n", ""));
+      case "bare end" -> Files.writeString(seal, "end\n");
       case "written again" -> Files.writeString(file, "exposureId,mj");
       default -> Files.delete(file);
     }
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
-    assertThat(rig.saved.get(1L).missingChips()).containsExactly(7);
-    assertThat(rig.saved.get(1L).size()).isEqualTo(CHIPS - 1);
+    assertThat(rig.settle()).as(rig.output()).hasSize(id);
+    assertThat(rig.saved.get((long) id).missingChips()).containsExactly(7);
+    assertThat(rig.saved.get((long) id).size()).isEqualTo(CHIPS - 1);
   }
 
   @Test
@@ -161,9 +177,9 @@ class ChipDeadlineTest extends WatchedInbox {
     assertThat(rig.settle()).containsExactly(1, 2);
     assertThat(TestFiles.shell(inbox, "rm -r e1")).isZero();
     layout = "e1/%2$s.csv";
-    writeAllBut(3);
+    writeAllBut(3, 5);
     assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3);
-    assertThat(rig.saved.get(3L).size()).isEqualTo(CHIPS);
+    assertThat(rig.saved.get(3L).missingChips()).containsExactly(5);
   }
 
   private void writeAllBut(int number, Integer... late) throws IOException {

@@ -142,6 +142,31 @@ class SealTest extends WatchedInbox {
   }
 
   @Test
+  void aSecondCopyThatHasStalledHoldsNothingUp() throws Exception {
+    writeChips(1, 2);
+    Sealer.seal(inbox.resolve("e1"));
+    writeSealed(inbox, "e2.csv", table(2, 2, 0));
+    try (var _ = Files.newOutputStream(inbox.resolve("e1/.0.csv.Xq3z9A"));
+        var _ = Files.newOutputStream(inbox.resolve(".e1.done.Xq3z9A"));
+        var _ = Files.newOutputStream(inbox.resolve(".e2.csv.Xq3z9A"))) {
+      assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+    }
+  }
+
+  @Test
+  void aSubfolderThatIsFilledAgainInPlaceLongAfterItWasSentIsSentByItsNewSeal() throws Exception {
+    for (int id = 1; id <= 5; id++) {
+      writeChips(id, 2);
+      Sealer.seal(inbox.resolve("e" + id));
+    }
+    assertThat(rig.settle()).hasSize(5);
+    write(inbox, "e1/0.csv", table(6, 6, 0));
+    write(inbox, "e1/1.csv", table(6, 6, 1));
+    assertThat(shell(inbox, "(sha256sum e1/* && echo end) > e1.done")).isZero();
+    assertThat(rig.settle()).as(rig.output()).hasSize(6);
+  }
+
+  @Test
   void looseChipsNeedAListOrASealOfThemAll() throws Exception {
     writeSealed(inbox, "e1-chip0.csv", table(1, 1, 0));
     waitsFor("nothing shows that all its chips have come");

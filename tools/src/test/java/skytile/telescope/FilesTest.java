@@ -517,6 +517,8 @@ class FilesTest {
     assertThat(IngestRun.ingest(words).refusal()).contains("2.csv", "is not there");
     Path seal = Sealer.seal(dir.resolve("e1"));
     assertThat(IngestRun.ingest(words).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=any", last).refusal())
+        .contains("give that too");
     Files.writeString(last, onChips(1, "1").replace("1,1,1", "1,7,1"));
     assertThat(IngestRun.ingest(words).refusal()).contains("1.csv does not have the bytes");
     Files.writeString(seal, Files.readString(seal).replaceFirst(".*1.csv\n", ""));
