@@ -39,6 +39,6 @@ record IngestRun(int exitCode, String out, String err) {
   /** One exposure, in every format. */
   static List<Path> formats() throws IOException {
     Path folder = Path.of("core/src/test/resources/skytile/table").toAbsolutePath();
-    return Listing.below(folder).named().stream().filter(FileNames::isTable).toList();
+    return FileNames.inOrder(Listing.children(folder)).stream().filter(FileNames::isTable).toList();
   }
 }
