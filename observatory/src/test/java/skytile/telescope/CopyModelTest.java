@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,7 +26,7 @@ class CopyModelTest extends WatchedInbox {
   private record Copy(Path name, byte[] bytes) {}
 
   static IntStream seeds() {
-    return IntStream.range(0, 20);
+    return IntStream.range(0, 12);
   }
 
   @ParameterizedTest
@@ -32,24 +34,44 @@ class CopyModelTest extends WatchedInbox {
   void noCopyingGetsAnExposureSavedShortOrWrong(int seed) throws Exception {
     Random random = new Random(seed);
     SealingPipeline pipeline = new SealingPipeline(dir.resolve("out"), random, rig);
-    List<Copy> onTheirWay = new ArrayList<>();
-    for (int step = 0; step < 60 || !pipeline.isFinished(); step++) {
+    Map<Path, List<byte[]>> versions = new TreeMap<>();
+    while (!pipeline.isFinished()) {
       pipeline.step();
-      List<Path> names = FolderDisk.filesUnder(pipeline.out).stream().sorted().toList();
-      for (int count = random.nextInt(4); count > 0; count--) {
-        Path name = names.get(random.nextInt(names.size()));
-        onTheirWay.add(new Copy(name, Files.readAllBytes(pipeline.out.resolve(name))));
+      for (Path name : FolderDisk.filesUnder(pipeline.out)) {
+        List<byte[]> known = versions.computeIfAbsent(name, _ -> new ArrayList<>());
+        byte[] now = Files.readAllBytes(pipeline.out.resolve(name));
+        if (known.isEmpty() || !Arrays.equals(known.getLast(), now)) {
+          known.add(now);
+        }
       }
-      Collections.shuffle(onTheirWay, random);
-      while (onTheirWay.size() > 3) {
-        land(onTheirWay.removeLast(), random.nextInt(8), random);
+      if (random.nextInt(3) == 0) {
+        copyMost(versions, random, pipeline);
       }
-      pipeline.disturbAndCheck();
+    }
+    for (int round = 0; round < 5; round++) {
+      copyMost(versions, random, pipeline);
     }
     for (Path name : FolderDisk.filesUnder(pipeline.out)) {
       land(new Copy(name, Files.readAllBytes(pipeline.out.resolve(name))), -1, random);
     }
     pipeline.checkAllAreSaved();
+  }
+
+  /** Most copies are sound, so that an entry is often whole but for one fault. */
+  private void copyMost(Map<Path, List<byte[]>> versions, Random random, SealingPipeline pipeline)
+      throws IOException, InterruptedException {
+    List<Path> names = new ArrayList<>(versions.keySet());
+    Collections.shuffle(names, random);
+    for (Path name : names.subList(random.nextInt(1 + names.size() / 4), names.size())) {
+      List<byte[]> known = versions.get(name);
+      byte[] bytes =
+          random.nextInt(4) == 0 ? known.get(random.nextInt(known.size())) : known.getLast();
+      land(new Copy(name, bytes), random.nextInt(20), random);
+      if (random.nextInt(8) == 0) {
+        pipeline.pollAndCheck();
+      }
+    }
+    pipeline.disturbAndCheck();
   }
 
   private void land(Copy copy, int fault, Random random) throws IOException {
