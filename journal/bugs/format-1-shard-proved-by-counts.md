@@ -6,7 +6,7 @@
 
 **Cause.** Such a shard records no digest. `RegisterAudit` can hold only its counts against the register, since the register's hash is of a whole exposure in the order of its keys, and a shard holds a part of each by object.
 
-**Fix.** After the counts, `ReplicaComparison` holds a sum over the shard's light curves against that of its other replicas. A proved one settles it. Without one, a majority must answer and all must agree. A majority that agrees does not outvote the third, since two copies of a wrong folder are as easily made as one.
+**First fix.** After the counts, `ReplicaComparison` holds a sum over the shard's light curves against that of its other replicas. A proved one settles it. Without one, a majority must answer and all must agree. A majority that agrees does not outvote the third, since two copies of a wrong folder are as easily made as one.
 
 An independent reading found that our first version could wait for ever: the last replica waited for its emptied peers' sums, and they for a copy of it. A replica that awaits a copy now answers that it has nothing to compare. `ShardHistoryTest.theLastReplicaOfAnUnstampedShardIsProvedAndCopied` shows it.
 
@@ -14,11 +14,13 @@ An independent reading found that our first version could wait for ever: the las
 
 **Where no replica is proved,** all may hold the same wrong shards, as on a single node. That stayed open at first, for its cost. Now `RegisterAudit` goes on to build each exposure again from all shards, two million detections at a time, and holds it against the register's hash. Exposures with coverage are left out, since format 1 had none. The hash is of the detections, so it does not show which objects they went to; those follow from the exposures and the settings.
 
-**Still open** for a long survey's middle, since [only the first and last pages are now taken](upgrade-from-release-1-audits-for-quadratic-time.md), and for [shards of other settings](unstamped-shards-of-another-radius-are-served.md).
+**It stayed open** for a long survey's middle, since [only the first and last pages are now taken](upgrade-from-release-1-audits-for-quadratic-time.md), and for [shards of other settings](unstamped-shards-of-another-radius-are-served.md).
 
 Each page of exposures may read every shard whole, and the shards serve nothing meanwhile. A cluster of release 1 without `lineage` files pays that once. On three nodes that shared four busy cores, 1.1 million detections took under 4 s. Two other ways lost:
 
 - Sorting the survey into exposure order on disk. That is linear, but needs room for a second copy, which the manual does not ask for.
 - Checking only the last exposure. Two histories may differ in one exposure and agree after it.
 
-**Tests.** In `ShardHistoryTest`, `anUnstampedShardOfAnotherHistoryWithTheSameCountsIsFoundToo` and `unstampedShardsOfAnotherHistoryOnEveryNodeAreFound` failed before. `unstampedReplicasThatDisagreeServeNothingUntilOneIsTakenAway` has no proved replica.
+**Fix.** [One migration](../release-1-migration.md) replaced all of these checks. It sorts on disk after all.
+
+**Tests.** `MigrationTest.oneOtherFluxIsFoundWhereverItIs`, and `Release1ShardsTest`.

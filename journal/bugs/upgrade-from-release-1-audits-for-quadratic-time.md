@@ -8,4 +8,6 @@
 
 **Cost.** With 32 million detections the wait is now 51 s, on four busy cores. Shards that differ only in a long survey's middle, with the same counts and on every replica, are served again. That takes a wrongly copied folder, and the wait took only plain use.
 
-**Test.** `ShardHistoryTest.soAreThoseOfALongSurveyThatDiffersAtItsEnd`. `andThoseOfOneThatDiffersOnlyInItsMiddle` is expected to fail, and so shows that the middle is not read.
+**Later,** [a migration](../release-1-migration.md) replaced that check, and covers the middle too.
+
+**Test.** `MigrationTest.theShardsAreReadOnceUnlessTheDiskIsShort`.
