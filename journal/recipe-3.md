@@ -35,7 +35,6 @@ Two limits at one time still go by id. Each is a true limit, so neither misleads
 
 Recipe 2 already made one pass to see whether times are in order. Twins share a time, so making that test strict finds them for nothing, and such a history is read where it lies.
 Any other is copied into `Primaries` first. The decoder stores one more int a row, since a twin's flag must be left out.
-BENCH
 
 A very long history is folded page by page into one row an exposure, which is less than `HistoryPages` keeps anyway.
 

@@ -19,9 +19,7 @@ Both go by exposure, and the shards go by object.
 We had once turned the last down for its room. It now takes as many batches as fit in half of the free space, and reads the shards again for the rest, so a full disk costs time and never refuses.
 The scratch blocks have checksums, since a bad read must not pass for another history.
 
-MEASURED
-
-`FirstRule` is the rule written plainly, in a sixth of the lines of release 1's. It is held against the verifier's on crowds with exact ties, and against the decisions of release 1 itself in the fixtures.
+`FirstRule` is the rule written plainly, in a fifth of the lines of release 1's. It is held against the verifier's on crowds with exact ties, and against the decisions of release 1 itself in the fixtures.
 
 **One mechanism.** Whatever passes is what the log gives, whichever replicas it was read from. So the comparison of replicas, with its majority and its waits, is gone, and so are the counts and the `lineage` file.
 Each node runs the whole proof, even where a peer is proved already. That is the price of having no second way.
@@ -31,4 +29,6 @@ A later release's load is stamped by `LoadCheck` alone, so that now retries a fa
 
 **Not gathered.** The readers of format 1's runs and log entries still lie in `store.shard` and `save.ledger`. The proof reads the shards through them, and must not rewrite what it has not proved.
 
-**Beyond its reach.** Shards that release 2 or 3 has stamped are trusted. A stamp holds the radius and not the tile order.
+**Stamped shards** had a like hole, which we saw while writing this: a digest holds the radius, but must survive a restore into another tile order, and so did not tell such shards apart.
+Each shard that is opened now gives an object from each of its first 16 tiles, which must belong there. Under other tiles, each does so with a chance of one in the number of shards.
+A manifest that named its tiles would be exact, but could not speak for what is stored already.

@@ -86,7 +86,7 @@ final class Producers implements AutoCloseable {
     byte[][] values = new byte[alerts.size()][];
     for (int row = 0; row < alerts.size(); row++) {
       ByteBuffer value = ByteBuffer.allocate(FRAMING_BYTES + alerts.length(row));
-      alerts.write(row, value.put((byte) 0).putInt(Recipe.NEWEST));
+      alerts.write(row, value.put((byte) 0).putInt(Recipe.of(Recipe.NEWEST).schema().id()));
       keys[row] = ByteBuffer.allocate(Long.BYTES).putLong(objectIds[row]).array();
       values[row] = value.array();
       long cell = Healpix.parent(objectIds[row], PARTITION_ORDER);

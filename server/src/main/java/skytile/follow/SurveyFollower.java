@@ -49,11 +49,7 @@ public final class SurveyFollower {
       ShardCopy.Source pages,
       Supplier<CompletableFuture<Long>> lastSaved) {}
 
-  /**
-   * What it keeps on disk.
-   *
-   * @param history what the shards held at the start
-   */
+  /** What it keeps on disk. */
   public record Disks(RegisterKeeper register, Store shards) {}
 
   private final Peers peers;

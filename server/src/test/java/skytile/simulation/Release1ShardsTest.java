@@ -11,9 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Charter;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
 import skytile.simulation.Site.Machine;
 import skytile.store.shard.SegmentStore;
+import skytile.store.shard.ShardStore;
 import skytile.verify.Release1Survey;
 import skytile.world.BadInput;
 import skytile.world.SimulatedDisk;
@@ -90,6 +93,32 @@ class Release1ShardsTest {
     for (Machine machine : site.machines) {
       assertThat(machine.disk.list()).containsAll(files.get(machine.member.id()));
     }
+  }
+
+  /** As a later release that has run the trial leaves them. Their digest is the cluster's own. */
+  @Test
+  void stampedShardsOfAnotherTileOrderStopTheirNode() {
+    int order = charter().tileOrder() == 6 ? 7 : 6;
+    Charter trial = new Charter(order, 2, charter().shards(), 3);
+    HistoryDigest digest = HistoryDigest.origin(2);
+    for (ExposureRecord next : survey.register()) {
+      digest = digest.then(next);
+    }
+    Lineage stamp = Lineage.of(survey.lastId(), digest);
+    upgrade(
+        (machine, shards) -> {
+          SegmentStore store = new SegmentStore(survey.write(trial, shards, machine.disk));
+          for (int shard : shards) {
+            try (ShardStore open = store.open(shard)) {
+              open.append(List.of(), stamp);
+              open.flush();
+            }
+          }
+        });
+
+    assertThatThrownBy(() -> rest(30))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining("as under another tile order");
   }
 
   @Test

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -60,11 +64,11 @@ public final class RollingUpgrade {
                 work.resolve("record"),
                 id -> Uploads.avro(SURVEY.observe(id).exposure()),
                 Duration.ofMillis(400));
-        UpgradedMirror mirror = new UpgradedMirror(work, upgrade.cluster.urls(), args[1]);
-        Client ofMirror = new Client(mirror.endpoints())) {
-      observatory.listenTo("mirror", ofMirror);
+        UpgradedMirror mirror = new UpgradedMirror(work, upgrade.cluster.urls(), args[1])) {
       upgrade.rollAllButOne(args[1], args[2]);
-      upgrade.rollTheLast(args[2], observatory, mirror);
+      long issued = observatory.acknowledged();
+      String before = alerts(upgrade.cluster.urls().get(1), 1, issued);
+      long lastWhileMixed = upgrade.rollTheLast(args[2], observatory);
       if (args.length > 3) {
         upgrade.assertRefused(2, args[1], "Upgrade this node");
         upgrade.restart(2, args[2]);
@@ -73,6 +77,28 @@ public final class RollingUpgrade {
       System.out.println(verdict.audit());
       assertThat(verdict.broken()).isEmpty();
       System.out.println("no promise was broken");
+
+      List<Integer> recipes = upgrade.recipesThrough(observatory.acknowledged());
+      assertThat(recipes).isSorted().endsWith(Recipe.NEWEST);
+      assertThat(recipes.subList(0, (int) lastWhileMixed)).containsOnly(recipes.getFirst());
+      int firstNew = recipes.indexOf(Recipe.NEWEST) + 1;
+      System.out.printf(
+          "the last node came back after exposure %d, and recipe %d began with %d%n",
+          lastWhileMixed, Recipe.NEWEST, firstNew);
+      if (firstNew > 1) {
+        System.out.println("the old mirror stopped: " + mirror.awaitStop("Upgrade this mirror"));
+      }
+      mirror.restart(args[2]);
+      String after = alerts(upgrade.cluster.urls().getFirst(), firstNew, recipes.size());
+      for (URI server :
+          Stream.concat(upgrade.cluster.urls().stream(), Stream.of(mirror.url())).toList()) {
+        assertThat(alerts(server, 1, issued)).as("old alerts of " + server).isEqualTo(before);
+        assertThat(alerts(server, firstNew, recipes.size()))
+            .as("new alerts of " + server)
+            .isEqualTo(after);
+      }
+      System.out.printf(
+          "exposures 1 to %d kept their alerts' bytes, and the mirror went on%n", issued);
     }
   }
 
@@ -92,38 +118,22 @@ public final class RollingUpgrade {
     assertThat(ledWhileMixed).containsExactlyInAnyOrder(old, next);
   }
 
-  private void rollTheLast(String next, Observatory observatory, UpgradedMirror mirror)
-      throws Exception {
-    long issued = observatory.acknowledged();
-    byte[] before = alertsThrough(cluster.urls().get(1), issued);
-    assertThat(alertsThrough(mirror.url(), issued)).as("the old mirror's alerts").isEqualTo(before);
+  /** Gives the last exposure that was acknowledged before the last node started again. */
+  private long rollTheLast(String next, Observatory observatory) throws Exception {
     cluster.node(1).stop();
     Thread.sleep(BETWEEN_STEPS);
     long lastWhileMixed = observatory.acknowledged();
     restart(1, next);
-    Thread.sleep(BETWEEN_STEPS);
-
-    List<Integer> recipes = recipesThrough(observatory.acknowledged());
-    assertThat(recipes).isSorted().endsWith(Recipe.NEWEST);
-    assertThat(recipes.subList(0, (int) lastWhileMixed)).containsOnly(recipes.getFirst());
-    System.out.printf(
-        "the last old node was away from exposure %d to %d, and recipe %d began with %d%n",
-        issued, lastWhileMixed, Recipe.NEWEST, recipes.indexOf(Recipe.NEWEST) + 1);
-    if (recipes.getFirst() < Recipe.NEWEST) {
-      System.out.println("the old mirror stopped: " + mirror.awaitStop("Upgrade this mirror"));
-    }
-    mirror.restart(next);
-    for (URI server : Stream.concat(cluster.urls().stream(), Stream.of(mirror.url())).toList()) {
-      assertThat(alertsThrough(server, issued)).as("the alerts of " + server).isEqualTo(before);
-    }
-    System.out.printf("%,d bytes of issued alerts are unchanged everywhere%n", before.length);
+    return lastWhileMixed;
   }
 
-  /** A stream's bytes depend on its alerts alone. */
-  private static byte[] alertsThrough(URI server, long id) throws IOException {
+  /** A hash of the stream, whose bytes depend on its alerts alone. */
+  private static String alerts(URI server, long from, long until) throws Exception {
     try (InputStream stream =
-        server.resolve("/v1/alerts?from=1&until=" + id).toURL().openStream()) {
-      return stream.readAllBytes();
+        server.resolve("/v1/alerts?from=" + from + "&until=" + until).toURL().openStream()) {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      new DigestInputStream(stream, digest).transferTo(OutputStream.nullOutputStream());
+      return HexFormat.of().formatHex(digest.digest());
     }
   }
 

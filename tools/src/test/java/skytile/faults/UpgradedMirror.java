@@ -35,7 +35,7 @@ final class UpgradedMirror implements AutoCloseable {
     return URI.create("http://127.0.0.1:" + port);
   }
 
-  Endpoints endpoints() {
+  private Endpoints endpoints() {
     return new Endpoints(List.of(url()), Optional.empty(), Optional.empty());
   }
 

@@ -70,7 +70,7 @@ final class Founders implements AutoCloseable {
 
   private ByteBuffer block(int shard, int index) {
     if (shard != heldShard || index != heldIndex) {
-      held = byShard.read(shard, index).slice();
+      held = ByteBuffer.wrap(byShard.read(shard, index));
       heldShard = shard;
       heldIndex = index;
     }

@@ -95,9 +95,10 @@ final class Pass implements AutoCloseable {
     Map<Long, StoredExposure> byId = new LinkedHashMap<>();
     register.forEach(row -> byId.put(row.id(), new StoredExposure(row)));
     for (int index = 0; index < detections.blocks(batch); index++) {
-      for (ByteBuffer block = detections.read(batch, index); block.hasRemaining(); ) {
+      byte[] bytes = detections.read(batch, index);
+      for (ByteBuffer block = ByteBuffer.wrap(bytes); block.hasRemaining(); ) {
         long objectId = block.getLong();
-        var record = new DetectionCodec.Reader(block.array(), block.position(), block.limit());
+        var record = new DetectionCodec.Reader(bytes, block.position(), block.limit());
         record.next();
         block.position(record.end());
         long exposureId = Ids.exposureOf(record.id());

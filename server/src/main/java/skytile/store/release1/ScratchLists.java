@@ -20,6 +20,7 @@ final class ScratchLists implements AutoCloseable {
   private final Disk disk;
   private final String name;
   private final int blockBytes;
+  private final byte[][] blocks;
   private final ByteBuffer[] open;
   private final LongArrayList[] offsets;
   private final Disk.Output output;
@@ -30,8 +31,9 @@ final class ScratchLists implements AutoCloseable {
     this.disk = disk;
     this.name = name;
     this.blockBytes = blockBytes;
+    blocks = new byte[lists][blockBytes];
     open = new ByteBuffer[lists];
-    Arrays.setAll(open, _ -> ByteBuffer.allocate(blockBytes).position(HEADER_BYTES));
+    Arrays.setAll(open, list -> ByteBuffer.wrap(blocks[list]).position(HEADER_BYTES));
     offsets = Stream.generate(LongArrayList::new).limit(lists).toArray(LongArrayList[]::new);
     output = disk.create(name);
   }
@@ -48,8 +50,10 @@ final class ScratchLists implements AutoCloseable {
     ByteBuffer block = open[list];
     int length = block.position() - HEADER_BYTES;
     if (length > 0) {
-      block.putInt(0, length).putInt(Integer.BYTES, checksum(block, length));
-      output.append(block.array(), 0, blockBytes);
+      block
+          .putInt(0, length)
+          .putInt(Integer.BYTES, Checksum.of(blocks[list], HEADER_BYTES, length));
+      output.append(blocks[list], 0, blockBytes);
       offsets[list].add(size);
       size += blockBytes;
       block.position(HEADER_BYTES);
@@ -71,22 +75,19 @@ final class ScratchLists implements AutoCloseable {
   }
 
   /** The entries of one block. A bad one is a failure of the disk, and no finding. */
-  ByteBuffer read(int list, int index) {
+  byte[] read(int list, int index) {
     if (input == null) {
       throw new IllegalStateException(name + " is still being written");
     }
-    ByteBuffer block = ByteBuffer.wrap(input.read(offsets[list].getLong(index), blockBytes));
+    byte[] bytes = input.read(offsets[list].getLong(index), blockBytes);
+    ByteBuffer block = ByteBuffer.wrap(bytes);
     int length = block.getInt();
     if (length <= 0
         || length > blockBytes - HEADER_BYTES
-        || block.getInt() != checksum(block, length)) {
+        || block.getInt() != Checksum.of(bytes, HEADER_BYTES, length)) {
       throw spoilt();
     }
-    return block.limit(HEADER_BYTES + length);
-  }
-
-  private static int checksum(ByteBuffer block, int length) {
-    return Checksum.of(block.array(), HEADER_BYTES, length);
+    return Arrays.copyOfRange(bytes, HEADER_BYTES, HEADER_BYTES + length);
   }
 
   private UncheckedIOException spoilt() {

@@ -6,11 +6,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Charter;
+import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Timeouts;
@@ -18,8 +20,10 @@ import skytile.exposure.HistoryDigest;
 import skytile.save.access.HistoryCheck;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Lineage;
+import skytile.sky.Healpix;
 import skytile.store.release1.Migration;
 import skytile.store.replica.Replica.Activity;
+import skytile.store.shard.Region;
 import skytile.store.shard.ShardStore;
 import skytile.world.BadInput;
 import skytile.world.Disk;
@@ -39,6 +43,10 @@ final class HistoryProofs {
   /** A store as it was opened, and the log's lineage at that position. */
   private record Claim(ShardStore store, Lineage inLog) {}
 
+  /** The log's digest at a store's position, and an object that is not of the store's shard. */
+  private record Evidence(Optional<HistoryDigest> digest, OptionalLong stray) {}
+
+  private static final int TILES_SAMPLED = 16;
   private static final Logger LOG = LoggerFactory.getLogger(HistoryProofs.class);
 
   private final int self;
@@ -90,8 +98,10 @@ final class HistoryProofs {
         asking.add(replica);
         Futures.listen(
             loop,
-            digests.computeIfAbsent(store.synced(), ledger::digestAsOf),
-            digest -> compare(replica, store, digest),
+            digests
+                .computeIfAbsent(store.synced(), ledger::digestAsOf)
+                .thenCombine(strayObject(replica.shard, store), Evidence::new),
+            evidence -> compare(replica, store, evidence),
             _ -> loop.schedule(Timeouts.HEARTBEAT, () -> answered(replica)));
       }
     }
@@ -101,16 +111,50 @@ final class HistoryProofs {
     }
   }
 
+  /**
+   * A digest survives a restore into other shards, so it does not show how they were cut. Tiles are
+   * scattered, so one object of each of a few does. A failed read is no evidence.
+   */
+  private CompletableFuture<OptionalLong> strayObject(int shard, ShardStore store) {
+    Optional<Charter> charter = ledger.map().map(ClusterMap::charter);
+    return CompletableFuture.supplyAsync(
+            () -> charter.isEmpty() ? OptionalLong.empty() : findStray(charter.get(), shard, store),
+            world.workers())
+        .exceptionally(_ -> OptionalLong.empty());
+  }
+
+  private static OptionalLong findStray(Charter charter, int shard, ShardStore store) {
+    long from = 0;
+    for (int tile = 0; tile < TILES_SAMPLED && from < Region.VISITS; tile++) {
+      long[] first = store.anchors(new long[] {from, Region.VISITS}, 1);
+      if (first.length == 0) {
+        break;
+      }
+      if (charter.shardOf(first[0]) != shard) {
+        return OptionalLong.of(first[0]);
+      }
+      from = Healpix.firstId(charter.tileOrder(), charter.tileOf(first[0]) + 1);
+    }
+    return OptionalLong.empty();
+  }
+
   private void answered(Replica replica) {
     asking.remove(replica);
     shards.changed();
   }
 
-  private void compare(Replica replica, ShardStore store, Optional<HistoryDigest> digest) {
+  private void compare(Replica replica, ShardStore store, Evidence evidence) {
+    Optional<HistoryDigest> digest = evidence.digest();
     if (isOpen(replica, store)) {
       Lineage stored = store.syncedLineage();
       if (digest.isEmpty() || (stored.isStamped() && !stored.digest().equals(digest))) {
         throw HistoryCheck.lost(stored.exposureId());
+      }
+      if (evidence.stray().isPresent()) {
+        refuse(
+            "shard %s holds object %s, as under another tile order or number of shards"
+                .formatted(replica.shard, evidence.stray().getAsLong()),
+            Set.of());
       }
       Claim claim = new Claim(store, Lineage.of(stored.exposureId(), digest.get()));
       if (stored.isStamped()) {

@@ -24,15 +24,17 @@ import skytile.world.FolderDisk;
  * Times, on one thread, the way from a shard's files to one exposure's alerts, a tile at a time as
  * streams ask for them. It ages an eighth of a field in a folder, unless that was done before.
  * Arguments: FOLDER VISITS all|fifth, for the share of the field's objects that the exposure hits.
+ * The property {@code recipe} names another than the newest.
  */
 public final class AlertBench {
   private static final int SHARDS = 8;
   private static final int ALERTS = 400_000;
+  private static final int RECIPE = Integer.getInteger("recipe", Recipe.NEWEST);
   private static final int ROUNDS = 30;
 
   private record Order(ShardStore store, long[] objectIds, long[] alertIds) {
     Alerts build(boolean withHistory) {
-      Recipe recipe = Recipe.of(Recipe.NEWEST);
+      Recipe recipe = Recipe.of(RECIPE);
       return store
           .readCurves(
               objectIds,
