@@ -98,7 +98,7 @@ public final class ProcessLogs implements AfterEachCallback, AfterAllCallback {
               return FileVisitResult.CONTINUE;
             }
 
-            /** Nodes may still run, and delete their files. */
+            // Nodes may still run, and delete their files.
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException gone) {
               return FileVisitResult.CONTINUE;
