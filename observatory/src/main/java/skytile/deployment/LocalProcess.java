@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,7 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
   private final String name;
   private final Path pidFile;
   private final Path logFile;
-  private @Nullable WatchedProgram child;
+  private @Nullable Process child;
   private long logStart;
   private Map<String, String> environment = Map.of();
 
@@ -44,9 +46,8 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
 
   /** Its JVM, if that runs. It fails if that runs where this process cannot signal it. */
   public Optional<ProcessHandle> process() throws IOException {
-    Optional<ProcessHandle> own = Optional.ofNullable(child).flatMap(WatchedProgram::running);
-    if (own.isPresent()) {
-      return own;
+    if (child != null && child.isAlive()) {
+      return Optional.of(child.toHandle());
     }
     // One that has just taken the file has yet to write its own id over the last one's.
     for (int attempt = 0; attempt < PID_ATTEMPTS; attempt++) {
@@ -82,7 +83,7 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
 
   /** Whether the one that was started from here still runs, and not one that another started. */
   boolean runsFromHere() {
-    return child != null && child.running().isPresent();
+    return child != null && child.isAlive();
   }
 
   /** Adds these to the environment of each later start from here. */
@@ -92,7 +93,30 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
 
   void spawn(List<String> command) throws IOException {
     logStart = logFile.toFile().length();
-    child = WatchedProgram.start(command, environment, logFile);
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(logFile.resolveSibling(".").toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    builder.environment().putAll(environment);
+    child = builder.start();
+    var _ = child.onExit().thenAccept(ended -> logExit(ended.exitValue()));
+  }
+
+  /** Only a parent learns the status, so it is logged only while this process lives. */
+  private void logExit(int status) {
+    String line =
+        """
+        {"timestamp":%s,"level":"INFO","threadName":"launcher","loggerName":"%s",\
+        "formattedMessage":"%s ended with status %s","throwable":null}
+        """
+            .formatted(System.currentTimeMillis(), LocalProcess.class.getName(), name, status);
+    try {
+      Files.writeString(logFile, line, StandardOpenOption.APPEND);
+    } catch (IOException logIsGone) {
+      // Its folder was deleted with it.
+    }
   }
 
   /** Asks it to stop, without waiting. */
@@ -118,13 +142,16 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
 
   /** Fails with the end of its log if a process that was started here has ended. */
   void requireAlive() throws IOException {
-    if (child != null && child.running().isEmpty()) {
-      int status = child.exitStatus();
+    if (child != null && !child.isAlive()) {
       try (InputStream log = Files.newInputStream(logFile)) {
         log.skipNBytes(Math.max(logStart, Files.size(logFile) - LOG_TAIL_BYTES));
         throw new BadInput(
             "%s ended with status %s. From %s:%n%s"
-                .formatted(name, status, logFile, new String(log.readAllBytes(), UTF_8).strip()));
+                .formatted(
+                    name,
+                    child.exitValue(),
+                    logFile,
+                    new String(log.readAllBytes(), UTF_8).strip()));
       }
     }
   }
