@@ -8,7 +8,7 @@ import skytile.wire.Wire;
 /**
  * Packs the extras of a block of rows, for an exposure file or a run. The count of rows and the
  * block's length are kept elsewhere, and a block of nulls has no bytes. The first byte says which
- * of two forms follows: the shorter. Columns win from about eight rows on. For one thread.
+ * of two forms follows: the shorter. Columns win from 4 to 16 rows on. For one thread.
  *
  * <pre>
  * 0  by rows: each one's {@link ExtraCells}, after their length (2, little-endian) unless it is the last

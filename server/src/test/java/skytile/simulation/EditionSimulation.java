@@ -52,7 +52,7 @@ final class EditionSimulation {
       boolean wasCut, long lostOfRecipe2, long lostRiders, int lacks, long terms, int trims) {}
 
   /** It never reports, and so holds the level back as a node of release 3 would. */
-  private static final Member OLD_NODE = new Member(90, "0", 8090, "", false);
+  static final Member OLD_NODE = new Member(90, "0", 8090, "", false);
 
   private static final int KEPT = 7;
   private static final int ALL = 15;
@@ -74,7 +74,7 @@ final class EditionSimulation {
     isCut = site.files.inlineBytes() == 0 && site.maxBacklog > ALL && random.nextBoolean();
   }
 
-  private static ClusterMap withOldNode(ClusterMap map) {
+  static ClusterMap withOldNode(ClusterMap map) {
     List<Member> members = Stream.concat(map.members().stream(), Stream.of(OLD_NODE)).toList();
     return new ClusterMap(
         1, map.charter(), members, map.voters(), map.replicas(), 1, map.leastMemoryMib());
