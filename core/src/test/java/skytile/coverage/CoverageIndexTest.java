@@ -428,7 +428,7 @@ class CoverageIndexTest {
     Coverage both =
         Coverage.of(
             List.of(new Coverage.Chip(3, 100, corners), new Coverage.Chip(7, 200, corners)));
-    LongStream.rangeClosed(1, 2).forEach(id -> add(index, id, 61_000 + id, both));
+    LongStream.rangeClosed(1, 2).forEach(id -> add(index, id, 61_000.0 + id, both));
     Withdrawals withdrawals =
         new Withdrawals(
             List.of(

@@ -67,7 +67,7 @@ public final class ReferenceSummary {
             .mapToLong(it -> (long) Math.floor(it.mjd - 2.0 / 3))
             .distinct()
             .count();
-    expect(alert, "nNights", nights, 0);
+    expect(alert, "nNights", (double) nights, 0);
     expect(alert, "firstMjd", earlier.isEmpty() ? own.mjd : earlier.getFirst().mjd, 0);
     double previous = earlier.isEmpty() ? Double.NaN : earlier.getLast().mjd;
     expect(alert, "daysSincePrevious", own.mjd - previous, 0);
