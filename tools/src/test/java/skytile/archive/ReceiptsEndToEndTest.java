@@ -117,9 +117,11 @@ class ReceiptsEndToEndTest {
     Path file =
         Files.writeString(
             folder.resolve("all.csv"),
-            "exposureId,mjd,band,ra,dec,flux,fluxErr\n"
-                + "1,61001,r,10,0,100,10\n"
-                + "2,61002,r,10,0,100,10\n");
+            """
+            exposureId,mjd,band,ra,dec,flux,fluxErr
+            1,61001,r,10,0,100,10
+            2,61002,r,10,0,100,10
+            """);
     succeeds("load", "files", file, "--dir", loaded);
     List<List<String>> receipts = new ArrayList<>();
     for (Path dir : List.of(loaded, create("uploaded"))) {
