@@ -107,7 +107,7 @@ final class ChipSets {
     if (sets.isEmpty() && unclear.isEmpty()) {
       return;
     }
-    BitSet camera = given.isPresent() ? given.get() : usual(sets, client);
+    BitSet camera = given.isPresent() ? given.get() : usual(sets, unclear, client);
     String which = isAsked ? "--chips" : "chips of the last exposures";
     for (SpooledExposure spooled : sets) {
       boolean isOneFile = isOneFileOfChipTables(spooled);
@@ -143,17 +143,18 @@ final class ChipSets {
         .isPresent();
   }
 
-  private BitSet usual(List<SpooledExposure> sets, Optional<Client> client)
+  private BitSet usual(
+      List<SpooledExposure> sets, List<SpooledExposure> unclear, Optional<Client> client)
       throws InterruptedException {
     BitSet usual = client.isPresent() ? recent(client.get()) : new BitSet();
     staged.groups().stream()
         .filter(each -> each.spansFiles && isSealedWhole(each, false))
         .forEach(each -> usual.or(each.chips));
-    for (SpooledExposure spooled : usual.isEmpty() ? sets : List.<SpooledExposure>of()) {
+    List<SpooledExposure> parts = Stream.concat(sets.stream(), unclear.stream()).toList();
+    for (SpooledExposure spooled : usual.isEmpty() ? parts : List.<SpooledExposure>of()) {
       Path file = staged.firstSource(spooled).file();
-      if (chipTables.of(spooled).isPresent()
-          ? spooled.spansFiles || !isOneFileOfChipTables(spooled) || names.hasItsFolder(spooled)
-          : names.hasItsFolder(spooled) && !ParquetExport.isShardFile(file)) {
+      boolean isByChip = spooled.spansFiles && chipTables.of(spooled).isPresent();
+      if (isByChip || (!ParquetExport.isShardFile(file) && names.isAPart(spooled, false))) {
         throw new BadInput(
             "%s comes as chip files, such as %s, and nothing shows that all have come: there is no seal, and no earlier exposure. Have the writer run 'skytile seal' on them, or list the camera's with --chips; or send it as it is, with --chips any"
                 .formatted(spooled.stamp, file));

@@ -36,7 +36,8 @@ record Inputs(
   /** Time for a writer to show that it goes on. */
   private static final long QUIET_MILLIS = 1000;
 
-  private static final Comparator<Seal> BY_LENGTH = Comparator.comparing(it -> it.hashes().size());
+  private static final Comparator<Seal> BY_LENGTH =
+      Comparator.comparingInt(it -> it.hashes().size());
 
   static Inputs of(List<Path> paths, Consumer<String> notes) throws IOException {
     Set<Path> tables = new LinkedHashSet<>();

@@ -94,7 +94,7 @@ final class PartNames {
             .matches("(?i)(.*[^a-z])?(e|exp|exposure|visit)[-_]?" + own + "[-_.].*[0-9]");
   }
 
-  boolean hasItsFolder(SpooledExposure spooled) {
+  private boolean hasItsFolder(SpooledExposure spooled) {
     return isAlone(spooled) && ONE_EXPOSURE.matcher(FileNames.nameOf(folderOf(spooled))).matches();
   }
 

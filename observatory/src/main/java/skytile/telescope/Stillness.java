@@ -32,8 +32,8 @@ final class Stillness {
     long fingerprint = Arrival.fingerprint(arrival.allThatMatters());
     long now = nanoTime.getAsLong();
     Look before = looks.get(arrival.name());
-    boolean isSame = before != null && before.fingerprint == fingerprint;
-    looks.put(arrival.name(), new Look(fingerprint, isSame ? before.sinceNanos : now, now));
+    long since = before != null && before.fingerprint == fingerprint ? before.sinceNanos : now;
+    looks.put(arrival.name(), new Look(fingerprint, since, now));
     return fingerprint;
   }
 

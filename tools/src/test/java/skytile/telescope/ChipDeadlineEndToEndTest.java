@@ -70,10 +70,9 @@ class ChipDeadlineEndToEndTest {
     Path said = dir.resolve("watcher.txt");
     try (TestCluster cluster = TestCluster.start(home, 1);
         Client client = cluster.client()) {
-      String options = "--watch --coverage --chips=0-199 --chip-deadline=%s --metrics=%s";
       String words =
-          "ingest %s --dir=%s ".formatted(inbox, home)
-              + options.formatted(DEADLINE.toSeconds(), port);
+          "ingest %s --dir=%s --watch --coverage --chips=0-199 --chip-deadline=%s --metrics=%s"
+              .formatted(inbox, home, DEADLINE.toSeconds(), port);
       processes.add(
           CommandRun.process(words.split(" "))
               .redirectErrorStream(true)

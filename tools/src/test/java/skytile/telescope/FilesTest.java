@@ -527,6 +527,13 @@ class FilesTest {
     assertThat(IngestRun.ingest(words).refusal()).contains("lacks its last line");
   }
 
+  @ParameterizedTest
+  @CsvSource({"e1/R0.csv, 0 1", "e1-chip3.csv, 3", "e1/3.csv, 3", "e1_003.csv, 3"})
+  void aSurveysFirstFileIsRefusedIfItIsPlainlyAPart(String name, String chips) throws IOException {
+    write(dir, name, onChips(1, chips));
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("no earlier exposure");
+  }
+
   @Test
   void theSealsOfSomeChipsSayNothingOfTheOthers() throws IOException {
     for (int chip = 0; chip < 2; chip++) {
