@@ -24,7 +24,7 @@ import skytile.exposure.RandomColumns;
 import skytile.world.BadInput;
 
 class DeclaredColumnsTest {
-  private static final Path FILES = Path.of("core/src/test/resources/skytile/table/own");
+  private static final Path FILES = Path.of("core/src/test/resources/skytile/own-columns");
   private static final String CORE = "ra,dec,flux,fluxErr,";
   private static final List<Column> FIVE =
       List.of(
