@@ -98,7 +98,10 @@ public class LocalMirror implements AutoCloseable {
   }
 
   public void kill() {
-    process.ifPresent(running -> running.destroyForcibly().onExit().join());
+    // For one that has ended, onExit would wait for whatever has its pid now.
+    process
+        .filter(Process::isAlive)
+        .ifPresent(running -> running.destroyForcibly().onExit().join());
   }
 
   private Path logFile() {
