@@ -47,3 +47,10 @@ A chip whose seal is whole but whose bytes differ counts as unsealed: its writer
 ## Evidence
 
 `CopyModelTest` lands files in any order, cut, zero-filled or stale, all with one time, and `RsyncTest` runs up to two real rsyncs with ten sets of options, and kills them. Both restart the watcher and roll the cluster back.
+With the comparison of hashes taken out, 5 of rsync's 6 seeds fail. At first only 1 of the model's 20 did, since its entries were seldom whole but for one fault; it now copies most files soundly, and 9 of 12 fail.
+
+Hashing costs nothing that shows. On four cores, 200 chip files of 50 rows were saved 0.5 to 0.6 s after their seal, as they were after release 3's marker, and 300,000 rows after 1.0 s against 1.5 s. Each is a single run.
+With 40,000 other files in the folder, an idle watcher took 9% of a core.
+
+We expected the package to halve. The rules on rsync's times, renames and formats went, but the rules of order, the check of unsealed chip files against the past, and the reading of chips from names all still protect someone.
+With seals, the deadline and receipts, it is larger than before.
