@@ -130,8 +130,8 @@ class CustodyTest {
 
   @Test
   void theNewcomerForANodeThatIsGivenUpHoldsNoFilesBack() {
-    ledger.remap(map().withFeatureLevel(FeatureLevel.EDITIONS));
     publish(1);
+    ledger.remap(map().withFeatureLevel(FeatureLevel.EDITIONS));
     ledger.move(replicas(List.of(0, 1, 2, 3), TileReceipts.NONE));
 
     assertThat(allowsShortRaise(List.of(), 0, 1)).isFalse();
