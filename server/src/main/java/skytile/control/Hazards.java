@@ -46,7 +46,7 @@ final class Hazards {
         .map(
             node ->
                 ("Uploads and alerts need two voters, and node %s is away. Start it, or run"
-                     + " add-node and then remove-node %s.")
+                        + " add-node and then remove-node %s.")
                     .formatted(node, node));
   }
 
