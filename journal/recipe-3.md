@@ -35,6 +35,8 @@ Two limits at one time still go by id. Each is a true limit, so neither misleads
 
 Recipe 2 already made one pass to see whether times are in order. Twins share a time, so making that test strict finds them for nothing, and such a history is read where it lies.
 Any other is copied into `Primaries` first. The decoder stores one more int a row, since a twin's flag must be left out.
+`AlertBench FOLDER 40 all`, twice for each recipe on busy cores, took 0.48 and 0.50 core-seconds for 400,000 whole alerts by recipe 2, and 0.46 and 0.45 by recipe 3.
+Light ones took 0.47 against 0.44. So no cost shows on those histories, which are short. Both used the new decoder, and histories with many twins were not timed.
 
 A very long history is folded page by page into one row an exposure, which is less than `HistoryPages` keeps anyway.
 

@@ -19,6 +19,9 @@ Both go by exposure, and the shards go by object.
 We had once turned the last down for its room. It now takes as many batches as fit in half of the free space, and reads the shards again for the rest, so a full disk costs time and never refuses.
 The scratch blocks have checksums, since a bad read must not pass for another history.
 
+**Time.** Release 1 itself loaded an awkward survey and a grid of stars into one node. On four cores that other work shared, this release was ready after 15 s with about 4 million detections, and after 51 s with about 16 million.
+That is in proportion, at about 3 µs a detection. The old check, which proved far less, got through twice as many in that time. It runs on one thread, and batches could be checked side by side.
+
 `FirstRule` is the rule written plainly, in a fifth of the lines of release 1's. It is held against the verifier's on crowds with exact ties, and against the decisions of release 1 itself in the fixtures.
 
 **One mechanism.** Whatever passes is what the log gives, whichever replicas it was read from. So the comparison of replicas, with its majority and its waits, is gone, and so are the counts and the `lineage` file.

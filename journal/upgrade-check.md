@@ -79,6 +79,19 @@ not recorded. That fits a `kill -9` from outside on the shared host, but nothing
 silently fetch whatever it could not read, so its bytes are pinned through a backup that it gives alone. The fixture has no exposure
 that is saved and undecided, since a later recipe would give it other bytes, and no `.sky` file, which is derived and needs 32,768 exposures.
 
+## To release 4
+
+`scripts/check-upgrade` now also keeps a mirror of the old build, hashes the issued alerts before the last node goes, and reads each exposure's recipe. Three nodes and all clients shared four cores.
+
+| from | how | result |
+| --- | --- | --- |
+| 3.1.0 | a node at a time, with each build leading the other | 504 exposures, every promise kept, and a worst wait of 4.6 s. The last node started after exposure 468, and recipe 3 began with 485. The old mirror stopped there and said why, and gave the cluster's bytes once upgraded |
+| 3.0.0 | the same | 384 exposures, with the same findings, and a worst wait of 2.7 s. An earlier run shared its cores with other tests, and we stopped it for its slowness |
+| 1 and 2 | all nodes stopped | 61 exposures each, every promise kept, and the old alerts unchanged. Release 1's shards went through [the migration](release-1-migration.md) |
+
+Our first version also recorded the mirror's whole stream, and compared the bytes while the telescope went on. The record grows with the square of the time, and had reached 6.1 of the disk's 6.8 GB
+when an upload stalled and we ran out of time. We took that for the disk's reserve, and did not confirm it. The comparisons now come after the load, which is as it was before.
+
 ## Not checked
 
 Separate machines, power cuts during the migration, brokers other than the embedded ones, and shards of more than a few megabytes.
