@@ -9,6 +9,7 @@
 **Fix.** The second, for two voters only, now that the operator must name the node that is given up. Two voters commit nothing without each other, so the survivor's whole log has everything. It writes the entry that drops the other into its own log, since no leader could. If both are given that order, their breaks make rivals of them, as for any two histories.
 It is refused if the survivor's log is damaged or short of its commit bound, or if a third node is silent, since the folder may be from before the cluster grew.
 
-The ledger's voters stay two, so an exposure file still needs two disks, and uploads wait for `add-node`. The command and `status` say so. Only rows small enough to travel in the log are saved meanwhile, on the one disk.
+The ledger's voters stay two, so an exposure file still needs two disks, and uploads wait for `add-node`. The command and `status` say so.
+The first version [still saved small uploads](half-of-two-acknowledged-on-one-disk.md).
 
 **Tests.** `GoOnTest.theLastOfTwoGoesOnAloneAndTheOtherMayComeBack`, `butNotWhileAThirdNodeIsSilent`, and `OperationsEndToEndTest.aClusterOfTwoReplacesANodeWhoseAddressIsGone`.

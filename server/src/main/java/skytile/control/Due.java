@@ -31,7 +31,7 @@ final class Due {
   void observe(Ledger ledger) {
     Seen now = new Seen(loop.nanoTime(), ledger.custody().filesLogged(), ledger.lastPublished());
     recent.add(now);
-    while (loop.hasPassed(grace, recent.getFirst().nanos())) {
+    while (now.nanos() - recent.getFirst().nanos() >= grace.toNanos()) {
       Seen old = recent.removeFirst();
       filesLogged = old.filesLogged();
       published = old.published();

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.Outcome;
+import skytile.client.Upload;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalNode;
@@ -126,9 +127,15 @@ class OperationsEndToEndTest {
 
       assertThat(run("go-on --accept-loss --without 1").succeeds())
           .contains("saved exposure is 1", "add-node");
+      byte[] oneRow = "ra,dec,flux,fluxErr\n10,0,100,10\n".getBytes(UTF_8);
+      Upload small = new Upload(2, 61_000, "r", Upload.CSV, oneRow).with("jump", true);
+      assertThat(client.save(small, Duration.ofSeconds(3)))
+          .as("rows that fit in a log entry, while only one disk could take them")
+          .isInstanceOf(Outcome.Unknown.class);
       run("cluster add-node").succeeds();
       run("cluster remove-node 1").succeeds();
-      assertThat(client.save(SteadyLoad.exposure(2), Duration.ofMinutes(1)))
+      assertThat(client.save(small, Duration.ofMinutes(1))).isInstanceOf(Outcome.Saved.class);
+      assertThat(client.save(SteadyLoad.exposure(3).with("jump", true), Duration.ofMinutes(1)))
           .isInstanceOf(Outcome.Saved.class);
     }
   }

@@ -76,18 +76,34 @@ public record StreamRange(
                                 .or(() -> Optional.of(newest + 1).filter(_ -> past.isEmpty()))));
   }
 
+  /**
+   * Doubt about the alert's exposure is judged after the watermarks are read. Before, the exposure
+   * might not be saved yet, and the stream would then resume in it unchecked.
+   */
   static CompletableFuture<StreamRange> resolve(
       Selection.Bounds bounds, LedgerClient ledger, TileOwners owners) {
+    return watermarks(bounds, ledger)
+        .thenCompose(
+            watermarks ->
+                ResumeDigest.requireIfInDoubt(bounds, ledger)
+                    .thenCompose(_ -> resolve(bounds, ledger, owners, watermarks)));
+  }
+
+  /** For a reader that checks by itself which history it resumes in. */
+  static CompletableFuture<StreamRange> resolveTrusted(
+      Selection.Bounds bounds, LedgerClient ledger, TileOwners owners) {
+    return watermarks(bounds, ledger)
+        .thenCompose(watermarks -> resolve(bounds, ledger, owners, watermarks));
+  }
+
+  private static CompletableFuture<Watermarks> watermarks(
+      Selection.Bounds bounds, LedgerClient ledger) {
     return bounds
         .digest()
         .map(read -> read.check(ledger))
         .orElse(CompletableFuture.completedFuture(null))
         .thenCompose(_ -> ledger.ownStatus())
-        .thenApply(ClusterStatus::watermarks)
-        .thenCompose(
-            watermarks ->
-                mark(bounds, watermarks, owners)
-                    .thenCompose(after -> resolve(bounds, ledger, watermarks, after)));
+        .thenApply(ClusterStatus::watermarks);
   }
 
   private static CompletableFuture<Optional<StreamKey>> mark(
@@ -105,6 +121,12 @@ public record StreamRange(
             object ->
                 Optional.of(
                     new StreamKey(object.orElseThrow(() -> new NoSuchAlert(alertId)), alertId)));
+  }
+
+  private static CompletableFuture<StreamRange> resolve(
+      Selection.Bounds bounds, LedgerClient ledger, TileOwners owners, Watermarks watermarks) {
+    return mark(bounds, watermarks, owners)
+        .thenCompose(after -> resolve(bounds, ledger, watermarks, after));
   }
 
   private static CompletableFuture<StreamRange> resolve(

@@ -71,8 +71,11 @@ public final class Streams implements AutoCloseable {
    * behind, or past a limit.
    */
   public CompletableFuture<OpenStream> open(Selection selection, Holder client) {
-    return ResumeDigest.requireIfInDoubt(selection.bounds(), ledger)
-        .thenCompose(_ -> openTrusted(selection, client, ledger::requireFitToStream));
+    return open(
+        selection,
+        StreamRange.resolve(selection.bounds(), ledger, owners),
+        client,
+        ledger::requireFitToStream);
   }
 
   /**
@@ -80,13 +83,18 @@ public final class Streams implements AutoCloseable {
    * own shards lag, since other replicas serve it.
    */
   public CompletableFuture<OpenStream> openToStay(Selection selection) {
-    return openTrusted(selection, Holder.NODE, ledger::requireInTouch);
+    return openTrusted(selection, ledger::requireInTouch);
   }
 
-  private CompletableFuture<OpenStream> openTrusted(
-      Selection selection, Holder client, LongConsumer requireFit) {
+  private CompletableFuture<OpenStream> openTrusted(Selection selection, LongConsumer requireFit) {
+    var range = StreamRange.resolveTrusted(selection.bounds(), ledger, owners);
+    return open(selection, range, Holder.NODE, requireFit);
+  }
+
+  private CompletableFuture<OpenStream> open(
+      Selection selection, CompletableFuture<StreamRange> range, Holder client, LongConsumer requireFit) {
     List<Long> patch = selection.filter().map(ListScope::patchOf).orElse(List.of());
-    return StreamRange.resolve(selection.bounds(), ledger, owners)
+    return range
         .thenCompose(
             start ->
                 exposuresAhead(start)
@@ -102,7 +110,7 @@ public final class Streams implements AutoCloseable {
    * The same for the node's own use, which no client can evict, and which checks its own history.
    */
   public CompletableFuture<OpenStream> open(Selection selection) {
-    return openTrusted(selection, Holder.NODE, ledger::requireFitToStream);
+    return openTrusted(selection, ledger::requireFitToStream);
   }
 
   private CompletableFuture<List<Long>> exposuresAhead(StreamRange start) {

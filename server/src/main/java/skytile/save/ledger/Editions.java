@@ -54,6 +54,7 @@ final class Editions {
     Terms terms = save.given();
     return terms
         .objection(save.exposure(), past, register::endsWith, recipe)
+        .or(() -> terms.receipt().flatMap(this::fallingRecipe))
         .or(() -> terms.receipt().flatMap(this::missingRiders))
         .<Admission>map(Admission.Conflict::new)
         .or(() -> otherColumns(terms, riders.edition(recipe, ridersOf(save)).columns()))
@@ -65,6 +66,18 @@ final class Editions {
                         () ->
                             EarlierRelease.objection(save, register.last(), recipe, losses.known()))
                     .map(Admission.Conflict::new));
+  }
+
+  /** No history has a recipe that falls, and no hash in the receipt covers its own recipe. */
+  private Optional<String> fallingRecipe(UploadReceipt receipt) {
+    return register
+        .last()
+        .filter(last -> last.recipe() > receipt.recipe())
+        .map(
+            last ->
+                ("the receipt of exposure %s names recipe %s, which cannot follow recipe %s. It is"
+                        + " not the text that an upload's answer gave")
+                    .formatted(receipt.exposureId(), receipt.recipe(), last.recipe()));
   }
 
   private Optional<String> missingRiders(UploadReceipt receipt) {

@@ -130,6 +130,12 @@ public final class LedgerStateMachine {
     return leads() ? backOnLoop(log.confirmLead()).thenCompose(_ -> step.get()) : notLeading();
   }
 
+  /** Whether the log has one voter and the map more, as after a go-on in a cluster of two. */
+  boolean commitsAloneAmongVoters() {
+    return log.voters().size() == 1
+        && ledger().map().filter(map -> map.voters().size() > 1).isPresent();
+  }
+
   public static <T> CompletableFuture<T> notLeading() {
     return Futures.unavailable("the log has no leader that this node can reach");
   }

@@ -37,9 +37,14 @@ public final class PayloadWrites {
     this.inlineBytes = inlineBytes;
   }
 
-  /** On a full disk small rows go as files too, and so are refused like any others. */
+  /**
+   * On a full disk small rows go as files too, and so are refused like any others. So they do while
+   * an entry would be on fewer disks than a file.
+   */
   boolean takesInline() {
-    return stateMachine.ledger().heldCount() < MAX_HELD_FOR_INLINE && !files.isAtReserve();
+    return stateMachine.ledger().heldCount() < MAX_HELD_FOR_INLINE
+        && !files.isAtReserve()
+        && !stateMachine.commitsAloneAmongVoters();
   }
 
   /** Stores the decisions of the exposures up to this one. */

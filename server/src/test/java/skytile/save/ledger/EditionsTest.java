@@ -66,6 +66,16 @@ class EditionsTest {
   }
 
   @Test
+  void aReceiptWithAWrongDigitCannotLowerTheRecipe() {
+    save(1, Terms.NONE);
+    UploadReceipt wrong = UploadReceipt.of(sent(2), ledger.register().nextPast().orElseThrow());
+
+    assertThat(save(2, new Terms(List.of(), Optional.of(wrong), Optional.empty())))
+        .containsInstanceOf(Admission.Conflict.class);
+    assertThat(ledger.lastSaved()).isOne();
+  }
+
+  @Test
   void aGoOnFromBeforeTheUpgradeIsNoNewLossButOneThatThisReleaseSawIs() {
     for (int goOnsAtStart : new int[] {2, 1}) {
       ledger = founded(1);

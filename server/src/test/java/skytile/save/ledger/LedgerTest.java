@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Charter;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
 import skytile.exposure.Band;
@@ -21,23 +23,24 @@ import skytile.exposure.Footprint;
 import skytile.exposure.HistoryDigest;
 
 /**
- * At the feature level of release 3, whose entries must apply as they did. See {@link
- * EditionsTest}.
+ * At the feature level of release 3, whose entries must apply as they did, and where the rule is the
+ * same also at the newest. See {@link EditionsTest}.
  */
 class LedgerTest {
   private static final DecisionHash DECIDED = new DecisionHash(11, 12);
   private static final Stored ONE_OBJECT = Stored.inline(new byte[Long.BYTES]);
 
-  private final Ledger ledger = new Ledger();
+  private Ledger ledger = founded(1);
 
-  @BeforeEach
-  void found() {
+  private static Ledger founded(int level) {
+    Ledger ledger = new Ledger();
     ledger.found(
         new Command.Found(
             Placement.found(new Charter(10, 2, 4, 1), List.of(new Member(0, "a", 1, "", true)))
-                .withFeatureLevel(1),
+                .withFeatureLevel(level),
             Optional.empty()),
         List.of());
+    return ledger;
   }
 
   private static Command.Save save(long id, long previous, double mjd, boolean jump) {
@@ -64,8 +67,10 @@ class LedgerTest {
     return admission;
   }
 
-  @Test
-  void refusalsComeInTheDocumentedOrder() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, FeatureLevel.OWN})
+  void refusalsComeInTheDocumentedOrder(int level) {
+    ledger = founded(level);
     assertThat(apply(save(5_000_000, 0, 61_000, false))).isInstanceOf(Admission.Saved.class);
     assertThat(apply(save(5_000_002, 5_000_000, 61_000, false)))
         .isInstanceOf(Admission.Saved.class);
@@ -89,8 +94,10 @@ class LedgerTest {
     assertThat(ledger.watermarks()).isEqualTo(new Watermarks(7_000_000, 5_000_000, 5_000_000, 2));
   }
 
-  @Test
-  void onlyTheFirstDecisionCountsAndOnlyInOrder() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, FeatureLevel.OWN})
+  void onlyTheFirstDecisionCountsAndOnlyInOrder(int level) {
+    ledger = founded(level);
     apply(save(1, 0, 61_000, false));
     apply(save(2, 1, 61_000, false));
     Stored late = Stored.inline(new byte[2 * Long.BYTES]);
