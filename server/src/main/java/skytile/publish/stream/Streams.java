@@ -92,18 +92,20 @@ public final class Streams implements AutoCloseable {
   }
 
   private CompletableFuture<OpenStream> open(
-      Selection selection, CompletableFuture<StreamRange> range, Holder client, LongConsumer requireFit) {
+      Selection selection,
+      CompletableFuture<StreamRange> range,
+      Holder client,
+      LongConsumer requireFit) {
     List<Long> patch = selection.filter().map(ListScope::patchOf).orElse(List.of());
-    return range
-        .thenCompose(
-            start ->
-                exposuresAhead(start)
-                    .thenApply(
-                        ahead -> {
-                          requireFit.accept(start.until());
-                          return new OpenStream(
-                              this, selection, patch, start, ahead, client, requireFit);
-                        }));
+    return range.thenCompose(
+        start ->
+            exposuresAhead(start)
+                .thenApply(
+                    ahead -> {
+                      requireFit.accept(start.until());
+                      return new OpenStream(
+                          this, selection, patch, start, ahead, client, requireFit);
+                    }));
   }
 
   /**

@@ -32,7 +32,7 @@ public final class OutlookService {
 
   private final Scheduler loop;
   private final LedgerStateMachine stateMachine;
-  private final int goOnsAtStart;
+  private final ReplicatedLog log;
   private boolean isNoting;
 
   /** The go-ons that this node has led after while the level was too low, and since when. */
@@ -44,8 +44,7 @@ public final class OutlookService {
       Scheduler loop, LedgerStateMachine stateMachine, Peers peers, ReplicatedLog log) {
     this.loop = loop;
     this.stateMachine = stateMachine;
-    this.goOnsAtStart = ReplicatedLog.goOns(log.termAtStart());
-    this.earlyGoOns = goOnsAtStart;
+    this.log = log;
     stateMachine.onChange(this::noteEarlyLoss);
     stateMachine.onChange(this::noteLoss);
     peers.handleOnLoop(GetOutlook.class, _ -> whenNoted(() -> completedFuture(outlook())));
@@ -68,7 +67,7 @@ public final class OutlookService {
   private void noteEarlyLoss() {
     if (stateMachine.ledger().has(FeatureLevel.EDITIONS)) {
       early = early.filter(_ -> !stateMachine.ledger().losses().areNoted(0));
-    } else if (goOns() > earlyGoOns) {
+    } else if (goOns() > Math.max(earlyGoOns, goOnsAtStart())) {
       earlyGoOns = goOns();
       early = Optional.of(now());
     }
@@ -82,12 +81,16 @@ public final class OutlookService {
     return ReplicatedLog.goOns(stateMachine.term());
   }
 
+  private int goOnsAtStart() {
+    return ReplicatedLog.goOns(log.termAtStart());
+  }
+
   private void noteLoss() {
     if (stateMachine.leads() && isLossUnnoted() && !isNoting) {
       isNoting = true;
       double mjd = early.filter(_ -> earlyGoOns == goOns()).orElseGet(this::now).mjd();
       Futures.whenDone(
-          stateMachine.record(new Command.NoteLoss(goOns(), goOnsAtStart, mjd)),
+          stateMachine.record(new Command.NoteLoss(goOns(), goOnsAtStart(), mjd)),
           () ->
               loop.schedule(
                   Timeouts.RETRY,

@@ -40,7 +40,10 @@ public interface ReplicatedLog {
     void following();
   }
 
-  /** The term that this node's log had when the process started, or 0 if it cannot tell. */
+  /**
+   * The term that this node's log had when the process started. For an empty folder it is the term
+   * in which the others let it in, and 0 until they have, or if a go-on did.
+   */
   default long termAtStart() {
     return 0;
   }

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ final class LogLifecycle implements Inquiry.Subject {
   private volatile @Nullable Session session;
   private volatile @Nullable LogStanding outside;
   private volatile String waitingFor = "reading the log";
+  private volatile OptionalLong termJoined = OptionalLong.empty();
   private List<Voter> rivals = List.of();
   private boolean needsPatience;
   private boolean hasWaited;
@@ -92,6 +94,11 @@ final class LogLifecycle implements Inquiry.Subject {
 
   String waitingFor() {
     return waitingFor;
+  }
+
+  /** The term in which this process was first let in; 0 if it has not been, or by a go-on. */
+  long termJoined() {
+    return termJoined.orElse(0);
   }
 
   /** Returns when the folder is to be read again: no long wait rests on one reading. */
@@ -206,6 +213,9 @@ final class LogLifecycle implements Inquiry.Subject {
         entry.term(),
         entry.commitBound());
     outside = null;
+    if (termJoined.isEmpty()) {
+      termJoined = OptionalLong.of(entry.grounds() == Verdict.Grounds.OPERATOR ? 0 : entry.term());
+    }
     // The high-water mark comes first: one that a failed write leaves behind the folder would not
     // be trusted.
     LogPosition held = log.max(entry.commitBound());

@@ -53,7 +53,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final Deference deference;
   private final Peers peers;
   private final Inquiry inquiry;
-  private final long termAtStart;
+  private final long storedTerm;
   private volatile @Nullable Started started;
 
   /**
@@ -65,7 +65,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     this.world = world;
     this.settings = settings;
     this.folder = new LogFolder(settings);
-    this.termAtStart = folder.term();
+    this.storedTerm = folder.term();
     this.highWater = new HighWaterFile(settings);
     this.roster = new Roster(settings);
     this.deference = new Deference(settings.self().id());
@@ -93,7 +93,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public long termAtStart() {
-    return termAtStart;
+    Started running = started;
+    return storedTerm > 0 || running == null ? storedTerm : running.lifecycle().termJoined();
   }
 
   @Override

@@ -23,8 +23,8 @@ import skytile.exposure.Footprint;
 import skytile.exposure.HistoryDigest;
 
 /**
- * At the feature level of release 3, whose entries must apply as they did, and where the rule is the
- * same also at the newest. See {@link EditionsTest}.
+ * At the feature level of release 3, whose entries must apply as they did, and where the rule is
+ * the same also at the newest. See {@link EditionsTest}.
  */
 class LedgerTest {
   private static final DecisionHash DECIDED = new DecisionHash(11, 12);

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.GivenUp;
+import skytile.save.log.ReplicatedLog;
 import skytile.save.rejoin.Descent;
 
 /** An operator's order that comes at an awkward moment. */
@@ -129,6 +130,29 @@ class GoOnTest {
       voters.start(1);
       voters.changeTo(0, 1);
       voters.assertNothingLost(0, 1);
+    }
+  }
+
+  /** An upgrade would otherwise log a go-on of long ago as a new loss, if such a voter led. */
+  @Test
+  void anEmptyFolderThatJoinsLaterHasNotSeenTheOrderButOneThatTookItHas() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      voters.stop(0, 1, 2);
+      voters.wipe(0);
+      voters.wipe(1);
+      IntStream.range(0, 3).forEach(voters::reboot);
+      IntStream.of(1, 2).forEach(voters::start);
+      awaitWaiting(voters, 1, 2);
+      voters.awaitGoOn(2);
+      voters.assertNothingLost(1, 2);
+      voters.start(0);
+      voters.assertNothingLost(0, 1, 2);
+
+      assertThat(
+              IntStream.range(0, 3)
+                  .map(id -> ReplicatedLog.goOns(voters.node(id).log().termAtStart())))
+          .containsExactly(1, 0, 0);
     }
   }
 
