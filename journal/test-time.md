@@ -50,3 +50,19 @@ runs on separate machines do, and `-Dtest.jit=4` brings it back.
 | A slower scrub, fewer seeds, or shared clusters in fault tests | Each changes what a fault test checks |
 
 What is left is to choose: a short suite for each change and the whole one less often, or fewer and longer-lived clusters, test by test.
+
+## Two commands, and one queue
+
+By release 3.1 the whole suite took hours on two cores, and fault runs missed their minute there. So classes marked `@LongRun` now run only with `scripts/test --all`, which CI uses.
+No test was changed for that. Both trials had two cores to themselves, two classes at once, and warm caches of downloads.
+
+| left out | result |
+| --- | --- |
+| the eight fault runs | Stopped after 23 minutes, at the start of the simulation, with Raft, Kafka and the commands still to come. `SameStreamEndToEndTest` alone took 308 s, and `WatchEndToEndTest` 253 |
+| those, and the other classes that take clusters through restarts or load | We stopped it after 48 minutes, with 231 of its 232 classes done. The first 13 went to Python and the release |
+
+The second trial was of unfinished work, with the lint's warnings allowed, and it was not clean: the format check failed, and so did a Python test and a Kafka test of the alert schema, which was
+being changed. None failed on a time limit.
+
+Each module now has its own tests. Maven would run them a module at a time, each waiting for the last one's slowest class, so `-Pone-queue` has the tools' Surefire scan them all.
+The simulation needs the simulated sky and the verifier, which therefore became `referee`, below the server. A module for the simulation alone would have had no source.
