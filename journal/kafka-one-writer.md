@@ -42,7 +42,7 @@ A position's ends are exact only because the writer ends at any record that is n
 Positions of 3.1 are not exact in that way, and I first took them as 3.1 did: begin at the brokers' present ends, and send the rest again. That was worse. A deposed leader of 3.1 may still be writing,
 and its next batch would then look like a gap. Its stored ends mislead only if two changes of leader overlap, so they are used like any others.
 
-A changed filter looks like a gap too, so a position names its filter, and a tail that another chose is only skipped.
+A changed filter looks like a gap too, so a position names its filter and [the exposure since which it has chosen](bugs/kafka-whole-comparison-begins-wrongly.md). What lies before is only skipped.
 
 The leaders' epochs are gone. Any short partition ends the writer, and a take-over believes it once new clients have been told so for 10 s. A wrong belief repeats one batch, whose offset then shows the mistake.
 That costs a real loss 10 s, and a broker that is cut off one more take-over.

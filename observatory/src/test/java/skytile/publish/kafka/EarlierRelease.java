@@ -52,7 +52,7 @@ final class EarlierRelease implements AutoCloseable {
   private static ObjectNode json(TopicPosition position) {
     ObjectNode json = new ObjectMapper().valueToTree(position);
     json.path("ends").forEach(end -> ((ObjectNode) end).put("epoch", 0).remove("lastAlert"));
-    return json.remove(List.of("writer", "filter"));
+    return json.remove(List.of("writer", "filter", "filterFrom"));
   }
 
   private void store(String topic, ObjectNode json) {

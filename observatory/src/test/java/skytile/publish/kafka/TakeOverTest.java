@@ -99,6 +99,27 @@ class TakeOverTest {
     assertHasTwoExposuresOnce("stale");
   }
 
+  @Test
+  void anOldEndThatIsToldUntilItIsBelievedCostsOneBatchAndNoHalt() throws Exception {
+    KafkaSettings settings = settings("believed");
+    publishNext(settings, InstantSource.system());
+    publishNext(settings, InstantSource.system());
+
+    broker.setStale(true);
+    TestWriter misled = TestWriter.believing(settings).begin();
+    try (misled) {
+      assertThatThrownBy(misled::publishNext).isInstanceOf(InDoubt.class);
+    }
+    broker.setStale(false);
+    try (TestWriter next = misled.next().begin()) {
+      next.publishThrough(3);
+    }
+
+    assertThat(TopicReader.read(broker.access(), "believed").values())
+        .map(List::size)
+        .containsExactlyInAnyOrder(2, 1, 1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, -2})
   void itPublishesThoughItsClockIsHoursOff(int hours) throws Exception {

@@ -136,7 +136,7 @@ class TopicWatchTest {
     broker.restartWith("endless", synced);
 
     try (TestWriter next = new TestWriter(settings).begin()) {
-      publishThrough(next, 2);
+      next.publishThrough(2);
     }
     assertHasOnce("endless", 1L, 2L);
   }
@@ -151,7 +151,7 @@ class TopicWatchTest {
     }
     removePosition("holed", null);
     try (TestWriter next = new TestWriter(settings).begin()) {
-      assertThatThrownBy(() -> publishThrough(next, 3)).hasMessageContaining("after the gap");
+      assertThatThrownBy(() -> next.publishThrough(3)).hasMessageContaining("after the gap");
     }
   }
 
@@ -162,7 +162,7 @@ class TopicWatchTest {
     String topic = "removed-" + Objects.toString(junk).length() + (junk == null);
     KafkaSettings settings = TestWriter.settings(broker.address(), topic, 2);
     try (TestWriter writer = new TestWriter(settings).begin()) {
-      publishThrough(writer, 12);
+      writer.publishThrough(12);
     }
     admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(4))).all().get();
     admin
@@ -177,7 +177,7 @@ class TopicWatchTest {
     assertThat(TestWriter.refusal(stranger)).contains("another cluster's");
     try (TestWriter next = new TestWriter(settings).begin()) {
       assertThat(next.position().partitions()).isEqualTo(2);
-      publishThrough(next, 13);
+      next.publishThrough(13);
     }
     assertThat(TopicReader.read(broker.access(), topic))
         .hasSize(kept + 1)
@@ -199,7 +199,7 @@ class TopicWatchTest {
         assertThat(first.health.status().topics()).isEmpty();
       }
       try (TestWriter next = first.next().begin()) {
-        publishThrough(next, 2);
+        next.publishThrough(2);
       }
       assertThat(TopicReader.read(restored.access(), "restored"))
           .containsOnlyKeys(1L, 2L)
@@ -255,12 +255,6 @@ class TopicWatchTest {
 
   private static Positions positions(KafkaSettings settings) {
     return new Positions(settings, new BrokerTime(InstantSource.system()), () -> {}, (_, _) -> {});
-  }
-
-  private static void publishThrough(TestWriter writer, long exposureId) throws Exception {
-    while (writer.position().completeThrough() < exposureId) {
-      writer.publishNext();
-    }
   }
 
   private static void removePosition(String topic, @Nullable String junk) throws Exception {
@@ -355,7 +349,7 @@ class TopicWatchTest {
     }
 
     try (TestWriter next = first.next().begin()) {
-      publishThrough(next, 2);
+      next.publishThrough(2);
     }
     assertHasOnce(topic, 1L, 2L);
   }

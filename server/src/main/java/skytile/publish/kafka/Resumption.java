@@ -33,6 +33,9 @@ record Resumption(
     List<Long> ends) {
   private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
+  /** The id of no filter that a topic can be given. */
+  private static final String UNKNOWN_FILTER = "unknown";
+
   boolean isEmpty() {
     return ends.stream().allMatch(end -> end == 0);
   }
@@ -49,10 +52,22 @@ record Resumption(
    */
   TopicPosition from(List<TopicPosition> stored) throws ExecutionException, InterruptedException {
     TopicPosition position = stored.isEmpty() ? withoutPosition() : asHeld(stored);
-    position = position.digest() == null ? provedOurs(position, stored.isEmpty()) : position;
-    // Two filters may be about to share the tail.
-    boolean keepsFilter = position.hasFilterOf(topic) || !hasTail(position);
-    return position.withFilter(keepsFilter ? topic.filterId() : TopicPosition.UNKNOWN_FILTER);
+    List<HeldAlert> lasts =
+        position.digest() == null || hasTail(position) ? lastAlerts(position) : List.of();
+    long reached =
+        lasts.stream().mapToLong(HeldAlert::exposureId).reduce(position.exposureId(), Math::max);
+    // The brokers may have lost later positions, and another history may have stored those.
+    if (position.digest() == null || reached > position.digestAsOf()) {
+      position = provedOurs(position, lasts, reached, stored.isEmpty());
+    }
+    if (position.filter() == null) {
+      long next = position.completeThrough() + 1;
+      long began = Math.min(oldestExposure(position).orElse(next), next);
+      return position.withFilter(topic.filterId(), began);
+    }
+    return topic.filterId().equals(position.filter())
+        ? position
+        : position.withFilter(topic.filterId(), reached + 1);
   }
 
   /** One for each of the position's partitions. */
@@ -66,7 +81,7 @@ record Resumption(
                     passed.get(i).offset(),
                     starts.get(i),
                     ends.get(i),
-                    position.hasFilterOf(topic)))
+                    position.filterFrom()))
         .toList();
   }
 
@@ -130,7 +145,7 @@ record Resumption(
       return last.withEnds(PartitionEnd.at(ends.subList(0, last.partitions())));
     }
     TopicPosition oldest = fromOldestRecord(last);
-    return topic.filter().isEmpty() ? oldest : oldest.withFilter(TopicPosition.UNKNOWN_FILTER);
+    return topic.filter().isEmpty() ? oldest : oldest.withFilter(UNKNOWN_FILTER, 0);
   }
 
   private boolean holds(TopicPosition position) {
@@ -146,37 +161,45 @@ record Resumption(
   }
 
   private TopicPosition fromOldestRecord(TopicPosition last) {
-    Optional<Long> oldest =
-        partitions(last)
-            .boxed()
-            .flatMap(i -> firstAlerts(i).stream().limit(1))
-            .map(HeldAlert::exposureId)
-            .min(Long::compare);
-    if (oldest.isEmpty() && starts.stream().anyMatch(start -> start > 0)) {
+    Optional<Long> oldest = oldestExposure(last);
+    boolean hasExpired = starts.stream().anyMatch(start -> start > 0);
+    if (oldest.isEmpty() && hasExpired) {
       throw withoutAlerts();
     }
     long from = oldest.orElse(Math.min(settings.fromExposure(), last.completeThrough() + 1));
+    if (!hasExpired && last.filterFrom() > 0) {
+      // The topic's first alerts may be among those that were lost.
+      from = Math.min(oldest.orElse(Long.MAX_VALUE), last.filterFrom());
+    }
     if (!isEmpty()) {
       LOG.warn("all of topic '{}' is compared with the alerts from {} on", topic.name(), from);
     }
     return last.completed(from - 1)
-        .withEnds(PartitionEnd.at(Collections.nCopies(last.partitions(), 0L)))
-        .withFilter(topic.filterId());
+        .withEnds(PartitionEnd.at(Collections.nCopies(last.partitions(), 0L)));
+  }
+
+  private Optional<Long> oldestExposure(TopicPosition position) {
+    return partitions(position)
+        .boxed()
+        .flatMap(i -> firstAlerts(i).stream().limit(1))
+        .map(HeldAlert::exposureId)
+        .min(Long::compare);
+  }
+
+  private List<HeldAlert> lastAlerts(TopicPosition position) {
+    return partitions(position)
+        .boxed()
+        .flatMap(i -> reader.lastAlert(partition(i), starts.get(i), ends.get(i)).stream())
+        .toList();
   }
 
   /**
    * Gives a position its digest, once each partition's last alert is found to be this survey's. It
    * holds its object's whole history.
    */
-  private TopicPosition provedOurs(TopicPosition position, boolean isMadeUp)
+  private TopicPosition provedOurs(
+      TopicPosition position, List<HeldAlert> lasts, long asOf, boolean isMadeUp)
       throws ExecutionException, InterruptedException {
-    List<HeldAlert> lasts =
-        partitions(position)
-            .boxed()
-            .flatMap(i -> reader.lastAlert(partition(i), starts.get(i), ends.get(i)).stream())
-            .toList();
-    long asOf =
-        lasts.stream().mapToLong(HeldAlert::exposureId).reduce(position.exposureId(), Math::max);
     if (lasts.isEmpty()) {
       if (!isEmpty() && (isMadeUp || !position.cluster().equals(settings.cluster()))) {
         throw withoutAlerts();

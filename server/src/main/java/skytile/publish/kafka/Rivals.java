@@ -92,7 +92,7 @@ final class Rivals {
   }
 
   private static TopicPosition progressOf(TopicPosition position) {
-    return position.withEnds(null).withFilter(null);
+    return position.withEnds(null).withFilter(null, 0);
   }
 
   private Seen of(String topic) {

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import skytile.exposure.Ids;
 import skytile.world.BadInput;
 
 /**
@@ -32,7 +33,7 @@ final class Tail {
 
   private final Source source;
   private final long end;
-  private final boolean hasSameFilter;
+  private final long filterFrom;
   private final Deque<HeldAlert> ahead = new ArrayDeque<>();
   private long next;
 
@@ -42,18 +43,14 @@ final class Tail {
   /**
    * @param passed the end in the position
    * @param start the partition's oldest offset
-   * @param hasSameFilter whether the tail is known to have been chosen as the stream is
+   * @param filterFrom the exposure from which the tail was chosen as the stream is
    */
-  Tail(Source source, long passed, long start, long end, boolean hasSameFilter) {
+  Tail(Source source, long passed, long start, long end, long filterFrom) {
     this.source = source;
     this.end = end;
-    this.hasSameFilter = hasSameFilter;
+    this.filterFrom = filterFrom;
     next = Math.max(passed, start);
     followsExpired = start > passed;
-  }
-
-  boolean isPassed() {
-    return ahead.isEmpty() && next >= end;
   }
 
   /**
@@ -66,7 +63,7 @@ final class Tail {
     for (HeldAlert held = peek(); held != null; held = peek()) {
       int order = HeldAlert.ORDER.compare(held.alert(), alert);
       if (order > 0) {
-        if (hasSameFilter && !followsExpired) {
+        if (Ids.exposureOf(alert.alertId()) >= filterFrom && !followsExpired) {
           throw new Gap(alert.topic());
         }
         return true;

@@ -21,8 +21,10 @@ import skytile.publish.stream.Selection;
  * @param digest of the survey's history up to that exposure. It is null in an older release's
  *     position, and in a new topic's while the survey has yet to reach its start
  * @param ends of the partitions, before which those alerts lie; or null in an older release's
- * @param filter the {@link Topic#filterId} that chose all records past those ends, or {@link
- *     #UNKNOWN_FILTER}; or null in an earlier release's
+ * @param filter the {@link Topic#filterId} that now chooses its alerts; or null in an earlier
+ *     release's
+ * @param filterFrom the topic is owed all that this filter chooses from this exposure on. Before it
+ *     the topic had not begun, or had another filter
  * @param hasGap alerts were written after earlier ones of their partition had been lost
  */
 record TopicPosition(
@@ -36,9 +38,8 @@ record TopicPosition(
     @Nullable String digest,
     @Nullable List<PartitionEnd> ends,
     @Nullable String filter,
+    long filterFrom,
     boolean hasGap) {
-  static final String UNKNOWN_FILTER = "unknown";
-
   TopicPosition {
     Objects.requireNonNull(cluster);
     Objects.requireNonNull(topicId);
@@ -47,7 +48,7 @@ record TopicPosition(
   /** Of a topic that has no alerts yet. */
   static TopicPosition first(UUID cluster, String topicId, int partitions, long fromExposure) {
     return new TopicPosition(
-        cluster, null, topicId, partitions, fromExposure - 1, 0, 0, null, null, null, false);
+        cluster, null, topicId, partitions, fromExposure - 1, 0, 0, null, null, null, 0, false);
   }
 
   TopicPosition completed(long exposureId) {
@@ -60,7 +61,7 @@ record TopicPosition(
 
   /** It keeps its digest, since consumers may have read what lay between. */
   TopicPosition movedTo(TopicPosition other) {
-    return at(other.completeThrough, other.lastAlert).withEnds(other.ends).withFilter(other.filter);
+    return at(other.completeThrough, other.lastAlert).withEnds(other.ends);
   }
 
   boolean isPast(TopicPosition other) {
@@ -80,6 +81,7 @@ record TopicPosition(
         digest,
         ends,
         filter,
+        filterFrom,
         hasGap);
   }
 
@@ -96,6 +98,7 @@ record TopicPosition(
         text,
         ends,
         filter,
+        filterFrom,
         hasGap);
   }
 
@@ -111,6 +114,7 @@ record TopicPosition(
         digest,
         ends,
         filter,
+        filterFrom,
         hasGap);
   }
 
@@ -126,10 +130,11 @@ record TopicPosition(
         digest,
         now,
         filter,
+        filterFrom,
         hasGap);
   }
 
-  TopicPosition withFilter(@Nullable String id) {
+  TopicPosition withFilter(@Nullable String id, long fromExposure) {
     return new TopicPosition(
         cluster,
         writer,
@@ -141,6 +146,7 @@ record TopicPosition(
         digest,
         ends,
         id,
+        fromExposure,
         hasGap);
   }
 
@@ -156,17 +162,13 @@ record TopicPosition(
         digest,
         ends,
         filter,
+        filterFrom,
         true);
   }
 
   /** Whether it does not say whose alerts the topic has, as that of release 1 does not. */
   boolean isUnproved() {
     return digest == null && writer == null;
-  }
-
-  /** An earlier release's is taken to have it. */
-  boolean hasFilterOf(Topic topic) {
-    return filter == null || filter.equals(topic.filterId());
   }
 
   void requireNoGap(String topic) {

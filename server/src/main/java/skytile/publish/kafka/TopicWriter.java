@@ -208,9 +208,7 @@ final class TopicWriter implements AutoCloseable {
       return;
     }
     producer().flush();
-    for (Topic topic : settings.topics()) {
-      pending.computeIfPresent(topic.name(), (_, position) -> asAcknowledged(topic, position));
-    }
+    pending.replaceAll((topic, position) -> position.withEnds(ends.passed(topic)));
     store(pending);
     health.checkpointed(pending, pendingAlerts);
     pending.clear();
@@ -227,17 +225,6 @@ final class TopicWriter implements AutoCloseable {
     reader.close();
     topics.close();
     stored.close();
-  }
-
-  private TopicPosition asAcknowledged(Topic topic, TopicPosition position) {
-    TopicPosition ended = position.withEnds(ends.passed(topic.name()));
-    return tailsOf(topic.name()).stream().allMatch(Tail::isPassed)
-        ? ended.withFilter(topic.filterId())
-        : ended;
-  }
-
-  private List<Tail> tailsOf(String topic) {
-    return Objects.requireNonNull(tails.get(topic));
   }
 
   private void addAlone(TopicSubscriber.Alert alert)
@@ -277,10 +264,9 @@ final class TopicWriter implements AutoCloseable {
   private boolean isThere(TopicSubscriber.Alert alert, int partition)
       throws ExecutionException, InterruptedException {
     String topic = alert.topic();
-    Tail tail = tailsOf(topic).get(partition);
+    Tail tail = Objects.requireNonNull(tails.get(topic)).get(partition);
     try {
-      return !tail.isPassed()
-          && tail.covers(alert, offset -> ends.found(topic, partition, offset, alert.alertId()));
+      return tail.covers(alert, offset -> ends.found(topic, partition, offset, alert.alertId()));
     } catch (Tail.Gap gap) {
       checkpoint();
       LOG.error("partition {} of topic '{}' lacks alert {}", partition, topic, alert.alertId());

@@ -154,6 +154,12 @@ final class TestWriter implements SurveyView, AutoCloseable {
     complete(next);
   }
 
+  void publishThrough(long exposureId) throws Exception {
+    while (position().completeThrough() < exposureId) {
+      publishNext();
+    }
+  }
+
   @Override
   public void requireLead() {}
 
