@@ -97,6 +97,7 @@ final class ChipSets {
       if (isSealedWhole(spooled, isAsked)) {
         continue;
       }
+      checkAllOrNoneAreSealed(spooled);
       if (statesItsChips(spooled, isAsked) || (!isWatched && isChipFiles(spooled, isAsked))) {
         sets.add(spooled);
       } else if ((hasItsOwnTables(spooled) && names.mayBeAPart(step, isAsked))
@@ -132,6 +133,26 @@ final class ChipSets {
                     OR_AS_IT_IS));
       }
     }
+  }
+
+  /** Where the chips' writers seal their files, one that has not done so has not finished. */
+  private void checkAllOrNoneAreSealed(SpooledExposure spooled) {
+    List<Path> files = staged.filesOf(spooled);
+    if (!spooled.spansFiles || files.stream().noneMatch(this::isSealed)) {
+      return;
+    }
+    String set = setOf(files.getFirst());
+    Stream<Path> empty = staged.emptyFiles().stream().filter(file -> setOf(file).equals(set));
+    for (Path file : Stream.concat(files.stream(), empty).toList()) {
+      BadInput.require(
+          isSealed(file),
+          "%s: %s has no seal, though other chips have, so it may be cut. If its writer has failed, rename it with %s added. %s"
+              .formatted(spooled.stamp, file, FileNames.MISSING, OR_AS_IT_IS));
+    }
+  }
+
+  private boolean isSealed(Path file) {
+    return sealOfAll.apply(List.of(file)).isPresent();
   }
 
   private boolean isSealedWhole(SpooledExposure spooled, boolean isAsked) {

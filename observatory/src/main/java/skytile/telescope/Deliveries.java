@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -55,12 +56,19 @@ final class Deliveries {
         forms
             .getFirst()
             .except(file -> FileNames.isTable(file) && FileNames.isOfChips(file, marked)));
-    // With no log, the cluster must be asked, and a crashed writer's file may be unreadable.
+    // With no log, the cluster must be asked which chips it has, and a late one may be unreadable.
+    // The chip that was sealed first is enough to name the exposure.
     if (arrival.isChips() && !sent.knows(arrival.name())) {
-      Stream<Path> unsealed =
-          all.files().stream()
-              .filter(file -> FileNames.isTable(file) && !Files.exists(FileNames.sealOf(file)));
-      forms.add(all.without(chipsOf(unsealed)));
+      all.files().stream()
+          .filter(file -> FileNames.chip(file).isPresent() && Files.exists(FileNames.sealOf(file)))
+          .filter(FileNames::isTable)
+          .min(Comparator.comparingLong(file -> FileNames.sealOf(file).toFile().lastModified()))
+          .map(
+              first ->
+                  all.files().stream()
+                      .filter(FileNames::isTable)
+                      .filter(file -> !file.equals(first)))
+          .ifPresent(others -> forms.add(all.without(chipsOf(others))));
     }
     return forms.stream()
         .flatMap(
@@ -205,6 +213,14 @@ final class Deliveries {
           throw Hold.faultIn(arrival, refusal);
         } else if (refusal.isOfAReceipt) {
           throw Hold.forAPerson(arrival, String.valueOf(refusal.getMessage()));
+        } else if (refusal.status == 400
+            && String.valueOf(refusal.getMessage()).contains("unknown parameter 'missingChips'")) {
+          // While any node is of release 3, none can have saved it so, and the chips may yet come.
+          sent.choose(arrival, mjd(), List.of());
+          throw Hold.waiting(
+              arrival,
+              "it can go without chip %s only once every node has release 4. Until then, seal that, or mark it %s"
+                  .formatted(Chips.format(parcel.missingChips()), FileNames.MISSING));
         }
         throw refusal;
       }

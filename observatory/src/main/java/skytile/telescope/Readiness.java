@@ -52,6 +52,10 @@ final class Readiness {
   private final Duration still;
   private final Listing inside;
   private final List<Path> files;
+
+  /** A marker that came after the listing may speak of files that came after it too. */
+  private final Set<Path> listedSeals;
+
   private final Map<Path, String> hashes = new HashMap<>();
 
   /** The files that cannot go, or have yet to come, each with the reason. */
@@ -63,6 +67,8 @@ final class Readiness {
     this.still = still;
     inside = arrival.listing();
     files = inside.named().stream().filter(FileNames::standsForAChip).toList();
+    listedSeals =
+        arrival.allSeals(inside).stream().map(FileNames::absolute).collect(Collectors.toSet());
   }
 
   /**
@@ -243,12 +249,15 @@ final class Readiness {
               hashes.put(file, hash);
               if (!Files.isRegularFile(file)) {
                 doubts.put(file, "%s, which is in %s, has not come".formatted(file, seal.file()));
-              } else if (FileNames.isTable(file)
-                  && !file.startsWith(folder)
-                  && !FileNames.stem(file).equals(FileNames.stem(folder))
-                  && own.stream().noneMatch(file::startsWith)) {
-                throw new BadInput(
+              } else if (FileNames.isTable(file) && own.stream().noneMatch(file::startsWith)) {
+                BadInput.require(
+                    file.startsWith(folder) || FileNames.stem(file).equals(FileNames.stem(folder)),
                     "%s lists %s, which is no part of this entry".formatted(seal.file(), file));
+                // It would not be read. If it has only just come, the next listing has it.
+                doubts.put(
+                    file,
+                    "%s, which is in %s, is not named like the others; put them all into a subfolder"
+                        .formatted(file, seal.file()));
               }
             });
   }
@@ -281,6 +290,7 @@ final class Readiness {
   private boolean isMarked(Path path) throws IOException {
     Path marker = FileNames.sealOf(path);
     return promises.markers()
+        && listedSeals.contains(FileNames.absolute(marker))
         && isStillFor(MARKER_AGE)
         && Seal.isBlank(marker)
         && !FileTimes.of(marker).mayBeCopy();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.exposure.ContentHash;
@@ -37,6 +38,10 @@ record Seal(Path file, Map<Path, String> hashes) {
       Pattern.compile("(?s)(?<escaped>\\\\)?(?<hash>\\p{XDigit}{64}) [ *](?<name>.+)");
   private static final Pattern TAGGED_LINE =
       Pattern.compile("(?s)(?<escaped>\\\\)?SHA256 \\((?<name>.+)\\) = (?<hash>\\p{XDigit}{64})");
+
+  /** A table with such an ending would be hashed like a log, and its rows left out. */
+  private static final Pattern PACKED = Pattern.compile("(?i)\\.(bz2|xz|zst|lz4|zip|z)$");
+
   private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\nr])");
 
   /** A file lacks the bytes that were sealed, as it does until its copy is complete. */
@@ -73,7 +78,25 @@ record Seal(Path file, Map<Path, String> hashes) {
     // The shell has made the seal's own file by the time that it expands e7*.
     hashes.remove(own);
     BadInput.require(!hashes.isEmpty(), file + " lists no file");
+    checkLists(file, hashes.keySet());
     return Optional.of(new Seal(file, hashes));
+  }
+
+  private static void checkLists(Path file, Set<Path> listed) {
+    Path sealed = FileNames.absolute(FileNames.sealed(file));
+    BadInput.require(
+        !FileNames.isTable(sealed) || listed.stream().anyMatch(each -> each.startsWith(sealed)),
+        "%s does not list %s; make it anew, in its own folder"
+            .formatted(file, FileNames.nameOf(sealed)));
+    for (Path each : listed) {
+      Matcher packed = PACKED.matcher(FileNames.nameOf(each));
+      Path table = packed.find() ? FileNames.withoutEnding(each, packed.group()) : each;
+      if (FileNames.isTable(table) && !listed.contains(table)) {
+        throw new BadInput(
+            "%s lists %s, but only gzip is read; unpack it, and seal it anew"
+                .formatted(file, each));
+      }
+    }
   }
 
   /** Whether the file is there and has no text, as a marker. */

@@ -14,13 +14,19 @@ import java.util.stream.Collectors;
  */
 final class Stillness {
   /** How an arrival looked, and since when. */
-  private record Look(long fingerprint, long sinceNanos, long lastNanos) {}
+  private record Look(long fingerprint, long sinceNanos) {}
 
   private final LongSupplier nanoTime;
   private final Map<String, Look> looks = new HashMap<>();
+  private long listedNanos;
 
   Stillness(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
+  }
+
+  /** A file that comes after this may be in no arrival, so later time proves no silence. */
+  void beginListing() {
+    listedNanos = nanoTime.getAsLong();
   }
 
   void keepOnly(List<Arrival> arrivals) {
@@ -33,13 +39,13 @@ final class Stillness {
     long now = nanoTime.getAsLong();
     Look before = looks.get(arrival.name());
     long since = before != null && before.fingerprint == fingerprint ? before.sinceNanos : now;
-    looks.put(arrival.name(), new Look(fingerprint, since, now));
+    looks.put(arrival.name(), new Look(fingerprint, since));
     return fingerprint;
   }
 
-  /** As of the last look. */
+  /** As of the last listing, for an arrival that was looked at since. */
   Duration of(Arrival arrival) {
     Look look = looks.get(arrival.name());
-    return Duration.ofNanos(look == null ? 0 : look.lastNanos - look.sinceNanos);
+    return Duration.ofNanos(look == null ? 0 : Math.max(0, listedNanos - look.sinceNanos));
   }
 }

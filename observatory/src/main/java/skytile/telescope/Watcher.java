@@ -121,6 +121,7 @@ public final class Watcher {
   }
 
   void poll() throws IOException, InterruptedException {
+    stillness.beginListing();
     Inbox inbox = entries.look();
     List<Arrival> queue = entries.waiting(inbox);
     if (queue.stream().allMatch(each -> entries.remnants.contains(each.name()))) {
@@ -229,13 +230,9 @@ public final class Watcher {
       return true;
     }
     entries.awaitWriters(inbox.namedBefore(arrival));
-    Optional<Receipts.Content> lost =
-        sent.receipts.after(inbox.last().id()).stream()
-            .filter(content -> content.name().equals(arrival.name()))
-            .findFirst();
-    boolean isLost = lost.isPresent() && lost.get().id() > register.lastId();
+    Optional<Receipts.Content> lost = firstLostOf(arrival, inbox.last().id());
     Optional<Whole> whole =
-        isLost
+        lost.isPresent()
             ? Optional.empty()
             : Optional.of(
                 Readiness.of(
@@ -262,6 +259,17 @@ public final class Watcher {
     waitingSinceNanos = Optional.of(System.nanoTime());
     lastTrouble = "";
     return true;
+  }
+
+  /** A table of many exposures may have lost only its last ones. */
+  private Optional<Receipts.Content> firstLostOf(Arrival arrival, long afterId)
+      throws InterruptedException {
+    List<Receipts.Content> own =
+        sent.receipts.after(afterId).stream()
+            .filter(it -> it.name().equals(arrival.name()))
+            .toList();
+    long lastSaved = own.isEmpty() ? afterId : register.lastId();
+    return own.stream().filter(it -> it.id() > lastSaved).findFirst();
   }
 
   /** Whether it holds nothing new, so that others may pass it. */

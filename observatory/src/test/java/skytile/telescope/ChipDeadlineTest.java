@@ -10,7 +10,9 @@ import static skytile.telescope.WatchRig.table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,6 +153,30 @@ class ChipDeadlineTest extends WatchedInbox {
       assertThat(ContentHash.of(rig.saved.get(1L))).isEqualTo(first);
     }
     assertThat(rig.output()).doesNotContain("holding the queue");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void aLateChipThatCannotBeReadHoldsNothingUpOnceTheLogIsLost(int chip) throws Exception {
+    writeAllBut(1, chip);
+    assertThat(rig.settle()).containsExactly(1);
+    Path late = writeSealed(inbox, layout.formatted(1, chip), "exposureId,mj");
+    Files.setLastModifiedTime(FileNames.sealOf(late), FileTime.from(Instant.now().plusSeconds(60)));
+    Files.delete(rig.log);
+    rig.restart();
+    writeAllBut(2);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aClusterThatCannotGoWithoutAChipTakesItWhenItComes() throws Exception {
+    rig.isOfRelease3 = true;
+    writeAllBut(1, 7);
+    rig.settle();
+    waitsFor("once every node has release 4");
+    writeChip(1, 7);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(CHIPS);
   }
 
   @Test

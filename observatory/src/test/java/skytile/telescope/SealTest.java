@@ -273,6 +273,43 @@ class SealTest extends WatchedInbox {
     }
   }
 
+  @Test
+  void aSealedTableThatWouldNotBeReadHoldsItsEntry() throws Exception {
+    write(inbox, "e1-chip0.csv", table(1, 1, 0));
+    write(inbox, "e1-chip1.tsv", table(1, 1, 1).replace(',', '\t'));
+    Sealer.seal(inbox.resolve("e1"));
+    waitsFor("e1-chip1.tsv, which is in");
+    assertThat(shell(inbox, "rm e1*")).isZero();
+    writeChips(1, 2);
+    Files.move(inbox.resolve("e1/1.csv"), inbox.resolve("e1/1.csv.bz2"));
+    Sealer.seal(inbox.resolve("e1"));
+    waitsFor("1.csv.bz2");
+    writeChips(1, 2);
+    Sealer.seal(inbox.resolve("e1"));
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.csv", "coverage.csv"})
+  void aSealSpeaksOnlyForWhatItLists(String name) throws Exception {
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    writeSealed(inbox, "e1/0.csv", table(1, 1, 0));
+    writeSealed(inbox, "e1/1.csv", table(1, 1, 1));
+    writeSealed(inbox, "e1/coverage.csv", COVERAGE);
+    assertThat(shell(inbox, "cp e1/0.csv.done e1/" + name + ".done")).isZero();
+    waitsFor("does not list " + name);
+  }
+
+  @Test
+  void theLogVouchesForATableOfWhichOnlyTheLastExposureIsLost() throws Exception {
+    Path file = writeSealed(inbox, "night.csv", table(1, 1, 0) + row(2, 2, 0));
+    assertThat(rig.settle()).containsExactly(1, 2);
+    Files.delete(FileNames.sealOf(file));
+    rig.restoreTo(1);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
   private void writeChips(int id, int chips) throws IOException {
     for (int chip = 0; chip < chips; chip++) {
       write(inbox, "e" + id + "/" + chip + ".csv", table(id, id, chip));

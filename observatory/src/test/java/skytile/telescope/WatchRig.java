@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skytile.client.Client;
@@ -46,6 +49,11 @@ final class WatchRig implements AutoCloseable {
   Optional<Duration> settle = Optional.empty();
   Optional<Duration> chipDeadline = Optional.empty();
   volatile boolean refusesUploads;
+  volatile boolean isOfRelease3;
+
+  /** A shell command that runs in the folder during the next upload, which takes a minute. */
+  final AtomicReference<String> duringAnUpload = new AtomicReference<>("");
+
   final Path inbox;
 
   private final StringWriter output = new StringWriter();
@@ -54,7 +62,7 @@ final class WatchRig implements AutoCloseable {
       new Connection(
           () -> new Client(new Endpoints(List.of(node.url()), Optional.empty(), Optional.empty())));
   private Watcher watcher;
-  private long nanos;
+  private final AtomicLong nanos = new AtomicLong();
 
   WatchRig(Path inbox) throws IOException {
     this.inbox = inbox;
@@ -78,7 +86,7 @@ final class WatchRig implements AutoCloseable {
             log,
             new IngestSettings(Mapping.NONE, false, allowsGaps, false, false, Optional.of(chips)),
             new Promises(markers, trustsRenames, settle, chipDeadline, coverage),
-            () -> nanos,
+            nanos::get,
             connection,
             new IngestOutput(new PrintWriter(output), new PrintWriter(output)));
   }
@@ -88,7 +96,7 @@ final class WatchRig implements AutoCloseable {
   }
 
   void poll() throws IOException, InterruptedException {
-    nanos += Duration.ofSeconds(3).toNanos();
+    nanos.addAndGet(Duration.ofSeconds(3).toNanos());
     watcher.poll();
   }
 
@@ -129,7 +137,11 @@ final class WatchRig implements AutoCloseable {
       reply(exchange, 200, Map.of("exposures", tail.stream().map(WatchRig::entry).toList()));
     } else if (refusesUploads) {
       reply(exchange, 401, Map.of("error", "no token"));
+    } else if (isOfRelease3 && query.containsKey("missingChips")) {
+      reply(
+          exchange, 400, Map.of("error", "unknown parameter 'missingChips'; this route takes mjd"));
     } else {
+      stall(duringAnUpload.getAndSet(""));
       long id = Long.parseLong(path.replaceFirst(".*/", ""));
       List<Integer> missing =
           Stream.ofNullable(query.get("missingChips"))
@@ -145,6 +157,17 @@ final class WatchRig implements AutoCloseable {
       } else {
         reply(exchange, 409, Map.of("error", "other content"));
       }
+    }
+  }
+
+  private void stall(String command) throws IOException {
+    try {
+      if (!command.isEmpty()) {
+        TestFiles.shell(inbox, command);
+        nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
     }
   }
 

@@ -534,6 +534,17 @@ class FilesTest {
     assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("no earlier exposure");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "1,60000,r,1,1,1,1\n"})
+  void anUnsealedChipAmongSealedOnesIsUnfinished(String rows) throws IOException {
+    Sealer.seal(write(dir, "e1/0.csv", HEADER + "1,60000,r,2,2,1,1\n"));
+    Path last = write(dir, "e1/1.csv", HEADER + rows);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-1", dir).refusal())
+        .contains("1.csv has no seal");
+    Sealer.seal(last);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-1", dir).results()).hasSize(2);
+  }
+
   @Test
   void theSealsOfSomeChipsSayNothingOfTheOthers() throws IOException {
     for (int chip = 0; chip < 2; chip++) {
