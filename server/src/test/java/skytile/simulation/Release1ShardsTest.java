@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Charter;
 import skytile.exposure.ExposureRecord;
@@ -121,11 +122,18 @@ class Release1ShardsTest {
         .hasMessageContaining("as under another tile order");
   }
 
-  @Test
-  void oneNodeWithAnotherHistoryStopsAndTheOthersServe() {
+  /** With more nodes than replicas, each sound one reads some shards of the wrong one at first. */
+  @ParameterizedTest
+  @CsvSource({"3, 2", "5, 0", "5, 1", "5, 2"})
+  void oneNodeWithAnotherHistoryStopsAndTheOthersServe(int nodes, int wrongNode) {
+    site.close();
+    site = founders(nodes);
     Release1Survey other = Release1Survey.crowded(1, 6, 60);
-    other.exposures().get(3).flux()[0]++;
-    Machine wrong = site.machines.getLast();
+    float[] fluxes = other.exposures().get(3).flux();
+    for (int row = 0; row < fluxes.length; row++) {
+      fluxes[row]++;
+    }
+    Machine wrong = site.machines.get(wrongNode);
     upgrade(
         (machine, shards) ->
             (machine == wrong ? other : survey).write(charter(), shards, machine.disk));
@@ -141,7 +149,7 @@ class Release1ShardsTest {
         .list()
         .forEach(it -> assertThat(wrong.disk.read(it).get()).isEqualTo(before.read(it).get()));
     rest(120);
-    assertServe(site.machines.subList(0, 2));
+    assertServe(site.machines.stream().filter(it -> it != wrong).toList());
   }
 
   /** Starts every machine again, with the survey in its log and these shards on its disk. */

@@ -1,9 +1,10 @@
 package skytile.store.release1;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import skytile.exposure.Exposure;
 import skytile.sky.Healpix;
@@ -13,7 +14,7 @@ import skytile.sky.Vector;
 final class FirstRule {
   private static final double TWIN_ARCSEC = 0.5;
   private static final double TWIN_CHORD_SQUARED = Vector.chordSquaredOf(TWIN_ARCSEC);
-  private static final int NONE = -1;
+  private static final int NONE = PointGrid.NONE;
 
   private final Exposure exposure;
   private final Vector[] directions;
@@ -39,63 +40,56 @@ final class FirstRule {
     return rule.objectIds;
   }
 
+  /**
+   * A crowd has too many pairs to list, so only each object's nearest is queued. A pair that is
+   * ruled out stays so, and they therefore leave the queue in the rule's order.
+   */
   private void join(long[] anchors, double radiusArcsec) {
-    PointGrid grid = new PointGrid(radiusArcsec);
-    IntStream.range(0, directions.length).forEach(row -> grid.add(directions[row], row));
+    PointGrid grid = new PointGrid(directions, radiusArcsec);
+    IntStream.range(0, directions.length).forEach(grid::add);
     double most = Vector.chordSquaredOf(radiusArcsec);
-    DoubleArrayList chords = new DoubleArrayList();
-    IntArrayList objects = new IntArrayList();
-    IntArrayList rows = new IntArrayList();
-    for (int object = 0; object < anchors.length; object++) {
-      Vector anchor = Healpix.centreVector(anchors[object]);
-      for (int row : grid.around(anchor)) {
-        double chord = directions[row].chordSquared(anchor);
-        if (chord <= most) {
-          chords.add(chord);
-          objects.add(object);
-          rows.add(row);
-        }
-      }
-    }
-    int[] pairs = IntStream.range(0, rows.size()).toArray();
-    IntArrays.quickSort(
-        pairs,
-        (a, b) -> {
-          int order = Double.compare(chords.getDouble(a), chords.getDouble(b));
-          order = order != 0 ? order : objects.getInt(a) - objects.getInt(b);
-          return order != 0 ? order : rows.getInt(a) - rows.getInt(b);
-        });
+    double[] chords = new double[anchors.length];
+    int[] nearest = new int[anchors.length];
     int[] takers = new int[anchors.length];
     Arrays.fill(takers, NONE);
-    for (int pair : pairs) {
-      int row = rows.getInt(pair);
-      int object = objects.getInt(pair);
+    IntPriorityQueue queue =
+        new IntHeapPriorityQueue(
+            (a, b) -> chords[a] == chords[b] ? a - b : Double.compare(chords[a], chords[b]));
+    IntConsumer offer =
+        object -> {
+          Vector anchor = Healpix.centreVector(anchors[object]);
+          nearest[object] = grid.nearest(anchor, most, row -> mayJoin(row, takers[object]));
+          if (nearest[object] != NONE) {
+            chords[object] = directions[nearest[object]].chordSquared(anchor);
+            queue.enqueue(object);
+          }
+        };
+    IntStream.range(0, anchors.length).forEach(offer);
+    while (!queue.isEmpty()) {
+      int object = queue.dequeueInt();
+      int row = nearest[object];
       if (objectIds[row] == NONE) {
+        objectIds[row] = anchors[object];
         takers[object] = takers[object] == NONE ? row : takers[object];
-        if (directions[row].chordSquared(directions[takers[object]]) < TWIN_CHORD_SQUARED) {
-          objectIds[row] = anchors[object];
-        }
       }
+      offer.accept(object);
     }
+  }
+
+  private boolean mayJoin(int row, int taker) {
+    return objectIds[row] == NONE
+        && (taker == NONE || directions[row].chordSquared(directions[taker]) < TWIN_CHORD_SQUARED);
   }
 
   private void foundTheRest() {
     int[] rest = IntStream.range(0, objectIds.length).filter(it -> objectIds[it] == NONE).toArray();
     IntArrays.stableSort(rest, (a, b) -> Double.compare(strength(b), strength(a)));
-    PointGrid founders = new PointGrid(TWIN_ARCSEC);
+    PointGrid founders = new PointGrid(directions, TWIN_ARCSEC);
     for (int row : rest) {
-      int twin = NONE;
-      double least = TWIN_CHORD_SQUARED;
-      for (int founder : founders.around(directions[row])) {
-        double chord = directions[row].chordSquared(directions[founder]);
-        if (chord < least || (chord == least && founder < twin)) {
-          twin = founder;
-          least = chord;
-        }
-      }
+      int twin = founders.nearest(directions[row], Math.nextDown(TWIN_CHORD_SQUARED), _ -> true);
       if (twin == NONE) {
         objectIds[row] = Healpix.index(Healpix.MAX_ORDER, exposure.ra()[row], exposure.dec()[row]);
-        founders.add(directions[row], row);
+        founders.add(row);
       } else {
         objectIds[row] = objectIds[twin];
       }

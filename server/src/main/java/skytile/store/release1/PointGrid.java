@@ -1,12 +1,12 @@
 package skytile.store.release1;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.function.IntPredicate;
 import skytile.sky.Vector;
 
-/** Numbered directions, filed by cubes of space, which know no poles and no wrap. */
+/** Some of an exposure's rows, filed by cubes of space, which know no poles and no wrap. */
 final class PointGrid {
-  private static final int NONE = -1;
+  static final int NONE = -1;
 
   /** A little more than the radius, for rounding. */
   private final double reach;
@@ -14,36 +14,49 @@ final class PointGrid {
   /** So large that a search mostly lies in one cube along each axis. */
   private final double side;
 
-  // Each cube's entries are a chain, from its last one back.
-  private final Long2IntOpenHashMap lastOfCube = new Long2IntOpenHashMap();
-  private final IntArrayList previous = new IntArrayList();
-  private final IntArrayList numbers = new IntArrayList();
+  private final Vector[] directions;
 
-  PointGrid(double radiusArcsec) {
+  // Each cube's rows are a chain, from its last one back.
+  private final Long2IntOpenHashMap lastOfCube = new Long2IntOpenHashMap();
+  private final int[] previous;
+
+  /** It starts with none of the rows. */
+  PointGrid(Vector[] directions, double radiusArcsec) {
+    this.directions = directions;
+    previous = new int[directions.length];
     reach = 1.001 * Vector.chordOf(radiusArcsec);
     side = 6 * reach;
     lastOfCube.defaultReturnValue(NONE);
   }
 
-  void add(Vector point, int number) {
-    long cube = cube(step(point.x()), step(point.y()), step(point.z()));
-    previous.add(lastOfCube.put(cube, numbers.size()));
-    numbers.add(number);
+  void add(int row) {
+    Vector point = directions[row];
+    previous[row] = lastOfCube.put(cube(step(point.x()), step(point.y()), step(point.z())), row);
   }
 
-  /** The numbers of all points within the radius, and of some others. */
-  int[] around(Vector point) {
-    IntArrayList found = new IntArrayList(2);
+  /**
+   * The nearest row that is wanted (ties: the lowest), or {@link #NONE}.
+   *
+   * @param mostChordSquared inclusive, and at most the radius's
+   */
+  int nearest(Vector point, double mostChordSquared, IntPredicate isWanted) {
+    int best = NONE;
+    double least = mostChordSquared;
     for (long x = step(point.x() - reach); x <= step(point.x() + reach); x++) {
       for (long y = step(point.y() - reach); y <= step(point.y() + reach); y++) {
         for (long z = step(point.z() - reach); z <= step(point.z() + reach); z++) {
-          for (int at = lastOfCube.get(cube(x, y, z)); at != NONE; at = previous.getInt(at)) {
-            found.add(numbers.getInt(at));
+          for (int row = lastOfCube.get(cube(x, y, z)); row != NONE; row = previous[row]) {
+            double chord = directions[row].chordSquared(point);
+            boolean isNearer = chord < least || (chord == least && (best == NONE || row < best));
+            if (isNearer && isWanted.test(row)) {
+              best = row;
+              least = chord;
+            }
           }
         }
       }
     }
-    return found.toIntArray();
+    return best;
   }
 
   private long step(double coordinate) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,12 @@ final class HistoryProofs {
   private final Set<Replica> asking = new HashSet<>();
   private final Map<Replica, Claim> toMigrate = new LinkedHashMap<>();
   private boolean isMigrating;
+
+  /**
+   * A mismatch does not say whose shard is wrong, so each further migration does without another of
+   * the peers that it may have come from. Once the sound nodes have passed, the wrong one knows.
+   */
+  private int shunned = -1;
 
   HistoryProofs(
       Peers peers,
@@ -173,14 +180,17 @@ final class HistoryProofs {
         "{} shards of release 1 serve nothing until exposures up to {} have been decided again",
         claims.size(),
         through);
-    UnprovedSurvey survey = new UnprovedSurvey(self, loop, ledger, replicas);
+    UnprovedSurvey survey = new UnprovedSurvey(self, shunned, loop, ledger, replicas);
     Charter charter = ledger.map().orElseThrow().charter();
     Futures.listen(
         loop,
         Migration.prove(survey, charter, through, scratch, world.background()),
         mismatch -> {
           if (mismatch.isPresent()) {
-            refuse(mismatch.get(), survey.unprovedPeers());
+            SortedSet<Integer> suspects = survey.unprovedPeers();
+            refuse(mismatch.get(), suspects);
+            shunned =
+                suspects.stream().filter(it -> it > shunned).findFirst().orElse(suspects.first());
           } else {
             claims.keySet().removeIf(replica -> !survey.wasOwn(replica.shard));
             claims.forEach(this::pass);

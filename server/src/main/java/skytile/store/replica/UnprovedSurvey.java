@@ -38,6 +38,7 @@ public final class UnprovedSurvey implements Migration.Survey {
       new ReplicaCalls.Patience(Duration.ofSeconds(20), Duration.ofSeconds(30));
 
   private final int self;
+  private final int shunned;
   private final Scheduler loop;
   private final LedgerClient ledger;
   private final ReplicaCalls replicas;
@@ -46,8 +47,11 @@ public final class UnprovedSurvey implements Migration.Survey {
   private final Set<Integer> readElsewhere = new HashSet<>();
   private final SortedSet<Integer> unprovedPeers = new TreeSet<>();
 
-  UnprovedSurvey(int self, Scheduler loop, LedgerClient ledger, ReplicaCalls replicas) {
+  /** The shunned peer is read only for what no other gives. */
+  UnprovedSurvey(
+      int self, int shunned, Scheduler loop, LedgerClient ledger, ReplicaCalls replicas) {
     this.self = self;
+    this.shunned = shunned;
     this.loop = loop;
     this.ledger = ledger;
     this.replicas = replicas;
@@ -75,7 +79,7 @@ public final class UnprovedSurvey implements Migration.Survey {
   @Override
   public CompletableFuture<ShardStore.Page> page(int shard, Region region, CurvePosition from) {
     InspectCurves request = new InspectCurves(shard, region, from);
-    return Futures.on(loop, () -> replicas.askWhoeverHas(shard, PATIENCE, request))
+    return Futures.on(loop, () -> replicas.askWhoeverHas(shard, shunned, PATIENCE, request))
         .thenApplyAsync(answer -> take(shard, answer), loop);
   }
 
