@@ -16,7 +16,7 @@ import skytile.store.shard.ShardStore;
  * Holds the shards on the disks against each entry that deletes files or drops a replica: what is
  * left must be on all of a shard's replicas, or on a majority of the voters. A machine that has
  * been away long enough to be given up counts as damaged, and then its shard's newcomers need
- * nothing.
+ * nothing. Whoever is away, most of the replicas must have it.
  */
 final class TileAudit {
   /** The leader counts from the last report, which may be somewhat before the fault. */
@@ -67,12 +67,18 @@ final class TileAudit {
     List<Integer> holders = replicas.stream().filter(hasIt::test).toList();
     List<Integer> settled = replicas.stream().limit(map.charter().replicas()).toList();
     List<Integer> owing = settled.stream().anyMatch(this::isGivenUp) ? settled : replicas;
-    if (!owing.stream().allMatch(node -> holders.contains(node) || isGivenUp(node))
-        && 2 * holders.stream().filter(map.voters()::contains).count() <= map.voters().size()) {
+    boolean hasAllThatAreLeft =
+        owing.stream().allMatch(node -> holders.contains(node) || isGivenUp(node));
+    if (!(areMostOf(replicas, holders) || areMostOf(owing, holders))
+        || !(hasAllThatAreLeft || areMostOf(map.voters(), holders))) {
       throw new AssertionError(
           "shard %s is synced up to the watermark only on %s of %s, and the voters are %s"
               .formatted(shard, holders, replicas, map.voters()));
     }
+  }
+
+  private static boolean areMostOf(List<Integer> nodes, List<Integer> holders) {
+    return 2 * nodes.stream().filter(holders::contains).count() > nodes.size();
   }
 
   private boolean isGivenUp(int node) {
