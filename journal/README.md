@@ -12,10 +12,13 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | --- | --- |
 | [Telling two histories of the log apart](breaks-in-the-log.md) | Each `go-on`, and each start of a lone voter on its own word, is a break with an id. Raft's calls pass only between logs with the same breaks |
 | [A node is judged by its work](judged-by-work.md) | One rule makes a node that fails at a duty give way |
+| [A node that is behind](a-node-that-is-behind.md) | The leader holds each report against what was due, and fitness to lead is only advice |
+| [Editions and receipts](editions-and-receipts.md) | The ledger fixes an exposure's recipe, riders and past as it is saved, a receipt names them, and losses are logged |
+| [Unclear input](unclear-input.md) | Input is used whole or refused, by one mechanism each for bodies, options, Python's arguments, remarks and further tables |
 | [What a stranger's bytes can turn into](what-strangers-can-cost.md) | Every public route and parser, with its bound and its test |
 | [Turns for streams](turns-for-streams.md) | Streams wait for memory that no cache can drop, and only stalled readers are cut |
-| [What a copied marker proves](copied-markers.md) | A marker that rsync brings counts only once rsync has been through its subfolder |
-| [A position that describes the topic](kafka-ends.md) | Kafka's position holds each partition's end, so that a loss on the brokers shows |
+| [What a copied marker proves](copied-markers.md) | A marker that rsync brings counts only once rsync has been through its subfolder. **Overtaken** by [seals](seals.md) |
+| [A position that describes the topic](kafka-ends.md) | Kafka's position holds each partition's end, so that a loss on the brokers shows. **Partly overtaken** by [one writer](kafka-one-writer.md) |
 | [What the fixes cost in speed](cost-of-the-fixes.md) | Nothing that shows, for 300 subscribers or for a leader's death |
 | [The manual's caveats, read again](caveats-reread.md) | Which of 21 caveats excused a bug, and which stand |
 
@@ -39,7 +42,8 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Reading tables](reading-tables.md) | Which reader each table format gets, and which malformed values are refused. **Partly overtaken** by [table declarations](table-declarations.md): STIL now reads only FITS |
 | [Table declarations](table-declarations.md) | Every unit, frame or time scale that a table declares is converted or refused, never ignored |
 | [Sending files](sending-files.md) | `ingest` checks every file before it sends any, and then keeps several uploads in flight, in order. Its test of a finished file is **overtaken** by [whole and next](whole-and-next.md) |
-| [Whole and next](whole-and-next.md) | The watcher sends an entry only on evidence that it is complete and that none comes before it |
+| [Whole and next](whole-and-next.md) | The watcher sends an entry only on evidence that it is complete and that none comes before it. Its signs of completeness are **overtaken** by [seals](seals.md) |
+| [Seals](seals.md) | The writer lists its files' hashes, the bytes that are hashed are those that are parsed, and a chip that misses its deadline is left out for good |
 | [False limits](false-limits.md) | A chip whose rows may be incomplete gives no limits, and the watcher asks the cluster whether to wait for coverage |
 | [Short commands](short-commands.md) | `listen --json` renders on four threads, and `ingest` overlaps its start; neither gives up the optimizing compiler |
 | [The HTTP server](http-server.md) | Netty moves the bytes, handlers block on threads, and public requests cannot use up what ingest needs |
@@ -71,6 +75,7 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Checking the association rule](matching-check.md) | Other populations found five causes of error. Poor astrometry, and visits that are off, still miss their aims |
 | [Three sums for the outburst score](outburst-refit.md) | The least of three sums of ramps finds 45% by half rise, where one sum found 35% |
 | [Recipe 2](recipe-2.md) | Histories are read in order of time, new fields are unions with null, and a stream is cut where the recipe changes |
+| [Recipe 3](recipe-3.md) | An exposure counts once in a summary, the builder takes withdrawals, and a schema's id is its hash |
 | [Upper limits](upper-limits.md) | They are searched for in the register and never stored; the rest of the survey costs nothing, and they do not sharpen the trigger |
 | [Deep fields](deep-fields.md) | A block of visits is passed by the sky that it left uncovered, kept as polygons. It replaces the gaps of [upper limits](upper-limits.md) |
 | [Recipes against the truth](recipes-against-the-truth.md) | Each filter's purity and completeness, the hours in which a place is visible, and counting new objects |
@@ -86,6 +91,7 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | --- | --- |
 | [The history store](history-store.md) | Each shard is immutable sorted runs, which beat tile blobs in RocksDB. Its layout is **overtaken** by [format 2](store-format-2.md). Its flushes and merges are **overtaken** by [one flush file](one-flush-file.md) and [merging by day](merging-by-day.md) |
 | [Store format 2](store-format-2.md) | Light curves are packed, at 30 bytes a detection and a fifth more CPU when warm, in runs that can be copied alone |
+| [One kind of row](one-kind-of-row.md) | A survey's own columns travel as one opaque string for each row, and lie beside the blocks; the cost of 0, 3 and 100 |
 | [One flush file](one-flush-file.md) | A flush writes one file of sections and one list of manifests for all of a node's shards, which is format 3 |
 | [Merging by day](merging-by-day.md) | Reads skip the runs of other fields, so most merges wait for idle time |
 | [What format 2 and recipe 2 cost](cost-of-format-2-and-recipe-2.md) | The crowded case takes 80% more CPU than before, and its profile is flat, so small changes do not win that back. **Overtaken** by [the read path](read-path.md) |
@@ -93,7 +99,8 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Long histories](long-histories.md) | A long history is left out of its window, and read in pages as it is sent |
 | [Cold fields](cold-fields.md) | A node reads what it has cached, and leaves the rest to each shard's first replica |
 | [Deleting from the store](deleting-from-the-store.md) | A shard is copied anew only after 30 s of failed reads, and its files stay until the copy is synced |
-| [Proving a shard's history](proving-a-shards-history.md) | Each manifest holds a digest of its history, and only a replica that matches the log is read |
+| [Proving a shard's history](proving-a-shards-history.md) | Each manifest holds a digest of its history, and only a replica that matches the log is read. Its checks of release 1 are **overtaken** by [the migration](release-1-migration.md) |
+| [Release 1's migration](release-1-migration.md) | Its shards are proved by deciding their survey again, in place of counts, comparisons and sampled hashes |
 | [A slow last replica](slow-last-replica.md) | Reads of tiles have their own threads, and fetch the index in large pieces |
 | [Bulk loading](bulk-loading.md) | Each node of a bulk load decides every detection itself, and backups reuse the pages that repair a replica |
 
@@ -127,6 +134,7 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [The Python client](python-client.md) | Its position is one line, overwritten after each alert and synced once a second |
 | [The Kafka publisher](kafka-publisher.md) | The first design, which wrote alerts and their position in transactions. Its delivery is **overtaken** by [Kafka without transactions](kafka-without-transactions.md) |
 | [Kafka without transactions](kafka-without-transactions.md) | Transactions went, since stock consumers lost alerts at their markers. An alert may repeat after a failure |
+| [One writer for a partition](kafka-one-writer.md) | The lock is a compare-and-set on the positions' own order, and a take-over reads the partitions |
 
 ## Running a node
 
@@ -145,8 +153,8 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Release 3 against 2](release-3-against-2.md) | Each target beside its floor and both releases: the main job is 7% to 25% faster, and nearly every target is missed |
 | [The figures of release 2.0](figures-of-release-2.0.md) | The night, 100 machines, the peer and the other cases that have not been timed since |
 | [The figures of release 1.1](figures-of-release-1.1.md) | Every case as it was timed before the store, the rule and the streams changed: the baseline for timing them again |
-| [Modules](modules.md) | The build has six modules, of which `lab` holds what no survey runs, and the server's folders follow an exposure |
-| [The suite's time](test-time.md) | Tests' processes skip the optimizing compiler, and tests that wait overlap; 25 minutes on two cores is missed |
+| [Modules](modules.md) | The build has modules, of which `lab` holds what no survey runs, and the server's folders follow an exposure |
+| [The suite's time](test-time.md) | Tests' processes skip the optimizing compiler, all modules share one queue, and two cores run the suite without its long runs |
 | [The peer](peer.md) | The comparison is with tuned PostgreSQL, Q3C and Kafka: we meet the target in processor time, and miss it in wait |
 | [The floor of plain sockets](socket-floor.md) | No `sendfile`: it cannot encrypt, and gains little for one subscriber |
 | [A night over far links](far-night.md) | Checksums from a second cluster check it. Mirrors now spread over the nodes, and keep a congested feed. That feed is **overtaken** by [the pulled one](pulled-feed.md) |
