@@ -19,7 +19,7 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Turns for streams](turns-for-streams.md) | Streams wait for memory that no cache can drop, and only stalled readers are cut |
 | [What a copied marker proves](copied-markers.md) | A marker that rsync brings counts only once rsync has been through its subfolder. **Overtaken** by [seals](seals.md) |
 | [A position that describes the topic](kafka-ends.md) | Kafka's position holds each partition's end, so that a loss on the brokers shows. **Partly overtaken** by [one writer](kafka-one-writer.md) |
-| [What the fixes cost in speed](cost-of-the-fixes.md) | Nothing that shows, for 300 subscribers or for a leader's death |
+| [What the fixes cost in speed](cost-of-the-fixes.md) | Nothing that shows in 3.1, and about 4% of the delivered rate in release 4 |
 | [The manual's caveats, read again](caveats-reread.md) | Which of 21 caveats excused a bug, and which stand |
 
 ## The whole design

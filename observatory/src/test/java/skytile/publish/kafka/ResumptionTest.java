@@ -65,7 +65,7 @@ class ResumptionTest {
     String topic = "emptied-" + wasRelease3s;
     KafkaSettings settings = TestWriter.settings(broker.address(), topic, 2);
     try (TestWriter writer = new TestWriter(settings).begin();
-        EarlierRelease earlier = new EarlierRelease(settings, "")) {
+        OlderPublisher earlier = new OlderPublisher(settings, "")) {
       publishOneToEachPartition(writer);
       if (wasRelease3s) {
         earlier.store(topic, writer.position());

@@ -84,7 +84,7 @@ class StandbyTest {
   @Test
   void aTransactionThatAnEarlierReleaseLeftOpenHidesNothingAndDelaysNobody() throws Exception {
     KafkaSettings old = displaced("hidden");
-    try (EarlierRelease dead = new EarlierRelease(settings("unmet"), "")) {
+    try (OlderPublisher dead = new OlderPublisher(settings("unmet"), "")) {
       dead.leaveOpen();
       try (TestWriter live = new TestWriter(settings("hidden")).begin();
           TestWriter standby = writer(old, 2).begin()) {
@@ -189,7 +189,7 @@ class StandbyTest {
     KafkaSettings theirs = settings("gapped");
     try (TestWriter live = new TestWriter(theirs).begin();
         TestWriter standby = writer(old, 1).begin();
-        EarlierRelease seer = new EarlierRelease(theirs, "")) {
+        OlderPublisher seer = new OlderPublisher(theirs, "")) {
       seer.storeGap("gapped", live.position());
       assertThatThrownBy(() -> awaitThrough(standby, 2)).hasMessageContaining("after the gap");
     }

@@ -431,7 +431,7 @@ class TakeOverTest {
   void aPublisherOfRelease3IsStoppedUnderAnyOfItsIds() throws Exception {
     KafkaSettings ancestor = settings("spare");
     try (TestWriter first = new TestWriter(ancestor).begin();
-        EarlierRelease old = new EarlierRelease(ancestor, "-1")) {
+        OlderPublisher old = new OlderPublisher(ancestor, "-1")) {
       first.publishNext();
       old.store("spare", first.position());
       old.leaveOpen();
@@ -445,7 +445,7 @@ class TakeOverTest {
   void aPublisherGivesWayToOneOfRelease3AndLaterGoesOnFromItsPosition() throws Exception {
     KafkaSettings settings = settings("mixed");
     try (TestWriter first = new TestWriter(settings).begin();
-        EarlierRelease old = new EarlierRelease(settings, "")) {
+        OlderPublisher old = new OlderPublisher(settings, "")) {
       first.publishNext();
       old.store("mixed", first.position());
       assertThatThrownBy(first::publishNext).isInstanceOf(Positions.Displaced.class);
@@ -460,7 +460,7 @@ class TakeOverTest {
   void aDeposedPublisherOfRelease3ThatWritesOnLeavesNoGap() throws Exception {
     KafkaSettings settings = settings("overlap");
     try (TestWriter first = new TestWriter(settings).begin();
-        EarlierRelease old = new EarlierRelease(settings, "");
+        OlderPublisher old = new OlderPublisher(settings, "");
         var itsAlerts = settings.positionProducer()) {
       first.publishNext();
       old.store("overlap", first.position());

@@ -127,7 +127,7 @@ class TopicWatchTest {
     KafkaSettings settings = settings("endless");
     long synced;
     try (TestWriter writer = new TestWriter(settings).begin();
-        EarlierRelease earlier = new EarlierRelease(settings, "")) {
+        OlderPublisher earlier = new OlderPublisher(settings, "")) {
       writer.publishNext();
       synced = broker.size("endless");
       writer.publishNext();

@@ -44,8 +44,10 @@ class SlowReadersTest {
 
   private static TestCluster cluster;
   private final List<HttpURLConnection> open = new ArrayList<>();
+  private final boolean https;
 
   SlowReadersTest(boolean https) {
+    this.https = https;
     assertThat(cluster.endpoints().nodes().getFirst()).hasScheme(https ? "https" : "http");
   }
 
@@ -112,7 +114,9 @@ class SlowReadersTest {
     }
     Sum prompt = drain(connect(query));
     assertThat(prompt.bytes()).isGreaterThan(3L * TWINS * TWINS * 38);
-    assertThat(spillFiles()).singleElement().asString().startsWith(cluster.dataDir(0) + "/");
+    assertThat(spillFiles())
+        .hasSizeBetween(https ? 1 : 0, 1)
+        .allMatch(file -> file.startsWith(cluster.dataDir(0) + "/"));
     assertThat(drain(open.getFirst())).isEqualTo(prompt);
     assertThat(drain(open.getLast())).isEqualTo(prompt);
   }

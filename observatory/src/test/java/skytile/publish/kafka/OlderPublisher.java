@@ -11,10 +11,10 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Stores positions as releases 2 and 3 did: in transactions, and without reading others'. */
-final class EarlierRelease implements AutoCloseable {
+final class OlderPublisher implements AutoCloseable {
   private final Producer<String, String> producer;
 
-  EarlierRelease(KafkaSettings settings, String suffixOfId) {
+  OlderPublisher(KafkaSettings settings, String suffixOfId) {
     Map<String, Object> properties =
         Map.of(
             "bootstrap.servers",
