@@ -1,14 +1,17 @@
 package skytile.bench;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.apache.commons.io.function.Uncheck;
 import skytile.client.Client;
 import skytile.client.Upload;
+import skytile.exposure.Exposure;
 import skytile.survey.Player;
+import skytile.telescope.Uploads;
 
 /**
  * Sends exposures all at once, with nobody listening, and times how long they take to be published.
@@ -16,10 +19,19 @@ import skytile.survey.Player;
  */
 record Backlog(Client client, NumberedWorkload numbered, Optional<Processes> processes) {
   /** Gives the figures, as a line. */
-  String drain(long from, long until) throws IOException, InterruptedException, ExecutionException {
+  String drain(long from, long until) throws InterruptedException, ExecutionException {
+    LongAdder detections = new LongAdder();
     List<Upload> uploads =
-        LongStream.rangeClosed(from, until).parallel().mapToObj(numbered::upload).toList();
-    double coresBefore = coreSeconds();
+        LongStream.rangeClosed(from, until)
+            .parallel()
+            .mapToObj(
+                id -> {
+                  Exposure exposure = numbered.exposure(id);
+                  detections.add(exposure.size());
+                  return Uploads.avro(exposure);
+                })
+            .toList();
+    Optional<Processes.Usage> before = usage();
     long startNanos = System.nanoTime();
     new Player(id -> uploads.get((int) (id - from)), client::save).play(from, until);
     double saved = (System.nanoTime() - startNanos) / 1e9;
@@ -27,16 +39,24 @@ record Backlog(Client client, NumberedWorkload numbered, Optional<Processes> pro
     double published = (System.nanoTime() - startNanos) / 1e9;
     return String.format(
         Locale.ROOT,
-        "backlog: %d exposures were saved in %.2f s and published in %.2f s%s",
+        "backlog: %d exposures were saved in %.2f s and published in %.2f s, %.0f detections/s%s",
         uploads.size(),
         saved,
         published,
-        processes.isEmpty()
-            ? ""
-            : String.format(Locale.ROOT, ", with %.1f core-seconds", coreSeconds() - coresBefore));
+        detections.sum() / published,
+        usage()
+            .map(after -> after.since(before.orElseThrow()))
+            .map(
+                used ->
+                    String.format(
+                        Locale.ROOT,
+                        ", with %.1f core-seconds; %s",
+                        used.coreSeconds(),
+                        used.shares()))
+            .orElse(""));
   }
 
-  private double coreSeconds() throws IOException {
-    return processes.isEmpty() ? 0 : processes.get().usage().coreSeconds();
+  private Optional<Processes.Usage> usage() {
+    return processes.map(all -> Uncheck.get(all::usage));
   }
 }

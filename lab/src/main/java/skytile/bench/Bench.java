@@ -56,19 +56,43 @@ public final class Bench {
     if (local.isEmpty() && (options.cold || options.victim().isPresent())) {
       throw new BadInput("--cold, --kill and --pause need a cluster on this machine");
     }
-    if (which.compareTo(Case.NIGHT) > 0 && (options.clients > 1 || options.victim().isPresent())) {
+    if (which.isStare()) {
+      requireFitForAStare(which, options);
+    } else if (which.compareTo(Case.NIGHT) > 0
+        && (options.clients > 1 || options.victim().isPresent())) {
       throw new BadInput(which + " takes no --clients, --kill or --pause");
     }
     if (which == Case.OBJECT_REPLAY && options.backlog > 0) {
       throw new BadInput(which + " takes no --backlog");
     }
-    int runs = options.warmUps + requireNonNullElse(options.exposures, which.exposures);
+    int runs = options.warmUps + which.exposures(options);
     if (which == Case.OBJECT_REPLAY && options.visits < runs * ObjectReplay.ALERTS) {
       throw new BadInput("--visits must be at least " + runs * ObjectReplay.ALERTS);
     }
     if (options.victim().isPresent() && client.endpoints().nodes().size() < 3) {
       throw new BadInput("--kill and --pause need at least 3 nodes");
     }
+  }
+
+  private static void requireFitForAStare(Case which, BenchOptions options) {
+    BadInput.require(
+        options.clients == 1
+            && options.pause == null
+            && options.extraObjects == 0
+            && options.feedReaders == 0
+            && !options.lookUps,
+        which + " takes no --clients, --pause, --extra-objects, --feed-readers or --look-ups");
+    BadInput.require(
+        which.stareFields(options) <= Stare.MAX_FIELDS
+            && requireNonNullElse(options.filtered, 0) <= SubscriberPopulation.MAX_FILTERED,
+        "%s takes at most %s --fields and %s --filtered"
+            .formatted(which, Stare.MAX_FIELDS, SubscriberPopulation.MAX_FILTERED));
+  }
+
+  /** Has this start any node again, as the build and on the cores that it had. */
+  public Bench on(Rig rig) {
+    processes.ifPresent(all -> all.restartBy(rig));
+    return this;
   }
 
   /** Counts the processor time of a mirror on this machine too. */
@@ -81,16 +105,18 @@ public final class Bench {
     NumberedWorkload script = script();
     long lastSaved = client.status().lastSaved();
     long lastLoaded = Math.max(lastSaved, script.lastOfPast());
-    long firstId = lastLoaded + options.backlog + 1;
+    int count = which.exposures(options);
+    int backlog = which == Case.RATE && options.backlog == 0 ? count : options.backlog;
+    long firstId = lastLoaded + backlog + 1;
 
-    int count = requireNonNullElse(options.exposures, which.exposures);
     if (which == Case.OBJECT_REPLAY) {
       load(script, lastSaved, firstId - 1);
       return reported(new ObjectReplay(client, script, processes).run(options.warmUps, count));
     }
     double radiusArcsec = processes.map(Processes::matchRadiusArcsec).orElse(DEFAULT_RADIUS_ARCSEC);
+    long lastKnown = which.isStare() && options.pace.verified == 0 ? 0 : firstId - 1;
     FutureTask<Verifier> reference =
-        new FutureTask<>(() -> Checker.knowing(script, firstId - 1, radiusArcsec));
+        new FutureTask<>(() -> Checker.knowing(script, lastKnown, radiusArcsec));
     // It is worked out while the cluster loads, and never while a clock runs. Several clients must
     // be ready at the same moment, so they leave it for afterwards.
     Thread meanwhile =
@@ -101,13 +127,22 @@ public final class Bench {
     load(script, lastSaved, lastLoaded);
     meanwhile.join();
     List<String> besideLines = new ArrayList<>();
-    if (options.backlog > 0) {
+    if (backlog > 0) {
       besideLines.add(new Backlog(client, script, processes).drain(lastLoaded + 1, firstId - 1));
     }
     Client readers = mirror.orElse(client);
     RoundRunner.awaitPublished(readers, firstId - 1);
     if (options.cold && (which == Case.NIGHT || which == Case.BACKLOG)) {
       processes.orElseThrow().restartAll();
+    }
+    if (which.isStare()) {
+      Result result =
+          new PacedRun(which, options, script, client, readers, processes, out)
+              .run(firstId, count, reference.get());
+      List<String> lines = new ArrayList<>(result.lines());
+      lines.addAll(1, besideLines);
+      processes.flatMap(Processes::memory).ifPresent(memory -> lines.add("memory: " + memory));
+      return reported(new Result(lines, result.right()));
     }
     int full = requireNonNullElse(options.full, which.full);
     int filtered = requireNonNullElse(options.filtered, which.filtered);

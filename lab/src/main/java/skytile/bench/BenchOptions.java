@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import skytile.client.Client;
 
 /** How a case is run. */
 public final class BenchOptions {
@@ -32,13 +34,16 @@ public final class BenchOptions {
       paramLabel = "N",
       description =
           "Subscribers with a filter of their own, which takes 1%% on average. By default 0; 280"
-              + " for night, slow-readers and returning; 16 for json.")
+              + " for night, slow-readers and returning; 16 for json. In paced and rate they are an"
+              + " uneven population, by default of 5000 and 0.")
   @Nullable Integer filtered;
 
   @Option(
       names = "--parts",
       paramLabel = "N",
-      description = "One more whole stream, read in this many parts.")
+      description =
+          "One more whole stream, read in this many parts. Without --full, by default 8 for paced"
+              + " and 12 for rate.")
   int parts;
 
   @Option(
@@ -59,7 +64,8 @@ public final class BenchOptions {
       paramLabel = "N",
       description =
           "How many to time. By default 5; 3 for fan-out; 40 for backlog; 100 for sustained; 1200"
-              + " for night; 10 for slow-readers; 3 for json and object-replay; 4 for returning.")
+              + " for night; 10 for slow-readers; 3 for json and object-replay; 4 for returning; 16"
+              + " million detections for rate.")
   @Nullable Integer exposures;
 
   @Option(
@@ -115,7 +121,9 @@ public final class BenchOptions {
   @Option(
       names = "--fields",
       paramLabel = "N",
-      description = "The fields that are visited. By default 20 for night, and 40 for backlog.")
+      description =
+          "The fields that are visited. By default 20 for night, 40 for backlog, 1 for paced, and"
+              + " for rate those of 1.6 million detections.")
   @Nullable Integer fields;
 
   @Option(
@@ -212,7 +220,10 @@ public final class BenchOptions {
       description = "Which of them this is. Client 0 sends the exposures.")
   int client;
 
+  @Mixin PaceOptions pace = new PaceOptions();
+
   public void validate() {
+    pace.validate();
     require(scale >= 0.001 && scale <= 3, "--scale must be from 0.001 to 3");
     require(client >= 0 && client < clients, "--client must be from 0 to below --clients");
     require(exposures == null || exposures > 0, "--exposures must be at least 1");
@@ -230,7 +241,7 @@ public final class BenchOptions {
     require(backlog >= 0, "--backlog cannot be negative");
     require(backlog == 0 || clients == 1, "--backlog takes no --clients");
     require(ageSeconds >= 0, "--age cannot be negative");
-    require(fields == null || fields >= 2, "--fields must be at least 2");
+    require(fields == null || fields >= 1, "--fields must be at least 1");
     require(kill == null || pause == null, "give --kill or --pause, not both");
     require(victim().isEmpty() || warmUps > 0, "a fault needs a warm-up, to learn the usual wait");
     require(victim().isEmpty() || !lookUps, "look-ups go to every node, so none may fail");
@@ -246,9 +257,20 @@ public final class BenchOptions {
     return Optional.ofNullable(kill == null ? pause : kill);
   }
 
+  /** The node that is to fail now. */
+  Optional<Integer> victim(Client client) throws InterruptedException {
+    if (victim().isEmpty()) {
+      return Optional.empty();
+    }
+    int leader = client.status().json().required("leader").asInt();
+    int nodes = client.endpoints().nodes().size();
+    return victim().map(who -> who == Victim.LEADER ? leader : (leader + 1) % nodes);
+  }
+
   /** What sets this run apart from the plain one, for its report. */
   String conditions() {
     return (parts > 0 ? ", a stream in " + parts + " parts" : "")
+        + (pace.light ? ", light alerts" : "")
         + (clients > 1 ? ", client " + client + " of " + clients : "")
         + (allHistories() ? "" : ", histories only for those that are hit")
         + (ageSeconds > 0 ? ", connections " + ageSeconds + " s old" : "")

@@ -31,11 +31,15 @@ public enum Case {
   /** Filtered subscribers miss some crowded exposures, and then all come back at once. */
   RETURNING(1, 280, 4),
   /** One object's alerts, from a small field that has been visited very often. */
-  OBJECT_REPLAY(0, 1, 3);
+  OBJECT_REPLAY(0, 1, 3),
+  /** Long histories at a fixed pace, to a stream in parts and an uneven population. */
+  PACED(0, 5000, 0),
+  /** Short histories as fast as they are taken: once until published, and once until delivered. */
+  RATE(0, 0, 0);
 
   final int full;
   final int filtered;
-  final int exposures;
+  private final int exposures;
 
   Case(int full, int filtered, int exposures) {
     this.full = full;
@@ -71,8 +75,40 @@ public enum Case {
     return compareTo(FAN_OUT) <= 0 || this == JSON;
   }
 
+  boolean isStare() {
+    return this == PACED || this == RATE;
+  }
+
+  /** How many are timed. */
+  int exposures(BenchOptions options) {
+    return requireNonNullElse(
+        options.exposures,
+        switch (this) {
+          case PACED -> (int) Math.ceil(options.pace.seconds * options.pace.perSecond);
+          case RATE -> Math.min(4000, 16_000_000 / options.pace.detections(this));
+          default -> exposures;
+        });
+  }
+
+  int stareFields(BenchOptions options) {
+    return requireNonNullElse(
+        options.fields,
+        this == PACED ? 1 : Math.clamp(1_600_000 / options.pace.detections(this), 1, 40));
+  }
+
   Workload workload(BenchOptions options) {
     long seed = Seeds.of(options.seed, options.afterExposure());
+    if (isStare()) {
+      int history = options.pace.meanHistory(this);
+      return new Stare(
+          seed,
+          Math.max(10, options.scaled(options.pace.detections(this))),
+          stareFields(options),
+          history,
+          requireNonNullElse(options.pace.busiest, 10 * history),
+          options.allHistories());
+    }
+    BadInput.require(requireNonNullElse(options.fields, 2) >= 2, "--fields must be at least 2");
     int ordinary = options.scaled(Night.DETECTIONS);
     if (this == NIGHT) {
       return new Night(seed, ordinary, requireNonNullElse(options.fields, 20), options.pastVisits);

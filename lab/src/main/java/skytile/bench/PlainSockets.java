@@ -7,7 +7,9 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
@@ -33,18 +35,28 @@ final class PlainSockets {
 
   private PlainSockets() {}
 
-  /** The best of three tries, since this is a floor. */
+  record Cost(double seconds, double senderCoreSeconds) {}
+
   static double seconds(int readers, long bytes)
       throws IOException, InterruptedException, ExecutionException {
-    ByteBuffer payload = ByteBuffer.allocateDirect((int) Math.min(bytes, MAX_PAYLOAD_BYTES));
-    double best = Double.POSITIVE_INFINITY;
-    for (int i = 0; i < 3; i++) {
-      best = Math.min(best, seconds(readers, bytes, payload));
-    }
-    return best;
+    return cost(readers, bytes).seconds;
   }
 
-  private static double seconds(int readers, long bytes, ByteBuffer payload)
+  /** The best of three tries, since this is a floor. */
+  static Cost cost(int readers, long bytes)
+      throws IOException, InterruptedException, ExecutionException {
+    ByteBuffer payload = ByteBuffer.allocateDirect((int) Math.min(bytes, MAX_PAYLOAD_BYTES));
+    double seconds = Double.POSITIVE_INFINITY;
+    double coreSeconds = Double.POSITIVE_INFINITY;
+    for (int i = 0; i < 3; i++) {
+      Cost one = cost(readers, bytes, payload);
+      seconds = Math.min(seconds, one.seconds);
+      coreSeconds = Math.min(coreSeconds, one.senderCoreSeconds);
+    }
+    return new Cost(seconds, coreSeconds);
+  }
+
+  private static Cost cost(int readers, long bytes, ByteBuffer payload)
       throws IOException, InterruptedException, ExecutionException {
     List<Callable<Long>> reads = new ArrayList<>();
     List<Channel> writers = new ArrayList<>();
@@ -58,6 +70,7 @@ final class PlainSockets {
         writers.add(accepted.take());
         reads.add(() -> read(reader, buffer));
       }
+      double coreSecondsBefore = coreSeconds(loops);
       long startNanos = System.nanoTime();
       writers.forEach(writer -> writer.eventLoop().execute(() -> write(writer, bytes, payload)));
       for (Future<Long> read : threads.invokeAll(reads)) {
@@ -66,10 +79,20 @@ final class PlainSockets {
               "a plain socket carried %s bytes of %s".formatted(read.get(), bytes));
         }
       }
-      return (System.nanoTime() - startNanos) / 1e9;
+      return new Cost(
+          (System.nanoTime() - startNanos) / 1e9, coreSeconds(loops) - coreSecondsBefore);
     } finally {
       loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
     }
+  }
+
+  private static double coreSeconds(EventLoopGroup loops)
+      throws InterruptedException, ExecutionException {
+    long nanos = 0;
+    for (EventExecutor loop : loops) {
+      nanos += loop.submit(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime).get();
+    }
+    return nanos / 1e9;
   }
 
   private static SocketAddress listen(EventLoopGroup loops, BlockingQueue<Channel> accepted)

@@ -1,36 +1,67 @@
 package skytile.bench;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import skytile.deployment.LocalCluster;
-import skytile.deployment.LocalNode;
 import skytile.node.Posix;
 import skytile.node.settings.Setting;
 
 /** What can only be learnt from, or done to, nodes that run on this machine. */
 final class Processes {
   /**
-   * @param coreSeconds of all nodes together
+   * @param byNode each node's core-seconds
    * @param ownCoreSeconds of this process, which holds the subscribers
    */
   record Usage(
-      double coreSeconds, double mirrorCoreSeconds, double ownCoreSeconds, long diskBytesRead) {
+      List<Double> byNode,
+      double mirrorCoreSeconds,
+      double ownCoreSeconds,
+      long diskBytesRead,
+      long diskBytesWritten) {
     Usage since(Usage before) {
       return new Usage(
-          coreSeconds - before.coreSeconds,
+          IntStream.range(0, byNode.size())
+              .mapToObj(node -> byNode.get(node) - before.byNode.get(node))
+              .toList(),
           mirrorCoreSeconds - before.mirrorCoreSeconds,
           ownCoreSeconds - before.ownCoreSeconds,
-          diskBytesRead - before.diskBytesRead);
+          diskBytesRead - before.diskBytesRead,
+          diskBytesWritten - before.diskBytesWritten);
+    }
+
+    /** Of all nodes together. */
+    double coreSeconds() {
+      return byNode.stream().mapToDouble(Double::doubleValue).sum();
+    }
+
+    String shares() {
+      return String.format(
+          Locale.ROOT,
+          "shares %s, the busiest %.2f times the mean",
+          byNode.stream()
+              .map(each -> Math.round(100 * each / coreSeconds()) + "%")
+              .collect(joining(" ")),
+          Collections.max(byNode) * byNode.size() / coreSeconds());
     }
   }
 
+  private record Reading(double coreSeconds, long bytesRead, long bytesWritten) {}
+
+  /** The latest of each node, which outlasts its death. */
+  private final List<Reading> readings;
+
+  private Optional<Rig> rig = Optional.empty();
   private final LocalCluster cluster;
   private Optional<ProcessHandle> mirror = Optional.empty();
   private long peakAnonymousKib;
@@ -38,6 +69,12 @@ final class Processes {
 
   Processes(LocalCluster cluster) {
     this.cluster = cluster;
+    readings = new ArrayList<>(Collections.nCopies(cluster.nodes().size(), new Reading(0, 0, 0)));
+  }
+
+  /** From now on, nodes are started again as they were at first. */
+  void restartBy(Rig own) {
+    rig = Optional.of(own);
   }
 
   /** From now on the usage counts this mirror too. */
@@ -50,20 +87,27 @@ final class Processes {
   }
 
   /** What has been used so far. The nodes' memory is sampled too. */
-  Usage usage() throws IOException {
-    double cpu = 0;
-    long readBytes = 0;
-    for (ProcessHandle process : running()) {
-      cpu += coreSeconds(process);
-      readBytes += counter(process, "io", "read_bytes:");
-      peakAnonymousKib = Math.max(peakAnonymousKib, counter(process, "status", "RssAnon:"));
-      peakResidentKib = Math.max(peakResidentKib, counter(process, "status", "VmHWM:"));
+  synchronized Usage usage() throws IOException {
+    for (int node = 0; node < readings.size(); node++) {
+      Optional<ProcessHandle> running = cluster.nodes().get(node).process();
+      if (running.isPresent()) {
+        ProcessHandle process = running.get();
+        readings.set(
+            node,
+            new Reading(
+                coreSeconds(process),
+                counter(process, "io", "read_bytes:"),
+                counter(process, "io", "write_bytes:")));
+        peakAnonymousKib = Math.max(peakAnonymousKib, counter(process, "status", "RssAnon:"));
+        peakResidentKib = Math.max(peakResidentKib, counter(process, "status", "VmHWM:"));
+      }
     }
     return new Usage(
-        cpu,
+        readings.stream().map(Reading::coreSeconds).toList(),
         mirror.map(Processes::coreSeconds).orElse(0.0),
         coreSeconds(ProcessHandle.current()),
-        readBytes);
+        readings.stream().mapToLong(Reading::bytesRead).sum(),
+        readings.stream().mapToLong(Reading::bytesWritten).sum());
   }
 
   private static double coreSeconds(ProcessHandle process) {
@@ -83,7 +127,15 @@ final class Processes {
   /** Empties the nodes' own caches. */
   void restartAll() throws IOException, InterruptedException {
     cluster.down();
-    cluster.start();
+    startTheDead();
+  }
+
+  private void startTheDead() throws IOException, InterruptedException {
+    if (rig.isPresent()) {
+      rig.get().start(cluster);
+    } else {
+      cluster.start();
+    }
   }
 
   Optional<String> memory() {
@@ -132,7 +184,7 @@ final class Processes {
       boolean sprung = shell.waitFor() == 0;
       if (sprung && kills) {
         cluster.node(node).kill();
-        cluster.startNode(node);
+        startTheDead();
       } else if (sprung) {
         shell("kill -CONT").waitFor();
       }
@@ -143,13 +195,5 @@ final class Processes {
       long pid = cluster.node(node).process().orElseThrow().pid();
       return new ProcessBuilder("sh", "-c", signalling + " " + pid).start();
     }
-  }
-
-  private List<ProcessHandle> running() throws IOException {
-    List<ProcessHandle> running = new ArrayList<>();
-    for (LocalNode node : cluster.nodes()) {
-      node.process().ifPresent(running::add);
-    }
-    return running;
   }
 }

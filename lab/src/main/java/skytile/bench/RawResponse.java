@@ -1,10 +1,12 @@
 package skytile.bench;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -12,19 +14,29 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SocketChannel;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.avro.file.DataFileConstants;
 import skytile.client.Endpoints;
+import skytile.client.Subscription;
 import skytile.world.BadInput;
 
 /**
- * The chunked body of one GET, read from the socket into a direct buffer and never copied. An HTTP
- * library would cost more than the server that is being measured.
+ * The chunked body of one request, read from the socket into a direct buffer and never copied. An
+ * HTTP library would cost more than the server that is being measured.
  */
 final class RawResponse implements Closeable {
   /** Large enough that system calls cost little, and small enough to stay in a core's cache. */
   static final int BUFFER_BYTES = 256 << 10;
 
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+  /** An answer that says to try later, or elsewhere. */
+  static final class Refusal extends IOException {
+    Refusal(String answer) {
+      super(answer);
+    }
+  }
 
   private final SocketChannel socket;
   private final ByteBuffer buffer;
@@ -37,8 +49,18 @@ final class RawResponse implements Closeable {
     this.buffer = buffer.limit(0);
   }
 
-  /** Sends the request, and reads up to the body. */
+  void comeFrom(InetAddress own) throws IOException {
+    socket.bind(new InetSocketAddress(own, 0));
+  }
+
   void get(Endpoints cluster, URI node, String target, String accept) throws IOException {
+    request(cluster, node, target, accept, Optional.empty());
+  }
+
+  /** Sends a GET, or a POST if there is something to post, and reads up to the body. */
+  void request(
+      Endpoints cluster, URI node, String target, String accept, Optional<Subscription.Body> posted)
+      throws IOException {
     boolean tls = node.getScheme().equals("https");
     int port = node.getPort() >= 0 ? node.getPort() : tls ? 443 : 80;
     Socket plain = socket.socket();
@@ -49,9 +71,18 @@ final class RawResponse implements Closeable {
             : plain;
     in = tls ? Channels.newChannel(wire.getInputStream()) : socket;
     String request =
-        "GET %s HTTP/1.1\r\nHost: %s\r\nAccept: %s\r\n\r\n"
-            .formatted(target, node.getAuthority(), accept);
+        "%s %s HTTP/1.1\r\nHost: %s\r\nAccept: %s\r\n%s\r\n"
+            .formatted(
+                posted.isPresent() ? "POST" : "GET",
+                target,
+                node.getAuthority(),
+                accept,
+                posted.map(RawResponse::headers).orElse(""));
+    plain.setTcpNoDelay(true);
     wire.getOutputStream().write(request.getBytes(US_ASCII));
+    if (posted.isPresent()) {
+      wire.getOutputStream().write(posted.get().bytes());
+    }
     String status = line();
     while (!line().isEmpty()) {
       // No header matters here.
@@ -60,8 +91,42 @@ final class RawResponse implements Closeable {
       throw new BadInput("%s to %s: %s".formatted(status, target, US_ASCII.decode(buffer)));
     }
     if (!status.startsWith("HTTP/1.1 200")) {
-      throw new IOException(status);
+      throw new Refusal((status + " " + US_ASCII.decode(buffer)).replaceAll("\\s+", " "));
     }
+  }
+
+  private static String headers(Subscription.Body posted) {
+    return "Content-Type: %s\r\nContent-Length: %s\r\n"
+        .formatted(posted.contentType(), posted.bytes().length);
+  }
+
+  /** Reads the header of an Avro container, and gives its schema. */
+  String readAvroHeader() throws IOException {
+    String schema = "";
+    skip(DataFileConstants.MAGIC.length);
+    for (long entries = readLong(); entries != 0; entries = readLong()) {
+      for (long i = 0; i < entries; i++) {
+        String key = readText();
+        String value = readText();
+        schema = key.equals(DataFileConstants.SCHEMA) ? value : schema;
+      }
+    }
+    skip(DataFileConstants.SYNC_SIZE);
+    return schema;
+  }
+
+  private String readText() throws IOException {
+    byte[] text = new byte[(int) readLong()];
+    readInto(text, 0, text.length);
+    return new String(text, UTF_8);
+  }
+
+  void readInto(byte[] bytes, int offset, int count) throws IOException {
+    read(count, ByteBuffer.wrap(bytes, offset, count)::put);
+  }
+
+  int leftInChunk() {
+    return (int) leftInChunk;
   }
 
   /** False at the last chunk. A cut throws. */

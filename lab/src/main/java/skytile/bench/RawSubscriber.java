@@ -95,7 +95,7 @@ final class RawSubscriber {
             node,
             "/v1/alerts?" + QueryString.encode(query),
             "application/avro");
-        skipHeader(body);
+        var _ = body.readAvroHeader();
         onConnected.run();
         while (body.hasMore()) {
           long before = bytes;
@@ -118,16 +118,6 @@ final class RawSubscriber {
           Math.max(freeNanos, System.nanoTime()) + (long) (blockBytes / bytesPerSecond * 1e9);
       TimeUnit.NANOSECONDS.sleep(freeNanos - System.nanoTime());
     }
-  }
-
-  private static void skipHeader(RawResponse body) throws IOException {
-    body.skip("Obj1".length());
-    for (long entries = body.readLong(); entries != 0; entries = body.readLong()) {
-      for (long i = 0; i < 2 * entries; i++) {
-        body.skip(body.readLong());
-      }
-    }
-    body.skip(SYNC_BYTES);
   }
 
   private void readBlock(RawResponse body) throws IOException {

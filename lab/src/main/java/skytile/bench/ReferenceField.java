@@ -32,6 +32,7 @@ final class ReferenceField implements Workload {
   private static final int FOUNDED_AT_ONCE = 400_000;
   private static final double SCATTER_ARCSEC = 0.1;
   private static final double CLUSTER_SIGMA_ARCSEC = 150;
+  private static final double RAREST = 0.0005;
   private static final double CELL_ARCSEC = 2.5;
   private static final int CELLS = (int) (SIDE_ARCSEC / CELL_ARCSEC) + 3;
 
@@ -211,9 +212,14 @@ final class ReferenceField implements Workload {
             .direction(
                 random.nextGaussian(x, SCATTER_ARCSEC), random.nextGaussian(y, SCATTER_ARCSEC))
             .position(),
-        (float) ((random.nextInt(3) == 0 ? -5 : 5) * noise / random.nextDouble(0.0005, 1)),
+        (float) ((random.nextInt(3) == 0 ? -5 : 5) * noise / random.nextDouble(RAREST, 1)),
         (float) noise,
         random.nextInt(10) == 0 ? 1 << random.nextInt(4) : 0);
+  }
+
+  /** The strength that this share of the detections is above. */
+  static double snrAbove(double share) {
+    return 5 / (RAREST + share * (1 - RAREST));
   }
 
   private static double cube(double value) {

@@ -37,7 +37,11 @@ record Schedule(Case which, NumberedWorkload numbered, BenchOptions options, Rou
       rounds.add(
           runner.play(
               single(
-                  id, false, victim().map(node -> new RoundRunner.Fault(node, id, delay, true)))));
+                  id,
+                  false,
+                  options
+                      .victim(runner.client())
+                      .map(node -> new RoundRunner.Fault(node, id, delay, true)))));
     }
     return rounds;
   }
@@ -66,7 +70,8 @@ record Schedule(Case which, NumberedWorkload numbered, BenchOptions options, Rou
         until,
         uploads,
         dueNanos,
-        victim()
+        options
+            .victim(runner.client())
             .map(
                 node ->
                     new RoundRunner.Fault(
@@ -90,16 +95,5 @@ record Schedule(Case which, NumberedWorkload numbered, BenchOptions options, Rou
         .max(comparingInt(Sized::detections))
         .orElseThrow()
         .id;
-  }
-
-  private Optional<Integer> victim() throws InterruptedException {
-    if (options.victim().isEmpty()) {
-      return Optional.empty();
-    }
-    int leader = runner.client().status().json().required("leader").asInt();
-    int nodes = runner.client().endpoints().nodes().size();
-    return options
-        .victim()
-        .map(who -> who == BenchOptions.Victim.LEADER ? leader : (leader + 1) % nodes);
   }
 }

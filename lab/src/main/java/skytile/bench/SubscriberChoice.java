@@ -37,10 +37,14 @@ sealed interface SubscriberChoice {
   }
 
   record Part(int index, int of) implements SubscriberChoice {
-    /** Any hash gives just one index below {@code of}, so the parts are disjoint and complete. */
     @Override
     public boolean selects(ReceivedAlert alert) {
-      return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(alert.objectId()), of) == index;
+      return holds(alert.objectId());
+    }
+
+    /** Any hash gives just one index below {@code of}, so the parts are disjoint and complete. */
+    boolean holds(long objectId) {
+      return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(objectId), of) == index;
     }
 
     @Override

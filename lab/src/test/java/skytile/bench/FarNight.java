@@ -82,7 +82,7 @@ public final class FarNight {
   }
 
   private int count() {
-    return options.exposures == null ? Case.NIGHT.exposures : options.exposures;
+    return Case.NIGHT.exposures(options);
   }
 
   private boolean isCrowded(long slot) {

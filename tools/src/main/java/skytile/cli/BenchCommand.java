@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.function.UnaryOperator;
 import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Parameters;
 import skytile.bench.Bench;
 import skytile.bench.BenchOptions;
 import skytile.bench.Case;
+import skytile.bench.Rig;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.deployment.LocalCluster;
@@ -33,13 +35,14 @@ import skytile.world.BadInput;
       "Each case gets a new cluster of its own, unless --dir or --url names one."
     })
 final class BenchCommand extends Subcommand implements Callable<Integer> {
+  private static final String THIS = "this";
   private static final Duration FIRST_COPY = Duration.ofHours(1);
 
   @Parameters(
       paramLabel = "CASE",
       description =
           "ordinary, crowded, deep, year-ten, fan-out, backlog, sustained, night, slow-readers,"
-              + " json, returning or object-replay.")
+              + " json, returning, object-replay, paced or rate.")
   private List<String> cases = new ArrayList<>(List.of("ordinary"));
 
   @Mixin private BenchOptions options = new BenchOptions();
@@ -49,6 +52,26 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Without --dir or --url: the nodes of a new cluster.")
   private int nodes = 3;
+
+  @Option(
+      names = "--shape",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      paramLabel = "NODESxCORES",
+      description =
+          "In place of --nodes: pin each node to cores of its own, as in 3x8, and the subscribers"
+              + " to the rest. Each case is run on each shape.")
+  private List<String> shapes = new ArrayList<>();
+
+  @Option(
+      names = "--build",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      paramLabel = "LAUNCHER",
+      description =
+          "Run each case on a new cluster of each of these: the skytile launcher of another"
+              + " release or checkout, or the word 'this'.")
+  private List<String> builds = new ArrayList<>();
 
   @Mixin private SetOption settings = new SetOption();
 
@@ -83,11 +106,29 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
     BadInput.require(
         mirrorUrls.isEmpty() || (cluster.isGiven() && !startsMirror),
         "--mirror-url needs the cluster that it mirrors, by --dir or --url, and no --mirror");
+    BadInput.require(
+        !cluster.isGiven() || (shapes.isEmpty() && builds.isEmpty()),
+        "--shape and --build have no effect with --dir or --url");
+    for (String shape : shapes) {
+      BadInput.require(
+          shape.matches("[1-9]\\d{0,3}x[1-9]\\d{0,3}"), "a --shape is like 3x8, not " + shape);
+    }
+    for (String build : builds) {
+      BadInput.require(
+          build.equals(THIS) || Files.isExecutable(Path.of(build)),
+          "--build names no launcher: " + build);
+      BadInput.require(
+          build.equals(THIS) || !startsMirror, "--mirror is of this build, so it takes no other");
+    }
     PrintWriter out = out();
     List<Bench.Result> results = new ArrayList<>();
     for (Case each : chosen) {
-      results.add(cluster.isGiven() ? onGiven(each, out) : onNew(each, out));
-      out.println();
+      for (String shape : shapes.isEmpty() ? List.of("") : shapes) {
+        for (String build : builds.isEmpty() ? List.of(THIS) : builds) {
+          results.add(cluster.isGiven() ? onGiven(each, out) : onNew(each, shape, build, out));
+          out.println();
+        }
+      }
     }
     results.forEach(result -> result.lines().forEach(out::println));
     return results.stream().allMatch(Bench.Result::right) ? 0 : 1;
@@ -100,20 +141,37 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
             ? Optional.empty()
             : Optional.of(LocalCluster.open(cluster.dir().get(), LocalCluster.Lifetime.UNLIMITED));
     try (Client client = cluster.client()) {
-      return run(which, client, local, out);
+      return run(which, client, local, UnaryOperator.identity(), out);
     }
   }
 
-  private Bench.Result onNew(Case which, PrintWriter out)
+  private Bench.Result onNew(Case which, String shape, String build, PrintWriter out)
       throws IOException, InterruptedException, ExecutionException {
-    out.printf("%s: starting %s nodes%n", which, nodes);
-    try (ScratchCluster own = new ScratchCluster(scratch, nodes, settings.values);
-        Client client = own.client()) {
-      return run(which, client, Optional.of(own.local()), out);
+    String[] sizes = (shape.isEmpty() ? nodes + "x0" : shape).split("x", -1);
+    String label = (shape + (builds.isEmpty() ? "" : " " + build)).strip();
+    Optional<Path> launcher =
+        build.equals(THIS) ? Optional.empty() : Optional.of(Path.of(build).toAbsolutePath());
+    out.printf("%s: starting %s nodes%s%n", which, sizes[0], label.isEmpty() ? "" : ", " + label);
+    try (Rig rig =
+        new Rig(scratch, launcher, Integer.parseInt(sizes[0]), Integer.parseInt(sizes[1]))) {
+      LocalCluster local = rig.found(settings.values);
+      try (Client client = rig.client()) {
+        Bench.Result result = run(which, client, Optional.of(local), bench -> bench.on(rig), out);
+        return label.isEmpty()
+            ? result
+            : new Bench.Result(
+                result.lines().stream().map(line -> "[" + label + "] " + line).toList(),
+                result.right());
+      }
     }
   }
 
-  private Bench.Result run(Case which, Client client, Optional<LocalCluster> local, PrintWriter out)
+  private Bench.Result run(
+      Case which,
+      Client client,
+      Optional<LocalCluster> local,
+      UnaryOperator<Bench> placed,
+      PrintWriter out)
       throws IOException, InterruptedException, ExecutionException {
     Optional<Path> ca = client.endpoints().ca();
     if (startsMirror) {
@@ -124,7 +182,8 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
             client.endpoints().nodes(),
             ca.stream().map(file -> "--ca=" + file).toArray(String[]::new));
         mirror.awaitReady(FIRST_COPY);
-        return new Bench(which, options, client, Optional.of(mirror.client()), local, out)
+        return placed
+            .apply(new Bench(which, options, client, Optional.of(mirror.client()), local, out))
             .counting(mirror.process().toHandle())
             .run();
       } finally {
@@ -132,7 +191,7 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
       }
     }
     if (mirrorUrls.isEmpty()) {
-      return new Bench(which, options, client, Optional.empty(), local, out).run();
+      return placed.apply(new Bench(which, options, client, Optional.empty(), local, out)).run();
     }
     try (Client mirrors = new Client(new Endpoints(mirrorUrls, Optional.empty(), ca))) {
       return new Bench(which, options, client, Optional.of(mirrors), local, out).run();

@@ -1,0 +1,231 @@
+package skytile.bench;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.apache.arrow.flatbuf.KeyValue;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.RecordBatch;
+import org.apache.avro.Schema;
+import org.apache.avro.file.Codec;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.file.DeflateCodec;
+import org.apache.avro.file.ZstandardCodec;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts one subscriber's streams into blocks and progress marks, and notes them in its holdings. It
+ * decodes no more than the first id of a block, until it is asked where to resume.
+ */
+abstract sealed class Unpacker {
+  final Holdings holdings;
+
+  private Unpacker(Holdings holdings) {
+    this.holdings = holdings;
+  }
+
+  static Unpacker of(Taste taste, Holdings holdings) {
+    return switch (taste.encoding()) {
+      case AVRO -> new OfAvro(holdings, taste.codec());
+      case JSON -> new OfJson(holdings);
+      case ARROW -> new OfArrow(holdings);
+    };
+  }
+
+  /** Begins a new connection, and forgets any block that the last one left unfinished. */
+  void begin(RawResponse body) throws IOException {}
+
+  /** Reads a little, and gives the number of bytes. The body must have more. */
+  abstract int read(RawResponse body) throws IOException;
+
+  /** Of the last block that was noted. */
+  abstract long lastAlertId() throws IOException;
+
+  static CRC32C checksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return checksum;
+  }
+
+  private static final class OfAvro extends Unpacker {
+    private final @Nullable Codec codec;
+    private @Nullable BinaryDecoder decoder;
+    private String schema = "";
+    private byte[] spare = {};
+    private ByteBuffer last = ByteBuffer.allocate(0);
+    private int lastCount;
+
+    OfAvro(Holdings holdings, String codecName) {
+      super(holdings);
+      codec =
+          switch (codecName) {
+            case DataFileConstants.DEFLATE_CODEC -> new DeflateCodec(1);
+            case DataFileConstants.ZSTANDARD_CODEC -> new ZstandardCodec(1, false, true);
+            default -> null;
+          };
+    }
+
+    @Override
+    void begin(RawResponse body) throws IOException {
+      schema = body.readAvroHeader().intern();
+    }
+
+    @Override
+    int read(RawResponse body) throws IOException {
+      int count = (int) body.readLong();
+      int size = (int) body.readLong();
+      spare = ByteArrays.grow(spare, size, 0);
+      body.readInto(spare, 0, size);
+      body.skip(DataFileConstants.SYNC_SIZE);
+      ByteBuffer block = ByteBuffer.wrap(spare, 0, size);
+      block = codec == null ? block : codec.decompress(block);
+      BinaryDecoder in = decoder(block);
+      if (in.readIndex() != RawSubscriber.ALERT_BRANCH[0]) {
+        holdings.complete(in.readLong());
+        return size;
+      }
+      holdings.add(
+          in.readLong(), count, size, checksum(block.array(), block.arrayOffset(), block.limit()));
+      spare = last.array();
+      last = block;
+      lastCount = count;
+      return size;
+    }
+
+    @Override
+    long lastAlertId() throws IOException {
+      var records = new GenericDatumReader<GenericRecord>(new Schema.Parser().parse(schema));
+      BinaryDecoder in = decoder(last);
+      GenericRecord record = records.read(null, in);
+      for (int i = 1; i < lastCount; i++) {
+        record = records.read(record, in);
+      }
+      return (long)
+          (record.get(0) instanceof GenericRecord matched ? matched : record).get("alertId");
+    }
+
+    private BinaryDecoder decoder(ByteBuffer block) {
+      decoder =
+          DecoderFactory.get()
+              .binaryDecoder(block.array(), block.arrayOffset(), block.limit(), decoder);
+      return decoder;
+    }
+  }
+
+  private static final class OfJson extends Unpacker {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String START = "{\"alertId\":\"";
+
+    private byte[] text = {};
+    private int length;
+    private long lastAlertId;
+
+    OfJson(Holdings holdings) {
+      super(holdings);
+    }
+
+    @Override
+    void begin(RawResponse body) {
+      length = 0;
+    }
+
+    @Override
+    int read(RawResponse body) throws IOException {
+      int size = body.leftInChunk();
+      text = ByteArrays.grow(text, length + size, length);
+      body.readInto(text, length, size);
+      int start = 0;
+      for (int at = length; at < length + size; at++) {
+        if (text[at] == '\n') {
+          line(start, at + 1 - start);
+          start = at + 1;
+        }
+      }
+      length += size - start;
+      System.arraycopy(text, start, text, 0, length);
+      return size;
+    }
+
+    private void line(int start, int size) {
+      String head = new String(text, start, Math.min(size, 40), US_ASCII);
+      if (head.startsWith(START) && head.charAt(START.length()) != '"') {
+        lastAlertId = Long.parseLong(head, START.length(), head.indexOf('"', START.length()), 10);
+        holdings.add(lastAlertId, 1, size, checksum(text, start, size));
+      } else {
+        holdings.complete(
+            Uncheck.get(() -> JSON.readTree(text, start, size))
+                .required("completeThrough")
+                .asLong());
+      }
+    }
+
+    @Override
+    long lastAlertId() {
+      return lastAlertId;
+    }
+  }
+
+  private static final class OfArrow extends Unpacker {
+    private static final int PREFIX_BYTES = 8;
+
+    private byte[] bytes = {};
+    private long lastAlertId;
+
+    OfArrow(Holdings holdings) {
+      super(holdings);
+    }
+
+    @Override
+    int read(RawResponse body) throws IOException {
+      int headBytes = append(body, 0, PREFIX_BYTES).getInt(Integer.BYTES);
+      if (headBytes == 0) {
+        return PREFIX_BYTES;
+      }
+      Message message =
+          Message.getRootAsMessage(append(body, PREFIX_BYTES, headBytes).position(PREFIX_BYTES));
+      int start = PREFIX_BYTES + headBytes;
+      ByteBuffer whole = append(body, start, (int) message.bodyLength());
+      if (message.headerType() != MessageHeader.RecordBatch) {
+        return whole.limit();
+      }
+      RecordBatch batch = (RecordBatch) message.header(new RecordBatch());
+      int rows = (int) batch.length();
+      if (rows > 0) {
+        // The ids are the first column, whose values follow its bits of validity.
+        int ids = start + (int) batch.buffers(1).offset();
+        holdings.add(whole.getLong(ids), rows, whole.limit(), checksum(bytes, 0, whole.limit()));
+        lastAlertId = whole.getLong(ids + (rows - 1) * Long.BYTES);
+      }
+      for (int i = 0; i < message.customMetadataLength(); i++) {
+        KeyValue pair = message.customMetadata(i);
+        if (pair.key().equals("completeThrough")) {
+          holdings.complete(Long.parseLong(pair.value()));
+        }
+      }
+      return whole.limit();
+    }
+
+    /** Gives all of the message so far. */
+    private ByteBuffer append(RawResponse body, int offset, int size) throws IOException {
+      bytes = ByteArrays.grow(bytes, offset + size, offset);
+      body.readInto(bytes, offset, size);
+      return ByteBuffer.wrap(bytes, 0, offset + size).order(LITTLE_ENDIAN);
+    }
+
+    @Override
+    long lastAlertId() {
+      return lastAlertId;
+    }
+  }
+}
