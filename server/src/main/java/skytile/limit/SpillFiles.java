@@ -12,12 +12,27 @@ import java.util.UUID;
 
 /**
  * Files for what does not fit in this process's memory. A node or a mirror keeps them on its data
- * disk, because the system's temporary folder is often memory too.
+ * disk, because the system's temporary folder is often memory too. They go there only while the
+ * data disk is nearly full: readers must not take its reserve, and its node still passes uploads
+ * on.
  */
 public final class SpillFiles {
-  private record Place(Path folder, long reserveBytes) {}
+  /** What a new file needs beyond the reserve. All streams' unfinished blocks take half of it. */
+  public static final long ROOM_BYTES = 1L << 30;
 
-  private static volatile Place place = new Place(Path.of(System.getProperty("java.io.tmpdir")), 0);
+  static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
+
+  record Place(Path folder, long reserveBytes) {
+    long spareBytes() {
+      return folder.toFile().getUsableSpace() - reserveBytes;
+    }
+
+    Path folderOfNextFile() {
+      return spareBytes() >= ROOM_BYTES ? folder : TEMPORARY;
+    }
+  }
+
+  private static volatile Place place = new Place(TEMPORARY, 0);
 
   private SpillFiles() {}
 
@@ -28,12 +43,12 @@ public final class SpillFiles {
 
   /** An empty file. It loses its name at once, so its room is freed however the process ends. */
   public static FileChannel open() throws IOException {
-    Path file = place.folder().resolve("spill-" + UUID.randomUUID());
+    Path file = place.folderOfNextFile().resolve("spill-" + UUID.randomUUID());
     return FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
   }
 
-  /** What is free beyond the reserve. */
+  /** What the data disk has free beyond the reserve. */
   public static long spareBytes() {
-    return place.folder().toFile().getUsableSpace() - place.reserveBytes();
+    return place.spareBytes();
   }
 }

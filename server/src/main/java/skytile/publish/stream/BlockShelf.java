@@ -120,6 +120,6 @@ final class BlockShelf {
   }
 
   private static Unavailable failure(IOException cause) {
-    return new Unavailable("memory is short, and the data disk takes no block: " + cause);
+    return new Unavailable("memory is short, and no file takes a block: " + cause);
   }
 }

@@ -1,6 +1,7 @@
 package skytile.publish.stream;
 
 import skytile.limit.MemoryShare;
+import skytile.limit.SpillFiles;
 
 /**
  * What one node's streams may cost. Past the first three, {@link skytile.limit.FairShare} says who
@@ -32,7 +33,7 @@ public record StreamLimits(
         64,
         MemoryShare.FILTERS.bytesAt(memoryMib),
         2 << 20,
-        1L << 30,
+        SpillFiles.ROOM_BYTES,
         new Budget(
             MemoryShare.LIVE_ALERTS.bytesAt(memoryMib),
             MemoryShare.LIVE_COLUMNS.bytesAt(memoryMib),

@@ -49,25 +49,18 @@ final class BodySpool implements AutoCloseable {
   private ByteBuffer toFile(byte[] start, InputStream rest) throws IOException {
     try (FileChannel file = SpillFiles.open()) {
       OutputStream out = Channels.newOutputStream(file);
-      write(out, start, start.length);
+      out.write(start);
       byte[] piece = new byte[PIECE_BYTES];
       for (int count; (count = Uncheck.apply(rest::readNBytes, piece, 0, piece.length)) > 0; ) {
-        write(out, piece, count);
+        out.write(piece, 0, count);
       }
       mappings = mappings == null ? Arena.ofShared() : mappings;
       return file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), mappings).asByteBuffer();
     } catch (UncheckedIOException ofBody) {
       throw ofBody.getCause();
     } catch (IOException e) {
-      throw new Unavailable("a large body could not be kept on the data disk: " + e);
+      throw new Unavailable("a large body could not be kept in a file: " + e);
     }
-  }
-
-  private static void write(OutputStream file, byte[] bytes, int count) throws IOException {
-    if (SpillFiles.spareBytes() < count) {
-      throw new IOException("only the disk's reserve is free");
-    }
-    file.write(bytes, 0, count);
   }
 
   @Override
