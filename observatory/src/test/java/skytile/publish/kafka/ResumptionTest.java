@@ -123,6 +123,22 @@ class ResumptionTest {
     }
   }
 
+  /** As a stock serializer writes it, with a long for its key and a time for its first field. */
+  @Test
+  void anotherProgramsAvroRecordIsNotTakenForALaterAlert() throws Exception {
+    KafkaSettings settings = settings("shared: snr > 1");
+    try (TestWriter writer = new TestWriter(settings).begin()) {
+      writer.publishNext();
+    }
+    byte[] value = TestWriter.value(0, 1_800_000_000_000L, TestWriter.SMALL);
+    send(settings, new ProducerRecord<>("shared", TestWriter.key(77), value));
+
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      next.publishNext();
+      assertThat(next.position().ends()).containsExactly(new PartitionEnd(3, Ids.alertId(2, 0)));
+    }
+  }
+
   private static void publishOneToEachPartition(TestWriter writer) throws Exception {
     for (int partition = 0; partition < 2; partition++) {
       writer.send(objectIn(partition), Ids.alertId(partition + 1, 0), TestWriter.SMALL);
@@ -158,7 +174,8 @@ class ResumptionTest {
 
   private static void sendAlert(KafkaSettings settings, int partition, long exposureId)
       throws Exception {
-    byte[] value = TestWriter.value(Ids.alertId(exposureId, 0), TestWriter.SMALL);
+    byte[] value =
+        TestWriter.value(objectIn(partition), Ids.alertId(exposureId, 0), TestWriter.SMALL);
     send(
         settings,
         new ProducerRecord<>(topicOf(settings), TestWriter.key(objectIn(partition)), value));

@@ -338,7 +338,7 @@ class StandbyTest {
 
   private static void publish(TestWriter through, String topic, long exposureId) throws Exception {
     long alertId = Ids.alertId(exposureId, 0);
-    byte[] value = TestWriter.value(alertId, TestWriter.SMALL);
+    byte[] value = TestWriter.value(exposureId, alertId, TestWriter.SMALL);
     through.writer.add(
         new TopicSubscriber.Alert(topic, alertId, TestWriter.key(exposureId), value));
     through.writer.add(new TopicSubscriber.Completed(topic, exposureId));

@@ -381,7 +381,10 @@ class TakeOverTest {
                     groupingBy(
                         objectOf::applyAsLong,
                         mapping(
-                            id -> ByteBuffer.wrap(TestWriter.value(id, 1000), 5, 995), toList()))));
+                            id ->
+                                ByteBuffer.wrap(
+                                    TestWriter.value(objectOf.applyAsLong(id), id, 1000), 5, 995),
+                            toList()))));
   }
 
   @Test
@@ -482,7 +485,7 @@ class TakeOverTest {
   }
 
   private static ProducerRecord<byte[], byte[]> row(String topic, long exposureId, int row) {
-    byte[] value = TestWriter.value(Ids.alertId(exposureId, row), TestWriter.SMALL);
+    byte[] value = TestWriter.value(10 + row, Ids.alertId(exposureId, row), TestWriter.SMALL);
     return new ProducerRecord<>(topic, TestWriter.key(10 + row), value);
   }
 
@@ -493,7 +496,7 @@ class TakeOverTest {
   }
 
   private static ProducerRecord<byte[], byte[]> olderAlert(long exposureId) {
-    byte[] value = TestWriter.value(Ids.alertId(exposureId, 0), TestWriter.SMALL);
+    byte[] value = TestWriter.value(exposureId, Ids.alertId(exposureId, 0), TestWriter.SMALL);
     return new ProducerRecord<>("older", TestWriter.key(exposureId), value);
   }
 

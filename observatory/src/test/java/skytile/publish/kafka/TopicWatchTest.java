@@ -266,7 +266,9 @@ class TopicWatchTest {
   private static void sendAlert(String topic, long objectId, long alertId) throws Exception {
     send(
         new ProducerRecord<>(
-            topic, TestWriter.key(objectId), TestWriter.value(alertId, TestWriter.SMALL)));
+            topic,
+            TestWriter.key(objectId),
+            TestWriter.value(objectId, alertId, TestWriter.SMALL)));
   }
 
   private static void send(ProducerRecord<byte[], byte[]> record) throws Exception {

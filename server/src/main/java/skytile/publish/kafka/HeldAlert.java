@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
+import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import skytile.exposure.Ids;
@@ -30,10 +31,14 @@ record HeldAlert(long offset, TopicSubscriber.Alert alert) {
       return Optional.empty();
     }
     try {
-      long alertId = // the first field in every recipe
-          DecoderFactory.get()
-              .binaryDecoder(value, FRAME_BYTES, value.length - FRAME_BYTES, null)
-              .readLong();
+      // Every recipe begins with these two fields. Other programs' Avro has the same frame.
+      Decoder fields =
+          DecoderFactory.get().binaryDecoder(value, FRAME_BYTES, value.length - FRAME_BYTES, null);
+      long alertId = fields.readLong();
+      long objectId = fields.readLong();
+      if (objectId != ByteBuffer.wrap(record.key()).getLong()) {
+        return Optional.empty();
+      }
       return Optional.of(
           new HeldAlert(
               record.offset(),

@@ -113,6 +113,9 @@ class OneWriterSimulationTest {
 
   private static TopicSubscriber.Alert alert(long alertId) {
     return new TopicSubscriber.Alert(
-        "alerts", alertId, TestWriter.key(alertId), TestWriter.value(alertId, TestWriter.SMALL));
+        "alerts",
+        alertId,
+        TestWriter.key(alertId),
+        TestWriter.value(alertId, alertId, TestWriter.SMALL));
   }
 }

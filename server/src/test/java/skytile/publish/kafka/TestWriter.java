@@ -96,13 +96,15 @@ final class TestWriter implements SurveyView, AutoCloseable {
     return ByteBuffer.allocate(Long.BYTES).putLong(objectId).array();
   }
 
-  static byte[] value(long alertId, int bytes) {
+  static byte[] value(long objectId, long alertId, int bytes) {
     byte[] value =
         ByteBuffer.allocate(bytes)
             .put((byte) 0)
             .putInt(Recipe.of(Recipe.NEWEST).schema().id())
             .array();
-    BinaryData.encodeLong(alertId, value, TopicSubscriber.FRAME_BYTES);
+    int next = TopicSubscriber.FRAME_BYTES;
+    next += BinaryData.encodeLong(alertId, value, next);
+    BinaryData.encodeLong(objectId, value, next);
     return value;
   }
 
@@ -135,7 +137,8 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   void send(long objectId, long alertId, int bytes) throws Exception {
-    writer.add(new TopicSubscriber.Alert(topic, alertId, key(objectId), value(alertId, bytes)));
+    writer.add(
+        new TopicSubscriber.Alert(topic, alertId, key(objectId), value(objectId, alertId, bytes)));
   }
 
   void complete(long exposureId) throws Exception {
