@@ -43,7 +43,7 @@ final class Remarks {
   private static final Pattern OF_FLUX = Pattern.compile(".*flux.*|units?");
 
   private static final String JOINT =
-      "(?: (?:is|are|in|of|the|all|and|given|units?|values?|columns?|errors?|fluxerr|ab|dec|decimal|time|scale|equinox|frame)){0,6}"
+      "(?: (?:is|are|in|of|the|all|and|as|given|shown|written|[a-z]+ed|units?|values?|columns?|errors?|fluxerr|ab|dec|decimal|time|scale|equinox|frame)){0,6}"
           + " ";
   private static final Pattern OTHER_FLUX =
       statement("(?:psf)?flux(?:es|err|units?)?", "mags?|magnitudes?|adus?|counts|electrons|ergs?");
@@ -53,7 +53,7 @@ final class Remarks {
           "rad|radians?|hours?|hourangle|hrs?|(?:[bj]|(?<=equinox ))19(?:00|50|75)(?:\\.0)?|fk4");
   private static final Pattern OTHER_RADIUS =
       statement("radius|radii", "arcmin(?:ute)?s?|deg(?:ree)?s?|mas|rad|radians?");
-  private static final Pattern OTHER_TIME = statement("mjds?|times|timesys", "utc?|tt|tdb|gps");
+  private static final Pattern OTHER_TIME = statement("mjds?|times|timesys|time ?(?:scale|system|standard)", "utc?|tt|tdb|gps");
 
   /**
    * A column that is read.
@@ -161,7 +161,7 @@ final class Remarks {
         namesOther = true;
       } else if (word.equalsIgnoreCase(flux.name) || OF_FLUX.matcher(lower(word)).matches()) {
         namesFlux |= !namesOther || !lower(word).startsWith("unit");
-      } else if (JANSKYS.matcher(word).matches() && !QUANTITY.matcher(before).matches()) {
+      } else if (JANSKYS.matcher(word).matches() && !isQuantity(before, namesFlux)) {
         String unit = before.startsWith("1") ? before + " " + word : word;
         Double scale = Units.scale(Field.FLUX, NANOJANSKYS.matcher(unit).matches() ? "nJy" : unit);
         agrees |= Objects.equals(scale, used);
@@ -170,6 +170,11 @@ final class Remarks {
     }
     boolean isAboutFlux = namesFlux || (!namesOther && flux.declared.isEmpty());
     return isAboutFlux && !(agrees && !flux.declared.isEmpty()) ? other : null;
+  }
+
+  /** A bare 1 is a scale in "units of 1 uJy", and a quantity in "1 uJy depth". */
+  private static boolean isQuantity(String number, boolean isOfTheFlux) {
+    return QUANTITY.matcher(number).matches() || (!isOfTheFlux && number.matches("1(\\.0*)?"));
   }
 
   private @Nullable String stated(Field field, String sentence) {

@@ -77,6 +77,9 @@ class MeaningTest {
     for (String names : List.of("ra_rms,maglim", "RA_PNT,DEC_PNT", "l,b")) {
       assertThat(read(first + table(names, "", 1, 2))).as(names).hasSize(1);
     }
+    String units = "TUNIT1  = 'arcsec'|TUNIT2  = 'arcsec'|TUNIT3  = 'mag'|TUNIT4  = 'mag'";
+    assertThat(cones(first + table("ra_rms,decErr,L,B", units, 1, 2, 3, 4))).hasSize(1);
+    assertRefused(() -> cones(first + table("ra_rms,decErr,L,B", "", 1, 2, 3, 4)), "table 2");
     for (String names :
         List.of("l,b,flux", "raMean,y,gPSFMag", "alpha,delta,uJy", "lon,lat,flux")) {
       assertRefused(() -> read(first + table(names, "", 1, 2, 3)), "table 2");
@@ -145,6 +148,17 @@ class MeaningTest {
     assertThat(mjd(read(file, unit(Field.MJD, "TAI")))).isEqualTo(MJD);
     assertThat(mjd(read(file, unit(Field.MJD, "UTC")))).isEqualTo(FROM_UTC);
     assertThat(mjd(read(primary("MJD     = 61409.25|FILTER  = 'r'") + CHIP))).isEqualTo(MJD);
+  }
+
+  @Test
+  void aRemarkOnTheTimesScaleIsHeeded() throws IOException {
+    String file = "# %s\nmjd,band,ra,dec,flux,fluxErr\n61409.25,r,1,2,3,4\n";
+    for (String remark : List.of("Time scale: UTC", "time system = TT", "MJD is reported in UTC")) {
+      assertRefused(() -> read(file.formatted(remark)), "--unit mjd=");
+    }
+    for (String remark : List.of("Time scale: TAI", "Created 2027-01-05 12:00 UTC")) {
+      assertThat(mjd(read(file.formatted(remark)))).as(remark).isEqualTo(MJD);
+    }
   }
 
   @Test

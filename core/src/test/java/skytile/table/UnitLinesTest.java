@@ -154,6 +154,12 @@ class UnitLinesTest {
             "fluxes are in nanomaggies",
             "fluxes are AB magnitudes",
             "flux units: ADU",
+            "fluxes are measured in ADU",
+            "1 flux is from the fit (Jy)",
+            "sky (uJy), seeing (arcsec)",
+            "sky flux in uJy",
+            "in units of 1 uJy",
+            "offset (deg) 0.1, tilt (deg) 2, depth (uJy) 5",
             "the sky is in uJy",
             "flux in uJy was converted")) {
       for (String file :
@@ -178,7 +184,7 @@ class UnitLinesTest {
   @Test
   void aRemarkOnAnAngleIsHeededToo() {
     for (String remark :
-        List.of("RA in hours", "ra and dec are in radians", "radius in arcmin", "equinox B1950")) {
+        List.of("RA in hours", "RA is expressed in hours", "right ascension shown as hours", "ra and dec are in radians", "radius in arcmin", "equinox B1950")) {
       assertThatThrownBy(() -> cones("# " + remark + "\nra,dec,radius\n1,2,3\n"), "%s", remark)
           .hasMessageContaining("state the true unit");
     }
@@ -311,6 +317,9 @@ class UnitLinesTest {
             "seeing 1.2 arcsec, depth 5 uJy",
             "depth 5 uJy 24 mag",
             "zero point 3631 Jy",
+            "1 deg x 1 deg field, 1 uJy depth",
+            "1 uJy = 1000 nJy",
+            "flux converted from magnitudes",
             "AB mag",
             "limit: flux=5uJy",
             "offsets: ra in arcsec, dec in arcsec",
