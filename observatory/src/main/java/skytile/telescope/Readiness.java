@@ -106,7 +106,7 @@ final class Readiness {
             file, "%s is not in %s; delete it, or seal them anew".formatted(file, seal.file()));
       }
     }
-    for (Path other : arrival.seals()) {
+    for (Path other : arrival.allSeals(inside)) {
       if (FileNames.isCoverage(FileNames.sealed(other))) {
         awaitCoverageOf(other);
       }

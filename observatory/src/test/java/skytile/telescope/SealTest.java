@@ -310,6 +310,17 @@ class SealTest extends WatchedInbox {
     assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
   }
 
+  @Test
+  void aCoverageInASealedFolderIsAwaitedOnceItsOwnSealHasCome() throws Exception {
+    writeChips(1, 2);
+    Sealer.seal(inbox.resolve("e1"));
+    Files.delete(writeSealed(inbox, "e1/coverage.csv", COVERAGE));
+    waitsFor("has not come, though its seal has");
+    write(inbox, "e1/coverage.csv", COVERAGE);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).coverage().size()).isEqualTo(1);
+  }
+
   private void writeChips(int id, int chips) throws IOException {
     for (int chip = 0; chip < chips; chip++) {
       write(inbox, "e" + id + "/" + chip + ".csv", table(id, id, chip));
