@@ -18,7 +18,7 @@ Both used to be read only if a list of known forms matched, and passed over othe
 
 - **Using the remark** as the unit lost: `# flux in uJy was converted` would scale by 1,000 for ever.
 - **No default unit** would end the doubt for good, but the public contract says that a bare `flux` is nJy.
-- **Chosen:** any unit of janskys in a comment is a doubt, and a declaration ends it. Three rules for particular sentences were deleted. Of the suite's 20 sound remarks, seven now need that declaration.
+- **Chosen:** any unit of janskys in a comment is a doubt, and a declaration ends it. Three rules for particular sentences were deleted. Of the suite's 20 sound remarks, six now need that declaration.
   Other units are common words (`mag`, `hours`), so they count only just after their subject. That is still a list, and a sentence outside it is passed over.
 - **Refusing every further table** would refuse SExtractor's LDAC and VizieR's notes. **Chosen:** pass one over only if units, UCDs or values show that it holds no place. Columns of integers count as numbering, since nearly every table of notes has two.
 

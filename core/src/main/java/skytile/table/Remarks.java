@@ -53,7 +53,8 @@ final class Remarks {
           "rad|radians?|hours?|hourangle|hrs?|(?:[bj]|(?<=equinox ))19(?:00|50|75)(?:\\.0)?|fk4");
   private static final Pattern OTHER_RADIUS =
       statement("radius|radii", "arcmin(?:ute)?s?|deg(?:ree)?s?|mas|rad|radians?");
-  private static final Pattern OTHER_TIME = statement("mjds?|times|timesys|time ?(?:scale|system|standard)", "utc?|tt|tdb|gps");
+  private static final Pattern OTHER_TIME =
+      statement("mjds?|times|timesys|time ?(?:scale|system|standard)", "utc?|tt|tdb|gps");
 
   /**
    * A column that is read.

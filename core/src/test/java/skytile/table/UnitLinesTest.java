@@ -184,7 +184,13 @@ class UnitLinesTest {
   @Test
   void aRemarkOnAnAngleIsHeededToo() {
     for (String remark :
-        List.of("RA in hours", "RA is expressed in hours", "right ascension shown as hours", "ra and dec are in radians", "radius in arcmin", "equinox B1950")) {
+        List.of(
+            "RA in hours",
+            "RA is expressed in hours",
+            "right ascension shown as hours",
+            "ra and dec are in radians",
+            "radius in arcmin",
+            "equinox B1950")) {
       assertThatThrownBy(() -> cones("# " + remark + "\nra,dec,radius\n1,2,3\n"), "%s", remark)
           .hasMessageContaining("state the true unit");
     }

@@ -90,8 +90,19 @@ final class Deliveries {
         .toList();
   }
 
-  /** If its exposure is saved, it is read with the chips that the cluster has. */
   Delivery read(Arrival arrival, Parcel parcel) throws Hold, IOException, InterruptedException {
+    return read(arrival, parcel, settings);
+  }
+
+  /** To compare it with a lost exposure, which a person may have let in against the checks. */
+  Delivery readAgain(Arrival arrival, Parcel parcel)
+      throws Hold, IOException, InterruptedException {
+    return read(arrival, parcel, settings.withoutDoubts());
+  }
+
+  /** If its exposure is saved, it is read with the chips that the cluster has. */
+  private Delivery read(Arrival arrival, Parcel parcel, IngestSettings rules)
+      throws Hold, IOException, InterruptedException {
     Delivery delivery = new Delivery(arrival, parcel);
     try {
       List<SpooledExposure> groups = delivery.staged.groups();
@@ -108,12 +119,12 @@ final class Deliveries {
         Delivery first = delivery;
         delivery = new Delivery(arrival, asSaved);
         first.close();
-        delivery.number();
+        delivery.number(rules);
         if (delivery.isNew()) {
           throw Hold.forAPerson(arrival, "it is not the exposure that was saved at its time");
         }
       } else {
-        delivery.number();
+        delivery.number(rules);
       }
       return delivery;
     } catch (Hold | IOException | InterruptedException | RuntimeException e) {
@@ -148,10 +159,10 @@ final class Deliveries {
       }
     }
 
-    private void number() throws Hold, InterruptedException {
+    private void number(IngestSettings rules) throws Hold, InterruptedException {
       var saved = register.toNumber(staged.groups());
       try {
-        plan = Numbering.of(staged.groups(), saved, settings, new SavedRows(staged, connection));
+        plan = Numbering.of(staged.groups(), saved, rules, new SavedRows(staged, connection));
       } catch (BadInput e) {
         throw Hold.faultIn(arrival, e);
       }
@@ -203,9 +214,12 @@ final class Deliveries {
             .forEach(output::note);
         sent.choose(arrival, mjd(), parcel.missingChips());
       }
+      // A receipt shows that its time was admitted once, and no jump gets other alerts past it.
+      boolean wasAdmitted =
+          isNew() && plan.fresh().stream().allMatch(step -> sent.receipts.hasReceipt(step.id()));
       try {
         new Sender(connection, PATIENCE, sent.receipts, output)
-            .deliver(staged, plan, settings.allowJumps(), _ -> arrival.name());
+            .deliver(staged, plan, settings.allowJumps() || wasAdmitted, _ -> arrival.name());
       } catch (Sender.Refusal refusal) {
         // The file has passed every check but the comparison with what is saved. Any other refusal
         // is about the token, a proxy or another sender.

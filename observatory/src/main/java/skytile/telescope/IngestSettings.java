@@ -22,4 +22,9 @@ public record IngestSettings(
     Optional<BitSet> chips) {
   public static final IngestSettings DEFAULT =
       new IngestSettings(Mapping.NONE, false, false, false, false, Optional.empty());
+
+  /** The same, but taking any time, id and coverage for meant. */
+  IngestSettings withoutDoubts() {
+    return new IngestSettings(mapping, skipBadRows, allowGaps, true, true, chips);
+  }
 }

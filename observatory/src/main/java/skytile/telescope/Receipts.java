@@ -114,6 +114,10 @@ public final class Receipts {
     return known == null ? FileNames.nameOf(file) : known.name;
   }
 
+  boolean hasReceipt(long id) {
+    return receipts.containsKey(id);
+  }
+
   boolean has(long id) {
     return contents.containsKey(id);
   }

@@ -318,7 +318,7 @@ public final class Watcher {
     for (Parcel form : deliveries.earlierForms(arrival)) {
       Delivery read;
       try {
-        read = deliveries.read(arrival, form);
+        read = deliveries.readAgain(arrival, form);
       } catch (Hold notThisForm) {
         continue;
       }

@@ -321,6 +321,20 @@ class SealTest extends WatchedInbox {
     assertThat(rig.saved.get(1L).coverage().size()).isEqualTo(1);
   }
 
+  @Test
+  void aLostExposureThatWasLetInWithAJumpIsSentAgainWithNone() throws Exception {
+    rig.allowsJumps = true;
+    rig.restart();
+    writeSealed(inbox, "e1.csv", table(1, 5, 0));
+    writeSealed(inbox, "e2.csv", table(2, 4, 0));
+    assertThat(rig.settle()).containsExactly(5, 4);
+    rig.allowsJumps = false;
+    rig.restart();
+    rig.restoreTo(1);
+    writeSealed(inbox, "e3.csv", table(3, 3, 0));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(5, 4);
+  }
+
   private void writeChips(int id, int chips) throws IOException {
     for (int chip = 0; chip < chips; chip++) {
       write(inbox, "e" + id + "/" + chip + ".csv", table(id, id, chip));

@@ -44,6 +44,7 @@ final class WatchRig implements AutoCloseable {
   BitSet chips = new BitSet();
   Optional<Boolean> coverage = Optional.of(false);
   boolean allowsGaps;
+  boolean allowsJumps;
   boolean markers;
   boolean trustsRenames;
   Optional<Duration> settle = Optional.empty();
@@ -84,7 +85,8 @@ final class WatchRig implements AutoCloseable {
         new Watcher(
             inbox,
             log,
-            new IngestSettings(Mapping.NONE, false, allowsGaps, false, false, Optional.of(chips)),
+            new IngestSettings(
+                Mapping.NONE, false, allowsGaps, allowsJumps, false, Optional.of(chips)),
             new Promises(markers, trustsRenames, settle, chipDeadline, coverage),
             nanos::get,
             connection,
@@ -149,11 +151,16 @@ final class WatchRig implements AutoCloseable {
               .toList();
       Exposure sent =
           read(exchange, new Heading(id, Double.parseDouble(query.get("mjd")), Band.R, missing));
-      if (!saved.containsKey(id) && Long.parseLong(query.get("previous")) == last) {
+      boolean isInOrder =
+          last == 0 || sent.mjd() >= saved.get(last).mjd() || "true".equals(query.get("jump"));
+      if (!saved.containsKey(id) && Long.parseLong(query.get("previous")) == last && isInOrder) {
         saved.put(id, sent);
       }
       if (saved.containsKey(id) && ContentHash.of(saved.get(id)).equals(ContentHash.of(sent))) {
-        FakeNode.acknowledge(exchange);
+        reply(
+            exchange,
+            201,
+            Map.of("detections", sent.size(), "exposureId", id, "receipt", "r" + id));
       } else {
         reply(exchange, 409, Map.of("error", "other content"));
       }
