@@ -16,7 +16,7 @@ Both go by exposure, and the shards go by object.
 | An offline command that the operator must run | the same work | A default that needs a step. No single node has all shards, either |
 | **Deal the rows out on disk by batch, with a table of objects beside them** | one read of the shards, and up to 72 bytes a detection for a while | Chosen |
 
-We had once turned the last down for its room. It now takes as many batches as fit in half of the free space, and reads the shards again for the rest, so a full disk costs time and never refuses.
+We had once turned the last down for its room. It now takes as many batches as fit in half of the free space, and reads the shards again for the rest, so a short disk costs time. The table of objects must fit whole.
 The scratch blocks have checksums, since a bad read must not pass for another history.
 
 **Time.** Release 1 itself loaded an awkward survey and a grid of stars into one node. On four cores that other work shared, this release was ready after 15 s with about 4 million detections, and after 51 s with about 16 million.

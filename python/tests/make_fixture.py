@@ -96,6 +96,8 @@ def age(cluster):
         cluster.save([(10, 0, 100 + cluster.last, 10)] * (cluster.last % 3 > 0))
     for band in "ugrizy":
         cluster.save(visit(cluster.last + 1), band, 1, COLUMNS, coverage=COVERAGE)
+    one_chip = [row for row in visit(cluster.last + 1) if row[0] == 0]
+    cluster.save(one_chip, "r", 1, COLUMNS, coverage=COVERAGE, missingChips="1")
     before = snapshot.read_bytes()
     while snapshot.read_bytes() == before:
         cluster.save([(10, 0, 100, 10)])

@@ -33,11 +33,10 @@ import skytile.world.Folders;
  * What a release stored must open in every later one, and give the same alerts. Never write a
  * fixture again: {@code python/tests/make_fixture.py} makes another for each new format.
  *
- * <p>It is one survey, of recipes 1 and 2, as a node, a mirror, a backup and a watcher's folder
- * hold it. The node and the mirror were killed with the last three exposures in exposure files
- * alone. The node's log has been compacted, and the register has a page and a tail. The watcher saw
- * one more exposure renamed in, and did not send it. {@code test_upgrade.py} reads the position
- * file.
+ * <p>It is one survey, of two recipes, as a node, a mirror, a backup and a watcher's folder hold
+ * it. The node and the mirror were killed with the last three exposures in exposure files alone.
+ * The node's log has been compacted, and the register has a page and a tail. The watcher saw one
+ * more exposure renamed in, and did not send it. {@code test_upgrade.py} reads the position file.
  */
 @Timeout(300)
 abstract class StoredSurveyChecks {

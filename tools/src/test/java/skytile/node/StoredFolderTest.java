@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.cli.CommandRun;
 import skytile.client.Client;
 import skytile.client.Container;
 import skytile.client.Endpoints;
@@ -25,8 +27,10 @@ import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalSetup;
 import skytile.save.ledger.Lineage;
+import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.Store;
+import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
 
@@ -59,6 +63,38 @@ class StoredFolderTest {
           new Upload(
               306, 62_300, "r", Upload.CSV, "ra,dec,flux,fluxErr\n1,2,3,4\n".getBytes(UTF_8));
       assertThat(client.save(next, Duration.ofMinutes(1))).isInstanceOf(Outcome.Saved.class);
+    }
+  }
+
+  /** No replica of the other shards is as far, so they must follow the log before any is proved. */
+  @Test
+  @Timeout(300)
+  void soDoesOneThatWasKilledWithinAFlush(@TempDir Path first, @TempDir Path dir) throws Exception {
+    unpack(first, Map.of());
+    Path backup = first.resolve("backup");
+    try (LocalCluster cluster = LocalCluster.open(first, LocalCluster.Lifetime.THIS_PROCESS)) {
+      cluster.start();
+      ProcessBuilder command =
+          CommandRun.process("backup", backup.toString(), "--dir", first.toString());
+      assertThat(command.redirectOutput(Redirect.DISCARD).start().waitFor()).isZero();
+    }
+    Disk ahead = new FolderDisk(backup);
+    OldLayouts.unstamp(ahead);
+
+    unpack(dir, Map.of());
+    Disk shards = new FolderDisk(dir.resolve("node-0/stored/shards"));
+    ahead.list().stream()
+        .filter(name -> name.startsWith("shard-0000"))
+        .forEach(name -> shards.write(name, ahead.read(name).orElseThrow()));
+    // Release 1.1 kept this file beside its shards. Nothing reads it now.
+    shards.write("lineage", HexFormat.of().parseHex("db60993d013101000000000000b18147399415647c"));
+    assertThat(new SegmentStore(shards).history().shards())
+        .containsOnly(Lineage.unstamped(300), Lineage.unstamped(305));
+
+    try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
+      cluster.start();
+      assertThat(digest(cluster.urls().getFirst().resolve("/v1/alerts?from=1&until=305")))
+          .isEqualTo(SHA_256_OF_ALERTS);
     }
   }
 
