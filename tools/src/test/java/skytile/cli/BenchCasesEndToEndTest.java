@@ -20,6 +20,7 @@ class BenchCasesEndToEndTest {
       {"crowded --scale 0.001 --backlog 5", "backlog: 5 exposures were saved in"},
       {"backlog --scale 0.002 --fields 3 --past-visits 2", "total: "},
       {"ordinary --scale 0.002 --age 0.1", "timeline: first alert at "},
+      {"rate --detections 200 --fields 2 --light", "the busiest 1.00 times the mean"},
       {"object-replay --scale 0.01 --visits 300", "wait: median"}
     };
     try (TestCluster cluster = TestCluster.start(dir, 1);
