@@ -212,14 +212,18 @@ public final class Bench {
     lines.addAll(Figures.figures(which, options, timings, count));
     processes.flatMap(Processes::memory).ifPresent(memory -> lines.add("memory: " + memory));
     lines.addAll(besideLines);
-    if (which.hasOneKindOfWait() && processes.isPresent() && full > 0 && options.clients == 1) {
+    if (which.hasOneKindOfWait()
+        && processes.isPresent()
+        && full + options.parts > 0
+        && options.clients == 1) {
       Timing middle = timings.get(count / 2);
       // What the filters and the parts take counts as so many more whole streams.
       int streams =
           full
               + Math.min(1, options.parts)
               + Math.round((float) middle.selected() / middle.detections());
-      double floor = 0.99 * PlainSockets.seconds(streams, middle.bytes());
+      int sockets = full > 0 ? streams : options.parts;
+      double floor = 0.99 * PlainSockets.seconds(sockets, middle.bytes() * streams / sockets);
       lines.add(
           String.format(
               Locale.ROOT,

@@ -184,7 +184,8 @@ public final class BenchOptions {
       paramLabel = "leader|other",
       description =
           "Kill a node during each exposure, each time a little later after the acknowledgment; or"
-              + " once, in the largest exposure of a continuous run's second half; or halfway through paced and rate.")
+              + " once, in the largest exposure of a continuous run's second half; or halfway"
+              + " through paced and rate.")
   @Nullable Victim kill;
 
   @Option(
