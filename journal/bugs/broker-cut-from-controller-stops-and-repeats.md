@@ -19,4 +19,11 @@ Alerts whose commit failed are missing from `skytile_kafka_alerts_total`.
 
 **Since then** there are no commits, and the next writer [reads what was acknowledged](../kafka-one-writer.md).
 
-**Test.** In `TopicWatchTest`: `aRunningPublisherLeavesABrokerThatHasLostItsController` and `aPositionThatIsNotStoredRepeatsNothing`.
+That rewrite dropped the commit's limit, and the stall came back: 132 s on three stock brokers, of which 120 s were the producer's own limit.
+Fresh metadata does not help the positions' producer. It asks only brokers that it is connected to, if one can take a request, and it writes to one alone. The alerts' producer escapes because its one request in flight fills the connection. This is from reading.
+So a position gets a request's 15 s again, and a take-over's mark 5 s, since each new producer may begin at the same broker.
+
+The next writer could then have been told an old end by that broker, missed a tail, and repeated it. So all its other clients begin at the broker that took the mark, which names no fenced broker.
+That proves nothing if `skytile-positions` has one replica, so a short partition is still doubted for 10 s.
+
+**Test.** In `TopicWatchTest`: `aPositionThatIsNotAnsweredEndsTheWriterAfterOneRequest`, `aRunningPublisherLeavesABrokerThatHasLostItsController` and `aPositionThatIsNotStoredRepeatsNothing`.

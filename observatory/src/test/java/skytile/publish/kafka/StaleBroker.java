@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -54,6 +55,7 @@ final class StaleBroker implements AutoCloseable {
   private final AtomicInteger emptyListings = new AtomicInteger();
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private volatile boolean isStale;
+  private volatile boolean holdsWrites;
   private Broker broker;
 
   StaleBroker(Path folder, Map<String, String> settings) throws IOException {
@@ -89,6 +91,11 @@ final class StaleBroker implements AutoCloseable {
 
   void setStale(boolean stale) {
     isStale = stale;
+  }
+
+  /** Answers no write, as a broker does that waits for followers which have left it. */
+  void holdWrites(boolean holds) {
+    holdsWrites = holds;
   }
 
   /** Says that it has no topics, to so many of the next requests for them all. */
@@ -229,8 +236,11 @@ final class StaleBroker implements AutoCloseable {
     }
   }
 
-  private static ByteBuffer noted(ByteBuffer request, Map<Integer, RequestHeader> asked) {
+  private ByteBuffer noted(ByteBuffer request, Map<Integer, RequestHeader> asked) {
     RequestHeader header = RequestHeader.parse(request.duplicate());
+    while (holdsWrites && header.apiKey() == ApiKeys.PRODUCE) {
+      LockSupport.parkNanos(10_000_000);
+    }
     if (AGED.contains(header.apiKey())) {
       asked.put(header.correlationId(), header);
     }

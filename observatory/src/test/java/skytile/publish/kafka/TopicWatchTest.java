@@ -16,6 +16,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -48,6 +49,7 @@ class TopicWatchTest {
   void heal() {
     broker.setStale(false);
     broker.denyTopics(0);
+    broker.holdWrites(false);
   }
 
   @AfterAll
@@ -314,15 +316,26 @@ class TopicWatchTest {
       new TestWriter(TestWriter.settings(sound.address(), "other", 1)).begin().close();
       try (StaleBroker.Second doomed = sound.new Second(other.resolve("doomed"))) {
         operator.createTopics(List.of(new NewTopic("cut", Map.of(0, List.of(1, 0))))).all().get();
+        KafkaSettings misled;
         try (TestWriter writer = new TestWriter(settings).begin()) {
           writer.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
           writer.checkpoint();
+          misled = impatient(settings).through(leaderOf(operator, "cut"));
           doomed.cutOff();
-          while (leaderOf(operator, "cut") != 0) {
+          while (leaderOf(operator, "cut").id() != 0) {
             Thread.sleep(50);
           }
           writer.send(2, Ids.alertId(1, 1), TestWriter.SMALL);
           writer.complete(1);
+        }
+        // Clients that begin at that broker are told an old end, and each picks whom to ask next.
+        for (int begun = 0; begun < 5; ) {
+          try (TestWriter next = new TestWriter(misled)) {
+            assertThat(next.begin().position().completeThrough()).isEqualTo(1);
+            begun++;
+          } catch (Unavailable failure) {
+            assertThat(failure).hasMessageContaining("take no record");
+          }
         }
       }
       assertThat(TopicReader.read(sound.access(), "cut"))
@@ -356,9 +369,34 @@ class TopicWatchTest {
     assertHasOnce(topic, 1L, 2L);
   }
 
-  private static int leaderOf(Admin operator, String topic) throws Exception {
+  @Test
+  @Timeout(60) // the producer alone would try for two minutes
+  void aPositionThatIsNotAnsweredEndsTheWriterAfterOneRequest() throws Exception {
+    KafkaSettings settings = impatient(settings("held"));
+    TestWriter first = new TestWriter(settings).begin();
+    try (first) {
+      first.publishNext();
+      broker.holdWrites(true);
+      assertThatThrownBy(first::publishNext).hasMessageContaining("take no record");
+    }
+    try (TestWriter second = first.next()) {
+      assertThatThrownBy(second::begin).hasMessageContaining("take no record");
+    }
+    broker.holdWrites(false);
+    try (TestWriter third = first.next().begin()) {
+      third.publishThrough(2);
+    }
+    assertHasOnce("held", 1L, 2L);
+  }
+
+  private static KafkaSettings impatient(KafkaSettings usual) {
+    Map<String, String> client = Map.of("request.timeout.ms", "6000");
+    return new KafkaSettings(usual.cluster(), usual.brokers(), client, usual.topics(), 1, 1);
+  }
+
+  private static Node leaderOf(Admin operator, String topic) throws Exception {
     var described = operator.describeTopics(List.of(topic)).allTopicNames().get().values();
-    return described.iterator().next().partitions().getFirst().leader().id();
+    return described.iterator().next().partitions().getFirst().leader();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package skytile.publish.kafka;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,10 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Where to publish, and the clients that do it.
@@ -77,6 +80,18 @@ public record KafkaSettings(
   int maxRecordBytes() {
     String set = clientProperties.get(ProducerConfig.MAX_REQUEST_SIZE_CONFIG);
     return set == null ? MAX_RECORD_BYTES : Integer.parseInt(set.strip());
+  }
+
+  /** How long the brokers get for a request, unless the operator has changed that. */
+  Duration requestLimit() {
+    String set = clientProperties.get(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
+    return Duration.ofMillis(set == null ? REQUEST_MILLIS : Integer.parseInt(set.strip()));
+  }
+
+  /** For clients that learn of the brokers from this one. It names none that has been fenced. */
+  KafkaSettings through(Node broker) {
+    String address = Utils.formatAddress(broker.host(), broker.port());
+    return new KafkaSettings(cluster, address, clientProperties, topics, partitions, fromExposure);
   }
 
   Producer<byte[], byte[]> positionProducer() {

@@ -15,9 +15,9 @@ final class LogReader implements AutoCloseable {
   private static final Duration CALL = Duration.ofMillis(KafkaSettings.CALL_MILLIS);
   private static final Duration POLL = Duration.ofMillis(20);
 
-  private final Consumer<byte[], byte[]> consumer;
   private final Duration stall;
   private final Runnable requireLead;
+  private Consumer<byte[], byte[]> consumer;
 
   /**
    * Takes over the consumer, and closes it.
@@ -29,6 +29,12 @@ final class LogReader implements AutoCloseable {
     this.stall = stall;
     this.consumer = consumer;
     this.requireLead = requireLead;
+  }
+
+  /** Goes on with another consumer, which is at no partition yet. */
+  void reconnect(Consumer<byte[], byte[]> other) {
+    close();
+    consumer = other;
   }
 
   void seek(TopicPartition partition, long offset) {

@@ -23,6 +23,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ final class Positions implements AutoCloseable {
     }
   }
 
+  private final KafkaSettings settings;
   private final BrokerTime time;
   private final Runnable requireLead;
   private final BiConsumer<String, TopicPosition> onCounted;
@@ -82,6 +85,7 @@ final class Positions implements AutoCloseable {
       BrokerTime time,
       Runnable requireLead,
       BiConsumer<String, TopicPosition> onCounted) {
+    this.settings = settings;
     this.time = time;
     this.requireLead = requireLead;
     this.onCounted = onCounted;
@@ -98,11 +102,18 @@ final class Positions implements AutoCloseable {
   /**
    * Reads the topic to its end, which it finds by writing a mark there. A broker that has lost its
    * partition without knowing it still tells an old end, but cannot take a record.
+   *
+   * @return settings for clients that begin at the broker that took the mark, and so meet no such
+   *     broker
    */
-  void read() throws ExecutionException, InterruptedException {
-    long mark = await(send(MARK, "{}"));
+  KafkaSettings read() throws ExecutionException, InterruptedException {
+    // Each new producer may begin at such a broker, so a few tries must fit in one request's time.
+    long mark = await(send(MARK, "{}"), settings.requestLimit().dividedBy(3));
+    KafkaSettings sound = settings.through(leader());
+    reader.reconnect(sound.positionConsumer());
     reader.seekToBeginning(PARTITION);
     readThrough(mark);
+    return sound;
   }
 
   /** Takes in what has come, without waiting for the brokers. Throws {@link Displaced}. */
@@ -143,7 +154,7 @@ final class Positions implements AutoCloseable {
     }
     long last = -1;
     for (var one : sent.entrySet()) {
-      long offset = await(one.getValue());
+      long offset = await(one.getValue(), settings.requestLimit());
       if (offset < seen) {
         throw InDoubt.hasMoved(TOPIC);
       }
@@ -162,6 +173,14 @@ final class Positions implements AutoCloseable {
 
   private CountedPositions of(String topic) {
     return Objects.requireNonNull(byTopic.get(topic));
+  }
+
+  private Node leader() {
+    return producer.partitionsFor(TOPIC).stream()
+        .filter(each -> each.partition() == PARTITION.partition() && each.leader() != null)
+        .map(PartitionInfo::leader)
+        .findAny()
+        .orElseThrow(() -> new Unavailable("no broker leads topic '" + TOPIC + "'"));
   }
 
   private void requireKept() {
@@ -211,13 +230,22 @@ final class Positions implements AutoCloseable {
             json.getBytes(UTF_8)));
   }
 
-  /** The record's offset. The producer's own limit ends the wait, if nothing else does. */
-  private long await(Future<RecordMetadata> sent) throws ExecutionException, InterruptedException {
+  /**
+   * The record's offset. A producer asks who leads only of the brokers that it is connected to, and
+   * for this one that may be just a broker that has lost the partition without knowing it. It would
+   * try that one for minutes, so the writer ends at the limit, and the next has new clients.
+   */
+  private long await(Future<RecordMetadata> sent, Duration limit)
+      throws ExecutionException, InterruptedException {
+    long deadline = System.nanoTime() + limit.toNanos();
     while (true) {
       try {
         return sent.get(LEAD_CHECK_MILLIS, TimeUnit.MILLISECONDS).offset();
       } catch (TimeoutException _) {
         requireLead.run();
+        if (System.nanoTime() - deadline > 0) {
+          throw new Unavailable("the brokers take no record of topic '" + TOPIC + "' in time");
+        }
       }
     }
   }

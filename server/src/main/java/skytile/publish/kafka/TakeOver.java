@@ -35,10 +35,9 @@ record TakeOver(
    */
   record Claim(TopicPosition position, List<Tail> tails, List<Long> ends) {}
 
-  /** Throws {@link BadInput} to refuse. */
+  /** Comes after {@link Positions#read}. Throws {@link BadInput} to refuse. */
   Map<String, Claim> claim(Map<String, TopicDescription> described)
       throws ExecutionException, InterruptedException {
-    stored.read();
     // After the reading, so that a claim of a leader that is deposed from here on does not count.
     survey.confirmLead();
     Map<String, Resumption> held = resumptions(described);

@@ -44,7 +44,6 @@ final class TopicWriter implements AutoCloseable {
   /** In a backlog one stored digest covers this many ids, so that small exposures share a write. */
   private static final int DIGEST_SPAN = 64;
 
-  private final KafkaSettings settings;
   private final SurveyView survey;
   private final PublisherHealth health;
   private final BrokerTime time;
@@ -67,6 +66,9 @@ final class TopicWriter implements AutoCloseable {
 
   /** The topics that stand before an alert that is too large. This writer adds no more to them. */
   private final Set<String> held = new HashSet<>();
+
+  /** Once it has begun, they name only a broker that has just taken a record. */
+  private KafkaSettings settings;
 
   /** Made once the topics' partitions are known, which size its batches. */
   private @Nullable AlertProducer producer;
@@ -104,6 +106,9 @@ final class TopicWriter implements AutoCloseable {
     watch.requireSame(tenure.topicIds());
     Map<String, TopicDescription> described = topics.provide();
     topics.nowMillis().ifPresent(time::set);
+    settings = stored.read();
+    topics.reconnect(settings);
+    reader.reconnect(settings.alertConsumer());
     Map<String, String> ids = new HashMap<>();
     new TakeOver(settings, survey, stored, topics, reader, tenure, standby)
         .claim(described)
@@ -337,7 +342,7 @@ final class TopicWriter implements AutoCloseable {
     try {
       stored.follow(); // a record that cannot count is better not written
       stored.write(changed);
-    } catch (ExecutionException | KafkaException | Positions.Displaced failure) {
+    } catch (ExecutionException | KafkaException | Unavailable failure) {
       producer().flush(); // so that the next writer finds all that is on its way
       throw failure;
     }

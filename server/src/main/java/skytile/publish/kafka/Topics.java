@@ -57,12 +57,18 @@ final class Topics implements AutoCloseable {
   private static final int POSITION_SEGMENT_BYTES = 1 << 20;
 
   private final KafkaSettings settings;
-  private final Admin admin;
+  private Admin admin;
   private String positionsId = "";
 
   Topics(KafkaSettings settings) {
     this.settings = settings;
     admin = settings.admin();
+  }
+
+  /** Goes on with a new client. No other thread may be using this yet. */
+  void reconnect(KafkaSettings other) {
+    close();
+    admin = other.admin();
   }
 
   /**
