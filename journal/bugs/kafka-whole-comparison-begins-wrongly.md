@@ -11,7 +11,6 @@
 **Fix.** It now holds that exposure. A comparison begins no later while nothing has expired, and only an alert from there on can be a gap. For a position of an earlier release it is the oldest record's.
 Beginning at `kafka-from` lost: operators raise it to begin another topic again, and one that is lowered would give a false gap.
 
-**What stays.** The exposure in which a filter changes is not judged. A topic with no position at all has lost this too, and is judged from its oldest record.
-There a partition whose records have all expired gets those of later exposures again, since nothing shows that it had them.
+**What stays.** The exposure in which a filter changes is not judged. For a topic without a position, see [the tombstone](kafka-tombstone-stops-the-publisher.md).
 
 **Tests.** `ResumptionTest`.

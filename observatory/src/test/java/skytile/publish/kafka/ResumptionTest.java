@@ -8,8 +8,12 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -17,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 
 /** Take-overs at which the positions know less than the partitions, or only the last is left. */
@@ -85,12 +90,7 @@ class ResumptionTest {
 
   @Test
   void whatANarrowerFilterLeftOutIsNoGapWhenTheWholeTopicIsCompared() throws Exception {
-    try (TestWriter narrow = new TestWriter(settings("widened: snr > 5")).begin()) {
-      narrow.publishNext();
-      narrow.complete(2);
-      narrow.publishNext();
-    }
-    KafkaSettings wide = settings("widened: snr > 1");
+    KafkaSettings wide = widenedAfterThree("widened");
     long synced = broker.size("widened");
     try (TestWriter writer = new TestWriter(wide).begin()) {
       writer.publishNext();
@@ -102,6 +102,80 @@ class ResumptionTest {
       next.publishThrough(4);
     }
     assertHasOnce("widened", 1L, 3L, 4L);
+  }
+
+  @Test
+  void aTombstoneLeavesTheExposureAtWhichAFilterWasWidened() throws Exception {
+    KafkaSettings wide = widenedAfterThree("asked");
+    try (TestWriter writer = new TestWriter(wide).begin()) {
+      writer.publishNext();
+    }
+    removePosition(wide);
+
+    try (TestWriter next = new TestWriter(wide).begin()) {
+      assertThat(next.position().completeThrough()).isZero();
+      next.publishThrough(5);
+    }
+    assertHasOnce("asked", 1L, 3L, 4L, 5L);
+  }
+
+  /** The partition is just what a loss would have left under the wide filter. */
+  @Test
+  void withNoTraceOfAPositionWhatANarrowerFilterLeftOutHaltsTheTopic() throws Exception {
+    KafkaSettings wide = settings("traceless: snr > 1");
+    provide(wide);
+    sendAlert(wide, 0, 1);
+    sendAlert(wide, 0, 3);
+
+    try (TestWriter next = new TestWriter(wide).begin()) {
+      next.send(objectIn(0), Ids.alertId(1, 0), TestWriter.SMALL);
+      assertThatThrownBy(() -> next.send(objectIn(0), Ids.alertId(2, 0), TestWriter.SMALL))
+          .isInstanceOf(Tail.Gap.class);
+    }
+  }
+
+  /** The first writer after the tombstone dies before it has compared anything. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEmptiedPartitionIsSentNothingAgainIfAPositionOfThisHistoryShowsIt(boolean isOurs)
+      throws Exception {
+    String topic = "expired-" + isOurs;
+    KafkaSettings settings = TestWriter.settings(broker.address(), topic, 2);
+    TestWriter first = new TestWriter(settings);
+    if (!isOurs) {
+      first.history = id -> Optional.of(new HistoryDigest(1, id));
+    }
+    try (first) {
+      publishOneToEachPartition(first.begin());
+    }
+    expireOneRecord(topic, 1);
+    removePosition(settings);
+    new TestWriter(settings).begin().close();
+
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      assertThat(next.position().completeThrough()).isZero();
+      publishOneToEachPartition(next);
+      next.send(objectIn(1), Ids.alertId(3, 0), TestWriter.SMALL);
+      next.complete(3);
+    }
+    assertThat(TopicReader.read(broker.access(), topic).get(objectIn(1))).hasSize(isOurs ? 1 : 2);
+  }
+
+  /** The partitions are just what a crash would have left before the alert of 3 had arrived. */
+  @Test
+  void withNoTraceOfAPositionAnEmptiedPartitionIsSentWhatItMayLack() throws Exception {
+    KafkaSettings settings = TestWriter.settings(broker.address(), "unknown", 2);
+    provide(settings);
+    sendAlert(settings, 1, 1);
+    sendAlert(settings, 0, 2);
+    expireOneRecord("unknown", 1);
+
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      next.send(objectIn(0), Ids.alertId(2, 0), TestWriter.SMALL);
+      next.send(objectIn(1), Ids.alertId(3, 0), TestWriter.SMALL);
+      next.complete(3);
+    }
+    assertHasOnce("unknown", objectIn(0), objectIn(1));
   }
 
   /** No alert of the new filter comes to the partition in which the old one's last alert lies. */
@@ -139,6 +213,33 @@ class ResumptionTest {
     }
   }
 
+  /** The narrow filter has left out the alert of exposure 2. */
+  private static KafkaSettings widenedAfterThree(String topic) throws Exception {
+    try (TestWriter narrow = new TestWriter(settings(topic + ": snr > 5")).begin()) {
+      narrow.publishNext();
+      narrow.complete(2);
+      narrow.publishNext();
+    }
+    return settings(topic + ": snr > 1");
+  }
+
+  private static void provide(KafkaSettings settings) throws Exception {
+    try (Topics topics = new Topics(settings)) {
+      topics.provide();
+    }
+  }
+
+  private static void expireOneRecord(String topic, int partition) throws Exception {
+    try (Admin admin = Admin.create(broker.access())) {
+      var first = Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(1));
+      admin.deleteRecords(first).all().get();
+    }
+  }
+
+  private static void removePosition(KafkaSettings settings) throws Exception {
+    send(settings, new ProducerRecord<>(Positions.TOPIC, topicOf(settings).getBytes(UTF_8), null));
+  }
+
   private static void publishOneToEachPartition(TestWriter writer) throws Exception {
     for (int partition = 0; partition < 2; partition++) {
       writer.send(objectIn(partition), Ids.alertId(partition + 1, 0), TestWriter.SMALL);
@@ -164,7 +265,7 @@ class ResumptionTest {
   }
 
   private static void leaveOnly(KafkaSettings settings, TopicPosition position) throws Exception {
-    send(settings, new ProducerRecord<>(Positions.TOPIC, topicOf(settings).getBytes(UTF_8), null));
+    removePosition(settings);
     try (Positions positions =
         new Positions(settings, new BrokerTime(InstantSource.system()), () -> {}, (_, _) -> {})) {
       positions.read();

@@ -19,6 +19,7 @@ final class CountedPositions {
   static final int KEPT = 1024;
 
   private final Deque<TopicPosition> counted = new ArrayDeque<>();
+  private Optional<TopicPosition> latest = Optional.empty();
   private long countedOffset = -1;
   private long lastOffset = -1;
 
@@ -35,6 +36,7 @@ final class CountedPositions {
       return false;
     }
     countedOffset = offset;
+    latest = position.or(() -> latest);
     position.ifPresentOrElse(counted::addFirst, counted::clear);
     if (counted.size() > KEPT) {
       counted.removeLast();
@@ -50,6 +52,11 @@ final class CountedPositions {
   /** Whether compaction would keep a record that does not count, and an earlier release use it. */
   boolean isBuried() {
     return lastOffset != countedOffset;
+  }
+
+  /** The last that counted, though a tombstone may have removed it since. */
+  Optional<TopicPosition> latest() {
+    return latest;
   }
 
   List<TopicPosition> newestFirst() {

@@ -9,8 +9,18 @@ import java.util.stream.IntStream;
  * @param offset of the next record
  * @param lastAlert the record before that, which tells whether the offsets have been used again; or
  *     0 if it is not known
+ * @param expiredThrough the partition had all its alerts up to this exposure before that offset,
+ *     and they have expired, so a comparison that begins earlier must not send them; or 0
  */
-record PartitionEnd(long offset, long lastAlert) {
+record PartitionEnd(long offset, long lastAlert, long expiredThrough) {
+  PartitionEnd(long offset, long lastAlert) {
+    this(offset, lastAlert, 0);
+  }
+
+  PartitionEnd expired(long through) {
+    return new PartitionEnd(offset, lastAlert, Math.max(expiredThrough, through));
+  }
+
   static List<PartitionEnd> at(List<Long> offsets) {
     return offsets.stream().map(offset -> new PartitionEnd(offset, 0)).toList();
   }

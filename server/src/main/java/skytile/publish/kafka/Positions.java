@@ -127,6 +127,11 @@ final class Positions implements AutoCloseable {
     return of(topic).newestFirst();
   }
 
+  /** The last that counted, though a tombstone may have removed it since. */
+  Optional<TopicPosition> latest(String topic) {
+    return of(topic).latest();
+  }
+
   /** True also if a tombstone has removed its position. */
   boolean hasRecordOf(String topic) {
     return of(topic).offset() >= 0;

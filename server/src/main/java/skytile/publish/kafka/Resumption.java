@@ -2,6 +2,7 @@ package skytile.publish.kafka;
 
 import static skytile.publish.kafka.OwnHistory.BEGIN_AGAIN;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -49,9 +50,11 @@ record Resumption(
    * Throws {@link BadInput} to refuse the topic.
    *
    * @param stored its positions, the newest first
+   * @param latest the last one under its name, though a tombstone may have removed that
    */
-  TopicPosition from(List<TopicPosition> stored) throws ExecutionException, InterruptedException {
-    TopicPosition position = stored.isEmpty() ? withoutPosition() : asHeld(stored);
+  TopicPosition from(List<TopicPosition> stored, Optional<TopicPosition> latest)
+      throws ExecutionException, InterruptedException {
+    TopicPosition position = stored.isEmpty() ? withoutPosition(latest) : asHeld(stored);
     List<HeldAlert> lasts =
         position.digest() == null || hasTail(position) ? lastAlerts(position) : List.of();
     long reached =
@@ -78,18 +81,54 @@ record Resumption(
             i ->
                 new Tail(
                     from -> reader.alerts(partition(i), from, ends.get(i)),
-                    passed.get(i).offset(),
+                    passed.get(i),
                     starts.get(i),
                     ends.get(i),
                     position.filterFrom()))
         .toList();
   }
 
-  private TopicPosition withoutPosition() {
-    TopicPosition first =
-        TopicPosition.first(
-            settings.cluster(), Topics.idOf(described), usedPartitions(), settings.fromExposure());
-    return fromOldestRecord(first);
+  /** A removed position still tells what no record can: the filter's start, and what expired. */
+  private TopicPosition withoutPosition(Optional<TopicPosition> removed)
+      throws ExecutionException, InterruptedException {
+    if (removed.isEmpty() || !isWitness(removed.get())) {
+      return fromOldestRecord(first(usedPartitions()));
+    }
+    TopicPosition last = removed.get();
+    TopicPosition first = first(last.partitions()).withFilter(last.filter(), last.filterFrom());
+    return pastExpired(fromOldestRecord(first), last);
+  }
+
+  private TopicPosition first(int partitions) {
+    return TopicPosition.first(
+        settings.cluster(), Topics.idOf(described), partitions, settings.fromExposure());
+  }
+
+  /** Whether it is of this very topic, and of this survey's history. */
+  private boolean isWitness(TopicPosition removed) throws ExecutionException, InterruptedException {
+    return removed.topicId().equals(Topics.idOf(described))
+        && removed.ends() != null
+        && !removed.hasGap()
+        && survey
+            .digestAsOf(removed.digestAsOf())
+            .filter(ours -> ours.toString().equals(removed.digest()))
+            .isPresent();
+  }
+
+  /** A partition that retention has emptied does not go back with the others. */
+  private TopicPosition pastExpired(TopicPosition earlier, TopicPosition last) {
+    List<PartitionEnd> passed = new ArrayList<>(Objects.requireNonNull(earlier.ends()));
+    for (int i = 0; i < passed.size(); i++) {
+      PartitionEnd known = Objects.requireNonNull(last.ends()).get(i);
+      if (known.offset() <= starts.get(i) && isEmptied(i)) {
+        passed.set(i, known.expired(last.completeThrough()));
+      }
+    }
+    return earlier.withEnds(passed);
+  }
+
+  private boolean isEmptied(int partition) {
+    return starts.get(partition) > 0 && firstAlerts(partition).isEmpty();
   }
 
   /** Partitions that were added to a topic in use have stayed empty, so which they are is lost. */
@@ -130,10 +169,10 @@ record Resumption(
             "topic '{}' has lost alerts, and is compared again after exposure {}",
             topic.name(),
             earlier.get(i).completeThrough());
-        return last.movedTo(earlier.get(i));
+        return pastExpired(last.movedTo(earlier.get(i)), last);
       }
     }
-    return fromOldestRecord(last);
+    return pastExpired(fromOldestRecord(last), last);
   }
 
   /**
@@ -141,7 +180,7 @@ record Resumption(
    * filtered topic lacks before its last alerts may have been left out by an earlier filter.
    */
   private TopicPosition ofReleaseWithoutEnds(TopicPosition last) {
-    if (partitions(last).anyMatch(i -> starts.get(i) > 0 && firstAlerts(i).isEmpty())) {
+    if (partitions(last).anyMatch(this::isEmptied)) {
       return last.withEnds(PartitionEnd.at(ends.subList(0, last.partitions())));
     }
     TopicPosition oldest = fromOldestRecord(last);

@@ -34,6 +34,7 @@ final class Tail {
   private final Source source;
   private final long end;
   private final long filterFrom;
+  private final long expiredThrough;
   private final Deque<HeldAlert> ahead = new ArrayDeque<>();
   private long next;
 
@@ -45,12 +46,13 @@ final class Tail {
    * @param start the partition's oldest offset
    * @param filterFrom the exposure from which the tail was chosen as the stream is
    */
-  Tail(Source source, long passed, long start, long end, long filterFrom) {
+  Tail(Source source, PartitionEnd passed, long start, long end, long filterFrom) {
     this.source = source;
     this.end = end;
     this.filterFrom = filterFrom;
-    next = Math.max(passed, start);
-    followsExpired = start > passed;
+    expiredThrough = passed.expiredThrough();
+    next = Math.max(passed.offset(), start);
+    followsExpired = start > passed.offset();
   }
 
   /**
@@ -60,6 +62,9 @@ final class Tail {
    * @return false if it is to be sent, since it comes after all that the partition holds
    */
   boolean covers(TopicSubscriber.Alert alert, LongConsumer onFound) {
+    if (Ids.exposureOf(alert.alertId()) <= expiredThrough) {
+      return true;
+    }
     for (HeldAlert held = peek(); held != null; held = peek()) {
       int order = HeldAlert.ORDER.compare(held.alert(), alert);
       if (order > 0) {

@@ -63,7 +63,8 @@ record TakeOver(
     Map<String, Claim> claims = new HashMap<>();
     for (var topic : taken.entrySet()) {
       Resumption resumption = Objects.requireNonNull(held.get(topic.getKey()));
-      TopicPosition position = tenure.sign(resumption.from(topic.getValue()));
+      TopicPosition position =
+          tenure.sign(resumption.from(topic.getValue(), stored.latest(topic.getKey())));
       positions.put(topic.getKey(), position);
       claims.put(
           topic.getKey(), new Claim(position, resumption.tails(position), resumption.ends()));

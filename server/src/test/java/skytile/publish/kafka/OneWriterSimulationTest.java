@@ -92,7 +92,7 @@ class OneWriterSimulationTest {
       }
       boolean hasGap = !consumed.equals(stream.subList(0, consumed.size()));
       Tail.Source inThrees = from -> partition.stream().skip(from).limit(3).toList();
-      Tail tail = new Tail(inThrees, 0, 0, partition.size(), 0);
+      Tail tail = new Tail(inThrees, new PartitionEnd(0, 0), 0, partition.size(), 0);
       try {
         List<Long> sent = stream.stream().filter(id -> !tail.covers(alert(id), _ -> {})).toList();
         assertThat(hasGap).as("seed %d", seed).isFalse();
