@@ -150,6 +150,7 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | entry | what it decided |
 | --- | --- |
 | [The benchmark](benchmark.md) | Timed subscribers only count and checksum, and a second read goes through the verifier |
+| [A gauge for steady loads](paced-bench.md) | Thousands of subscribers are checked after the clock stops; the figures from before the owners kept any state |
 | [Release 3 against 2](release-3-against-2.md) | Each target beside its floor and both releases: the main job is 7% to 25% faster, and nearly every target is missed |
 | [The figures of release 2.0](figures-of-release-2.0.md) | The night, 100 machines, the peer and the other cases that have not been timed since |
 | [The figures of release 1.1](figures-of-release-1.1.md) | Every case as it was timed before the store, the rule and the streams changed: the baseline for timing them again |

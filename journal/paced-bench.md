@@ -27,3 +27,15 @@ The recipes' `hoursVisible` would need an ephemeris in the check. So the fields 
   waits were five times the run's length and *fell*. It was reported as keeping pace. The last quarter's wait now has a bound of its own.
 - Prompt readers that ran out of patience could still finish while the slow ones were awaited, and the rate was then worked out as if they had been in time. That is now noted when the clock stops.
 - Several runs on one cluster broke the verifier's promises, with neighbours and history that it did not know. All fields lie on the same few rings, so they can overlap. Give each run a new cluster.
+
+## The first runs at full size
+
+One run each of af660e05, on a quiet machine of 32 cores, with `--shape 3x8`. That commit has no speed work since 3.1.0, so these are the figures to beat. Every check passed.
+
+| case | result | the nodes' processor time | floor |
+| --- | --- | --- | --- |
+| `paced --filtered 0 --seconds 10`: 100,000 alerts a second, histories of 1,013, eight parts | a median wait of 0.92 s, growing from 0.71 to 1.09 | 219 ns an entry, on 21 of 24 cores | 9.1 ns for plain sockets |
+| `paced --seconds 10 --patience 60`: the same, with 5,000 subscribers asked for | the first quarter waited 65 s, and most exposures had not arrived after 70 s | 1,489 ns an entry | the bytes that came take plain sockets 4.1 s |
+| `rate`: 40 exposures of 400,000 | 1.24 million a second published, and 0.42 million delivered | 10 and 47 µs a detection; the busiest node has 54% of the first | plain sockets carry the alerts in 0.7 s of the 38 |
+
+The readers kept at most 1.3 of their 8 cores busy. But a node takes only 1,024 streams, and the cluster was far behind, so that is not yet shown for 5,000 that keep up. A run takes three to four minutes, mostly for loading and checking.
