@@ -20,6 +20,13 @@ YOUNG = (
 )
 
 
+def survey_start(client: skytile.Client) -> float:
+    """The earliest time. Exposures are listed as they were saved, which may be another order."""
+    while (start := min((each["mjd"] for each in client.exposures()), default=None)) is None:
+        time.sleep(10)
+    return float(start)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("queue", help="an SQLite file")
@@ -37,15 +44,14 @@ def main() -> None:
     args = parser.parse_args()
 
     client = skytile.Client(args.urls)
-    while (first := next(client.exposures(), None)) is None:
-        time.sleep(10)
+    start = survey_start(client)
 
     queue = sqlite3.connect(args.queue)
     queue.execute(
         "CREATE TABLE IF NOT EXISTS requests"
         " (objectId INTEGER PRIMARY KEY, alertId INTEGER, ra REAL, dec REAL, done INTEGER)"
     )
-    wanted = f"{YOUNG} AND firstMjd >= {first['mjd'] + args.quiet_days}"
+    wanted = f"{YOUNG} AND firstMjd >= {start + args.quiet_days}"
     if args.site:
         wanted += f" AND hoursVisible({args.site[0]}, {args.site[1]}, 30) > 1"
     with client.alerts(

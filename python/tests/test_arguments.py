@@ -6,9 +6,11 @@ import numpy
 import pandas
 import pytest
 from astropy import units
+from astropy.coordinates import SkyCoord
 from astropy.table import Column, Table
 from astropy.time import Time, TimeDelta
 from astropy.utils import iers
+from astropy.utils.masked import Masked
 
 import skytile
 from skytile.selection import files_of, query_of
@@ -49,6 +51,15 @@ def test_a_time_in_any_scale_and_format_is_sent_in_tai(keyword):
         {"autocommit": "False"},
         {"part": (0, 2, 4)},
         {"part": "04"},
+        {"part": {1, 2}},
+        {"from_mjd": numpy.timedelta64(5, "ns")},
+        {"outage": 5 * units.m},
+        {"outage": float("nan")},
+        {"connections": 1.5},
+        {"watchlist": [{10.5, 2.5}]},
+        {"watchlist": {"ra": {1, 2}, "dec": {5, 3}}},
+        {"watchlist": {"ra": pandas.Series([1, 2]), "dec": pandas.Series([3, 4], [1, 0])}},
+        {"watchlist": pandas.Series({"ra": 1.0, "dec": 2.0})},
         {"region": [(1, 2)]},
         {"watchlist": Column([[0.1, 0.2]], unit="rad")},
         {"watchlist": [pandas.Series([1.0, 2.0], name=name) for name in ("ra", "dec")]},
@@ -66,6 +77,7 @@ def test_look_ups_refuse_such_arguments_too():
         lambda: NOWHERE.light_curve(1, limits="no"),
         lambda: NOWHERE.light_curves([1], unmatched="no"),
         lambda: NOWHERE.light_curves(bytearray(b"12")),
+        lambda: NOWHERE.light_curves(pandas.DataFrame([11, 12])),
         lambda: NOWHERE.cone([1, 2], 3, 4),
         lambda: skytile.read_in_parts(NOWHERE, list, 2, follow="false"),
     ):
@@ -81,6 +93,37 @@ def test_angles_are_converted(cluster):
     assert len(list(client.cone(*place, 1 * units.arcmin))) == 1
     assert not list(client.cone(*place, 1))
     assert len(client.light_curves(watchlist=[(123.0, -41.01)], radius=1 * units.arcmin)) == 1
+
+
+def test_spans_of_time_are_converted():
+    client = skytile.Client("http://a", silence=1 * units.min, patience=datetime.timedelta(hours=1))
+    assert client.__getstate__().items() >= {("silence", 60.0), ("patience", 3600.0)}
+
+
+def test_a_cells_unit_or_mask_is_heeded_or_refused(cluster):
+    cluster.save([(125.0, -43.0, 900, 10)])
+    cluster.await_published()
+    client = skytile.Client.local(cluster.folder)
+    near = SkyCoord([125.0], [-43.0001], unit="deg")
+    assert len(client.light_curves(watchlist=zip(near.ra, near.dec, strict=True), radius=1)) == 1
+    fields = ("ra", "dec", "radius")
+    cone, mask = (125.0, -43.001, 0.1), (False, False, True)
+    records = Masked(
+        numpy.array([cone], [(name, float) for name in fields]),
+        numpy.array([mask], [(name, bool) for name in fields]),
+    )
+    for masked in (records, Masked(numpy.array([cone]), [mask])):
+        assert len(client.light_curves(watchlist=masked, radius=5)) == 1
+    for unclear in (
+        [(1 * units.rad, 1 * units.rad, 1)],
+        [(125.0, -43.0, 2 * units.arcmin)],
+        [(125.0, -43.0, near[0].separation(near[0].directional_offset_by(0, 1 * units.deg)))],
+        [(125.0, -43.0, 1, "a", "b")],
+        Table({"coord": near.galactic}),
+        Table({"coord": near.fk4}),
+    ):
+        with pytest.raises(skytile.Refused):
+            client.light_curves(watchlist=unclear, radius=1)
 
 
 @pytest.mark.parametrize("kind", [dict, pandas.DataFrame, Table])

@@ -1,8 +1,10 @@
 import random
+import runpy
 import sqlite3
 import subprocess
 import sys
 from contextlib import closing
+from types import SimpleNamespace
 
 import pyarrow.parquet
 
@@ -39,6 +41,11 @@ def test_the_trigger_neither_repeats_nor_misses_across_its_crashes(cluster, tmp_
     with closing(sqlite3.connect(queue)) as requests:
         assert sorted(row[0] for row in requests.execute("SELECT alertId FROM requests")) == wanted
     assert len({line.split()[1] for line in announced}) == len(announced)
+
+
+def test_the_triggers_quiet_days_begin_with_the_earliest_exposure():
+    client = SimpleNamespace(exposures=lambda: iter([{"mjd": 9.5}, {"mjd": 2.5}, {"mjd": 4.5}]))
+    assert runpy.run_path(str(EXAMPLES / "trigger.py"))["survey_start"](client) == 2.5
 
 
 def test_the_hunt_finds_a_slow_riser_among_flares_and_steady_stars(cluster, tmp_path):

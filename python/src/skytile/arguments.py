@@ -5,6 +5,7 @@ The text of an object can look like a number and mean another, as an Astropy tim
 
 import numbers
 import operator
+from datetime import timedelta
 from decimal import Decimal
 from typing import Any, Protocol, TypeAlias
 
@@ -41,6 +42,18 @@ def angle(name: str, given: Any, unit: str) -> float:
     return _number(name, given, f"a number of {unit}, or one Astropy angle")
 
 
+def seconds(name: str, given: Any) -> float:
+    """Checked at once, since some are first used when a node fails."""
+    if isinstance(given, timedelta):
+        given = given.total_seconds()
+    elif hasattr(type(given), "to_value") and hasattr(given, "unit"):
+        given = given.to_value("s")
+    count = _number(name, given, "a number of seconds")
+    if not count >= 0:
+        raise ValueError(f"{name} is a number of seconds from 0, not {given!r}")
+    return count
+
+
 def whole(name: str, given: Any) -> int:
     """A float is refused: it has lost an id's last digits, and could name a neighbour."""
     given = _scalar(given)
@@ -67,7 +80,9 @@ def text(name: str, given: Any) -> str:
 
 def _number(name: str, given: Any, wanted: str) -> float:
     given = _scalar(given)
-    if isinstance(given, bool) or not isinstance(given, numbers.Real | Decimal | str):
+    # NumPy counts its spans of time among the integers.
+    is_span = type(given).__name__ == "timedelta64"
+    if is_span or isinstance(given, bool) or not isinstance(given, numbers.Real | Decimal | str):
         raise TypeError(f"{name} is {wanted}, not {given!r}")
     return float(given)
 

@@ -46,11 +46,11 @@ class Client:
     ) -> None:
         self._urls = [urls] if isinstance(urls, str) else list(urls)
         self._ca = None if ca is None else str(ca)
-        self._silence = silence
-        self._patience = patience
+        self._silence = arguments.seconds("silence", silence)
+        self._patience = arguments.seconds("patience", patience)
         self._streamed = Streamed()
         self._nodes = self._new_nodes()
-        self._look_ups = LookUps(self._nodes, patience)
+        self._look_ups = LookUps(self._nodes, self._patience)
 
     @classmethod
     def local(cls, folder: AnyPath) -> Self:
@@ -179,6 +179,9 @@ class Client:
             raise ValueError("give either objects or a watchlist")
         if isinstance(objects, str | bytes | bytearray):
             raise ValueError(f"objects is a list of ids, not the text {objects!r}")
+        if isinstance(objects, pandas.DataFrame):
+            # Going through it would give the labels of its columns, which may be 0, 1 and so on.
+            raise TypeError("objects is a list of ids, not a table: give its column of ids")
         files = files_of({"watchlist": watchlist})
         if objects is not None:
             files["objects"] = "\n".join(["objectId", *map(_id, objects)]).encode()

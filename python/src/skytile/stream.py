@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Generator, Iterator, Mapping, Set
 from contextlib import ExitStack, closing
 from functools import partial
 from itertools import chain
@@ -48,10 +48,14 @@ class _Subscription(Iterator[T]):
     ) -> None:
         if not arguments.flag("autocommit", autocommit) and position_file is None:
             raise ValueError("autocommit=False needs a position_file to commit to")
-        if connections is not None and connections < 1:
+        if (
+            connections is not None
+            and (connections := arguments.whole("connections", connections)) < 1
+        ):
             raise ValueError(f"connections must be None or at least 1, not {connections}")
-        if isinstance(part, str) or len(part) != 2:
+        if isinstance(part, str | bytes | Set | Mapping) or len(part) != 2:
             raise ValueError(f"part is (i, n), not {part!r}")
+        outage = arguments.seconds("outage", outage)
         query = query_of(selection)
         query["part"] = "/".join(str(arguments.whole("part", each)) for each in part)
         query["follow"] = None if arguments.flag("follow", follow) else "false"

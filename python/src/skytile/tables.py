@@ -4,7 +4,7 @@ import csv
 import io
 import math
 import re
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, MappingView, Sequence, Set
 from itertools import groupby
 from typing import Any, Protocol, TypeAlias, runtime_checkable
 
@@ -65,6 +65,8 @@ def table_bytes(source: Any) -> bytes:
     if isinstance(source, AstropyTable):
         return _ecsv(source)
     if isinstance(source, DataFrame):
+        if not hasattr(source, "columns"):
+            raise TypeError("a Series is one row or column: give a DataFrame, or a list of rows")
         return _of_pandas(source)
     if isinstance(source, ArrowTable):
         return _parquet(source)
@@ -73,11 +75,16 @@ def table_bytes(source: Any) -> bytes:
     if hasattr(getattr(source, "columns", None), "units"):
         return _ecsv(_of_fits(source))
     if names := _field_names(source):
+        if _is_astropys(source) and hasattr(source, "mask"):  # Its tolist() drops the mask.
+            return _of_columns({name: source[name] for name in names})
         return _csv(names, source.tolist())
     return _of_rows(list(_unlabelled(source)))
 
 
 def _of_columns(columns: Mapping[str, Any]) -> bytes:
+    labels = [each.index for each in columns.values() if isinstance(each, DataFrame)]
+    if not all(labels[0].equals(other) for other in labels[1:]):
+        raise ValueError("these Series differ in their index: give a DataFrame, or their .values")
     if not any(map(_is_astropys, columns.values())):
         return _csv(list(columns), zip(*map(_values, columns.values()), strict=True))
     from astropy.table import MaskedColumn, Table
@@ -200,8 +207,9 @@ def _field_names(records: Any) -> Sequence[str]:
 
 
 def _values(row_or_column: Any) -> Any:
-    """Going through text would give its letters, and through a dict its keys."""
-    if isinstance(row_or_column, str | bytes | Mapping):
+    """Going through text would give its letters, and through a dict its keys. A set has no order."""
+    is_unordered = isinstance(row_or_column, Set) and not isinstance(row_or_column, MappingView)
+    if is_unordered or isinstance(row_or_column, str | bytes | Mapping):
         raise TypeError(f"a watchlist's row or column is a list, not {row_or_column!r:.40}")
     return row_or_column
 
@@ -258,12 +266,16 @@ def _csv(names: Sequence[str], rows: Iterable[Iterable[Any]]) -> bytes:
     return text.getvalue().encode()
 
 
+def _is_masked(value: Any) -> bool:
+    return getattr(value, "ndim", None) == 0 and numpy.all(getattr(value, "mask", False)).item()
+
+
 def _cell(value: Any) -> Any:
     """None for any library's missing value. FITS gives names as bytes."""
     if isinstance(value, float | numpy.floating):
         return None if math.isnan(value) else value
     if hasattr(value, "as_py"):
         return _cell(value.as_py())
-    if type(value).__name__ in ("MaskedConstant", "NAType"):
+    if type(value).__name__ in ("MaskedConstant", "NAType") or _is_masked(value):
         return None
     return value.decode() if isinstance(value, bytes) else value

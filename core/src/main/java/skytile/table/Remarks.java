@@ -23,7 +23,8 @@ final class Remarks {
   /** Every word that can raise a doubt has one of these in it. */
   private static final Pattern STEM =
       Pattern.compile(
-          "jy|jansk|mgy|mag|adu|count|electron|erg|rad|hour|hr|arc|deg|mas|19[057]|fk4|ut|tt|tdb|gps");
+          "jy|jansk|mgy|mag|adu|count|electron|erg|rad|hour|hr|arc|deg|mas|19[057]|fk4|ut|tt|tdb|gps"
++ "|\\bh\\b|\\bdn|\\bcts|w/m|tcb|\\be-|photon|amin|minutes|pix");
 
   private static final String BETWEEN_WORDS = " \t,;|#[](){}<>\"'=:/\\";
   private static final Pattern PREFIX = Pattern.compile("(?i)(nano|micro|milli)[- ]");
@@ -100,6 +101,7 @@ final class Remarks {
       String unit = subject.field.quantity() == Field.FLUX ? otherJanskys(subject, words) : null;
       if (unit == null && subject.declared.isEmpty()) {
         unit = stated(subject.field, sentence);
+        unit = unit == null ? UnitPhrases.find(subject.field, text, otherNames) : unit;
       }
       if (unit != null) {
         return Optional.of(

@@ -149,6 +149,10 @@ public final class Row {
     return kinds[slot] == Kind.REAL || kinds[slot] == Kind.NO_VALUE;
   }
 
+  boolean isInteger(int slot) {
+    return kinds[slot] == Kind.INTEGER;
+  }
+
   /** Whether the cell is empty, or has a word for that. NaN is a value. */
   boolean saysNoValue(int slot) {
     return kinds[slot] == Kind.EMPTY || kinds[slot] == Kind.NO_VALUE;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 import skytile.world.BadInput;
 
@@ -15,6 +16,12 @@ final class TableChoice {
   private static final Pattern SEXAGESIMAL =
       Pattern.compile("[-+]?[0-9]{1,3}[: hd°][0-9]{1,2}[: m'′].*");
   private static final Pattern OF_A_PLACE = Pattern.compile("(?i)pos($|[._;](?!ang|pm|par)).*");
+
+  /** A word in the name of a column of integers that number or count things. */
+  private static final Pattern COUNTING =
+      Pattern.compile(
+          "(id|.*(num|number|count|flags?)|(rec|seq|ccd|chip|amp|det|exp|ext|obj|row|line|note|ref)(no|id)?"
+              + "|n(?!orth)[a-z]*|index|idx|code|key|version|detector|visit|exposure|status|type)[0-9]*");
 
   private TableChoice() {}
 
@@ -47,10 +54,13 @@ final class TableChoice {
     if (named == null && angles.length < 2) {
       return;
     }
+    List<Boolean> counts =
+        IntStream.of(angles).mapToObj(at -> isNamedAsACount(columns.get(at))).toList();
+    long[] rows = {0};
     table.scan(
         new Row(table, angles),
         row -> {
-          int slot = named == null ? slotOfAPlace(row, angles.length) : Row.ABSENT;
+          int slot = named == null ? slotOfAPlace(row, ++rows[0], counts) : Row.ABSENT;
           if (named != null || slot != Row.ABSENT) {
             String title = (named == null ? columns.get(angles[slot]) : named).title();
             throw new BadInput(
@@ -78,14 +88,27 @@ final class TableChoice {
     return degrees == null ? !unit.matches("(?i).*(deg|icrs|fk[45]|2000|1950).*") : degrees < 1;
   }
 
-  /** The first of two cells that could be a longitude and a latitude. Integers count things. */
-  private static int slotOfAPlace(Row row, int slots) {
+  /** A unit or UCD that is left at this point is that of a place. */
+  private static boolean isNamedAsACount(Column column) {
+    return column.declarations().stream()
+            .noneMatch(each -> each.aspect() == Aspect.UNIT || each.aspect() == Aspect.UCD)
+        && NameDeclarations.words(column.name()).stream().anyMatch(COUNTING.asMatchPredicate());
+  }
+
+  /**
+   * The first of two cells that could be a longitude and a latitude. An integer is cleared by its
+   * column's name, or by being the number of its row.
+   */
+  private static int slotOfAPlace(Row row, long number, List<Boolean> counts) {
     int first = Row.ABSENT;
     int longitudes = 0;
     boolean hasLatitude = false;
-    for (int slot = 0; slot < slots; slot++) {
+    for (int slot = 0; slot < counts.size(); slot++) {
       boolean isSexagesimal = row.isText(slot) && SEXAGESIMAL.matcher(row.text(slot)).matches();
-      double size = isSexagesimal ? 0 : row.isReal(slot) ? Math.abs(row.real(slot)) : Double.NaN;
+      boolean isMeasure =
+          row.isReal(slot)
+              || (row.isInteger(slot) && !counts.get(slot) && row.real(slot) != number);
+      double size = isSexagesimal ? 0 : isMeasure ? Math.abs(row.real(slot)) : Double.NaN;
       if (size <= 360) {
         first = longitudes++ == 0 ? slot : first;
         hasLatitude |= size <= 90;

@@ -214,6 +214,27 @@ class MeaningTest {
   }
 
   @Test
+  void integersMayBeAPlaceUnlessTheyAreNamedAsCountsOrNumberTheRows() {
+    String table =
+        "<TABLE><FIELD name='%s' datatype='int'/><FIELD name='%s' datatype='int' %s/>"
+            + "<DATA><TABLEDATA><TR><TD>%s</TD><TD>30</TD></TR></TABLEDATA></DATA></TABLE>";
+    String file = "<VOTABLE><RESOURCE>" + table.formatted("ra", "dec", "", 9) + "%s</RESOURCE></VOTABLE>";
+    for (String unclear :
+        List.of(
+            table.formatted("col1", "col2", "", 210), table.formatted("x", "north", "unit='deg'", 210))) {
+      assertRefused(() -> cones(file.formatted(unclear)), "table 2");
+    }
+    for (String other :
+        List.of(
+            table.formatted("ccd", "nSources", "", 21),
+            table.formatted("recno", "Ref", "", 21),
+            table.formatted("a", "b", "", 1),
+            table.formatted("a", "b", "", 400))) {
+      assertThat(cones(file.formatted(other))).hasSize(1);
+    }
+  }
+
+  @Test
   void aKeywordOrCommentThatGivesTheFluxAnotherUnitIsRefused() throws IOException {
     for (String card : List.of("FLUXUNIT= 'uJy'", "COMMENT Fluxes are in mJy")) {
       assertRefused(() -> read(primary(STAMP + "|" + card) + CHIP), "--unit flux=");

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 /** A line of units is used or refused. Bad rows are skipped here, so it may not pass for one. */
 class UnitLinesTest {
@@ -154,6 +155,9 @@ class UnitLinesTest {
             "fluxes are in nanomaggies",
             "fluxes are AB magnitudes",
             "flux units: ADU",
+            "flux [e-/s]",
+            "flux inside the aperture (DN)",
+            "fluxes here were left in raw counts",
             "fluxes are measured in ADU",
             "1 flux is from the fit (Jy)",
             "sky (uJy), seeing (arcsec)",
@@ -186,6 +190,15 @@ class UnitLinesTest {
     for (String remark :
         List.of(
             "RA in hours",
+            "RA [h]",
+            "ra_unit = h",
+            "RA (J2000) [h], Dec [deg]",
+            "RA, Dec (rad)",
+            "Dec of each target: radians",
+            "RA of the host galaxy, in decimal hours",
+            "RA (J2000), hours",
+            "radians are used for ra and dec",
+            "radius of each error circle (arcmin)",
             "RA is expressed in hours",
             "right ascension shown as hours",
             "ra and dec are in radians",
@@ -196,6 +209,13 @@ class UnitLinesTest {
     }
     assertThat(cones("# ra, dec in degrees, radius in arcsec\nra,dec,radius\n1,2,3\n"))
         .containsExactly(1.0, 3.0);
+  }
+
+  @Test
+  @KnownBug(value = "unit-in-free-prose-passed-over", fails = "Expecting code to raise a throwable")
+  void aUnitThatOnlyTheSenseOfARemarkGivesIsRefused() {
+    assertThatThrownBy(() -> cones("# multiply RA by 15 to get degrees\nra,dec\n1,2\n"))
+        .isInstanceOf(BadInput.class);
   }
 
   @Test
@@ -327,6 +347,13 @@ class UnitLinesTest {
             "1 uJy = 1000 nJy",
             "flux converted from magnitudes",
             "AB mag",
+            "the flux is calibrated against the stars of Gaia (mag)",
+            "the typical flux per star in the field [mag] = 24.1",
+            "pointing RA [h] = 12.5",
+            "RA (h m s) of the pointing is in the log",
+            "positions measured in H band",
+            "positions are good to 0.1 arcsec for 2 hours",
+            "flux of each source; depth in mag",
             "limit: flux=5uJy",
             "offsets: ra in arcsec, dec in arcsec",
             "H mag",

@@ -112,6 +112,9 @@ final class FilterFactory {
   }
 
   private static Filter read(Part part, OptionalDouble radiusArcsec, boolean withMatches) {
+    if (withMatches && part.name().equals("watchlist")) {
+      part.requireOneReading();
+    }
     return switch (part.name()) {
       case "watchlist" -> Watchlist.read(part.bytes(), radiusArcsec, withMatches, MAX_ROWS);
       case "exclude" -> new Exclusion(Watchlist.read(part.bytes(), radiusArcsec, false, MAX_ROWS));

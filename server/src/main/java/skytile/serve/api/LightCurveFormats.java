@@ -97,7 +97,7 @@ final class LightCurveFormats {
       LightCurve curve, Stream<byte[]> pages, Optional<List<UpperLimit>> limits, OutputStream out) {
     Iterator<List<String>> rows = table(pages, limits).iterator();
     VoTable.write(
-        out, VoTable.Version.V1_4, "object_" + curve.objectId(), columns(limits), rows, false);
+        out, VoTable.Version.V1_4, "object_" + curve.objectId(), columns(limits), rows, false, "");
   }
 
   private static List<Column> columns(Optional<List<UpperLimit>> limits) {

@@ -133,6 +133,7 @@ final class LightCurvesRoute {
       long[] ids = ObjectIdReader.read(part.bytes(), MAX_OBJECTS);
       return new ById(ids, charge((long) Long.BYTES * ids.length));
     }
+    part.requireOneReading();
     Watchlist watchlist = Watchlist.read(part.bytes(), radius, true, FilterFactory.MAX_ROWS);
     long[] cover = watchlist.cover();
     long bytes = watchlist.memoryBytes() + (long) Long.BYTES * cover.length;

@@ -44,15 +44,17 @@ final class VoTable {
    *
    * @param rows the cells' text, empty where there is no value
    * @param overflow whether rows were left out
+   * @param warning empty if there is none
    */
   static byte[] of(
       Version version,
       String name,
       List<Column> columns,
       Iterator<List<String>> rows,
-      boolean overflow) {
+      boolean overflow,
+      String warning) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    write(out, version, name, columns, rows, overflow);
+    write(out, version, name, columns, rows, overflow, warning);
     return out.toByteArray();
   }
 
@@ -62,13 +64,17 @@ final class VoTable {
       String name,
       List<Column> columns,
       Iterator<List<String>> rows,
-      boolean overflow) {
+      boolean overflow,
+      String warning) {
     document(
         out,
         version,
         xml -> {
           start(xml, "RESOURCE", Map.of("type", "results"));
           empty(xml, "INFO", Map.of("name", "QUERY_STATUS", "value", overflow ? "OVERFLOW" : "OK"));
+          if (!warning.isEmpty()) {
+            empty(xml, "INFO", Map.of("name", "Warning", "value", printable(warning)));
+          }
           empty(xml, "COOSYS", Map.of("ID", "icrs", "system", "ICRS"));
           if (version == Version.V1_4) {
             empty(
@@ -105,8 +111,7 @@ final class VoTable {
 
   /** An error, in the form of Simple Cone Search 1.03 and in that of later protocols. */
   static byte[] error(String message) {
-    // The message may quote a user's text, and XML cannot hold every character.
-    String text = message.replaceAll("[^\\x20-\\x7e]", "?");
+    String text = printable(message);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     document(
         out,
@@ -118,6 +123,11 @@ final class VoTable {
           xml.writeCharacters(text);
         });
     return out.toByteArray();
+  }
+
+  /** A message may quote a user's text, and XML cannot hold every character. */
+  private static String printable(String message) {
+    return message.replaceAll("[^\\x20-\\x7e]", "?");
   }
 
   private static Map<String, String> attributes(Column column) {

@@ -1,13 +1,21 @@
 package skytile.serve.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.apache.commons.io.IOUtils;
 import org.apache.james.mime4j.MimeException;
 import org.apache.james.mime4j.stream.EntityState;
 import org.apache.james.mime4j.stream.Field;
@@ -23,8 +31,9 @@ import skytile.world.BadInput;
  * One part of a multipart body.
  *
  * @param mediaType in lower case and without parameters; "" if the part declares none
+ * @param charset as declared, or ""
  */
-public record Part(String name, String mediaType, ByteBuffer content) {
+public record Part(String name, String mediaType, String charset, ByteBuffer content) {
 
   static final String FRAGMENT =
       "Content-Range marks a fragment, and fragments are not joined; send the whole in one request";
@@ -43,13 +52,48 @@ public record Part(String name, String mediaType, ByteBuffer content) {
           .build();
 
   public Part(String name, String mediaType, byte[] bytes) {
-    this(name, mediaType, ByteBuffer.wrap(bytes));
+    this(name, mediaType, "", ByteBuffer.wrap(bytes));
   }
 
   /** Its content, if its reader keeps whole bodies on the heap. */
   @SuppressWarnings("ByteBufferBackingArray") // A spool wraps whole arrays.
   public byte[] bytes() {
     return content.array();
+  }
+
+  /**
+   * For a table whose text is handed back. That is read as UTF-8 or refused, so the one doubt is
+   * text that is sound both in UTF-8 and in the declared charset, and differs.
+   */
+  public void requireOneReading() {
+    Charset declared = Charset.forName(charset, UTF_8);
+    if (declared.equals(UTF_8) || !isSoundIn(UTF_8) || !isSoundIn(declared)) {
+      return;
+    }
+    try (Reader assumed = reader(UTF_8);
+        Reader stated = reader(declared)) {
+      if (!IOUtils.contentEquals(assumed, stated)) {
+        throw new HttpError(
+            415,
+            "part '%s' reads otherwise in its charset %s than in UTF-8; send UTF-8 with charset=utf-8"
+                .formatted(name, declared));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean isSoundIn(Charset encoding) {
+    try (Reader text = reader(encoding)) {
+      text.transferTo(Writer.nullWriter());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private Reader reader(Charset encoding) {
+    return new InputStreamReader(new ByteArrayInputStream(bytes()), encoding.newDecoder());
   }
 
   static List<Part> readAll(InputStream body, String contentType, int maxParts, BodySpool spool)
@@ -67,6 +111,7 @@ public record Part(String name, String mediaType, ByteBuffer content) {
     List<Part> parts = new ArrayList<>();
     String name = "";
     String type = "";
+    String charset = "";
     for (EntityState at = tokens.next(); at != EntityState.T_END_OF_STREAM; at = tokens.next()) {
       switch (at) {
         case T_FIELD -> {
@@ -76,6 +121,7 @@ public record Part(String name, String mediaType, ByteBuffer content) {
             name = parameter(field.getBody(), "name");
           } else if (field.getName().equalsIgnoreCase("Content-Type")) {
             type = Call.mediaTypeOf(field.getBody());
+            charset = parameter(field.getBody(), "charset");
           } else if (field.getName().equalsIgnoreCase("Content-Range")) {
             throw new BadInput(FRAGMENT);
           }
@@ -87,9 +133,10 @@ public record Part(String name, String mediaType, ByteBuffer content) {
           if (parts.size() == maxParts) {
             throw new BadInput.TooLarge("the body has more than " + maxParts + " parts");
           }
-          parts.add(new Part(name, type, spool.add(tokens.getDecodedInputStream(), -1)));
+          parts.add(new Part(name, type, charset, spool.add(tokens.getDecodedInputStream(), -1)));
           name = "";
           type = "";
+          charset = "";
         }
         case T_PREAMBLE ->
             BadInput.require(

@@ -152,7 +152,10 @@ class RoutesEndToEndTest {
   void simpleConeSearchMarksACutTableAndEscapesItsErrors() throws IOException {
     Answer cut = get(0, "/v1/scs?RA=0&DEC=0&SR=180&MAXREC=5");
     assertThat(voTable(cut).getRowCount()).isEqualTo(5);
-    assertThat(cut.text()).contains("OVERFLOW");
+    assertThat(cut.text()).contains("OVERFLOW").doesNotContain("Warning");
+    Answer unheeded = get(0, "/v1/scs?ra=0&DEC=0&SR=180&MAXREC=5&where=1&%3Ca%00=2");
+    assertThat(voTable(unheeded).getRowCount()).isEqualTo(5);
+    assertThat(unheeded.text()).contains("have no effect: where, &lt;a?");
     assertThat(voTable(get(0, "/v1/scs?RA=0&DEC=0&SR=0")).getColumnCount()).isEqualTo(4);
     assertThat(get(0, "/v1/scs?RA=0&DEC=%3Ca%3E%00&SR=1").text())
         .contains("name=\"Error\"", "DEC '&lt;a&gt;?'");
