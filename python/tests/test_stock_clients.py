@@ -144,3 +144,14 @@ def test_confluent_kafka_reads_what_the_stream_gives_though_the_publisher_is_kil
         assert repr(firsts.setdefault(alert["alertId"], alert)) == repr(alert)
     assert len(firsts) >= 20_000
     assert by_object(firsts.values()) == by_object(cluster.streamed(1))
+
+
+def test_a_watchlist_whose_charset_would_give_other_names_is_refused(cluster):
+    def status(route, charset):
+        part = ("list.csv", "name,ra,dec\nµ Cep,1,2\n".encode(), f"text/csv; charset={charset}")
+        return requests.post(cluster.urls[0] + route, files={"watchlist": part}).status_code
+
+    stream = "/v1/alerts?radius=1&follow=false"
+    for route in ("/v1/light-curves?radius=1", stream + "&matches=true"):
+        assert (status(route, "latin1"), status(route, "utf-8")) == (415, 200)
+    assert status(stream, "latin1") == 200

@@ -207,7 +207,7 @@ def _field_names(records: Any) -> Sequence[str]:
 
 
 def _values(row_or_column: Any) -> Any:
-    """Going through text would give its letters, and through a dict its keys. A set has no order."""
+    """Text would give its letters, a dict its keys, and a set its values in any order."""
     is_unordered = isinstance(row_or_column, Set) and not isinstance(row_or_column, MappingView)
     if is_unordered or isinstance(row_or_column, str | bytes | Mapping):
         raise TypeError(f"a watchlist's row or column is a list, not {row_or_column!r:.40}")

@@ -21,10 +21,12 @@ final class UnitPhrases {
   private static final String BETWEEN =
       "((?:[ \\t\"'()\\[\\]=:/-]|,(?= ?in )|\\b(?!" + TURN + ")[a-z0-9]++){0,40}?)";
   private static final String OPENING =
-      "(?:[\\[(=:]|,(?= ?[a-z]+\\.?$)|\\b(?:in|as|is|are|units?(?: of)?) )[ \"']{0,9}(?:(?:ab|vega|decimal|raw) )?";
+      "(?:[\\[(=:]|,(?= ?[a-z]+\\.?$)|\\b(?:in|as|is|are|units?(?: of)?) )["
+          + " \"']{0,9}(?:(?:ab|vega|decimal|raw) )?";
 
   /** "RA [h] = 12.5" gives one value, "RA (h m s)" a form, and "in H band" a filter. */
-  private static final String ENDING = "(?![a-z0-9])(?![\\]) :=]{0,9}[-+]?[0-9]|[ :-](?:mm?|band)\\b)";
+  private static final String ENDING =
+      "(?![a-z0-9])(?![\\]) :=]{0,9}[-+]?[0-9]|[ :-](?:mm?|band)\\b)";
 
   private static final UnitPhrases FLUX =
       new UnitPhrases(
@@ -36,7 +38,8 @@ final class UnitPhrases {
           "rad|radians?|hours?|hourangle|hrs?|h(?!,)|[bj]19(?:00|50|75)|fk4");
   private static final UnitPhrases RADIUS =
       new UnitPhrases(
-          "radius|radii", "arc[ -]?min(?:ute)?s?|amin|minutes|deg(?:ree)?s?|mas|rad|radians?|pix(?:el)?s?");
+          "radius|radii",
+          "arc[ -]?min(?:ute)?s?|amin|minutes|deg(?:ree)?s?|mas|rad|radians?|pix(?:el)?s?");
   private static final UnitPhrases TIME = new UnitPhrases("mjds?", "utc?|ut1|tt|tdb|tcb|gps");
 
   private final Pattern subjectFirst;
@@ -44,7 +47,8 @@ final class UnitPhrases {
 
   private UnitPhrases(String subjects, String units) {
     subjectFirst =
-        Pattern.compile("\\b(?:%s)\\b%s%s(%s)%s".formatted(subjects, BETWEEN, OPENING, units, ENDING));
+        Pattern.compile(
+            "\\b(?:%s)\\b%s%s(%s)%s".formatted(subjects, BETWEEN, OPENING, units, ENDING));
     unitFirst =
         Pattern.compile(
             "(?<![0-9] )\\b(%s)(?: (?:is|are|used)){0,2} for (?:the |all )?(?:%s)\\b"

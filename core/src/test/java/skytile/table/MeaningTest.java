@@ -218,10 +218,12 @@ class MeaningTest {
     String table =
         "<TABLE><FIELD name='%s' datatype='int'/><FIELD name='%s' datatype='int' %s/>"
             + "<DATA><TABLEDATA><TR><TD>%s</TD><TD>30</TD></TR></TABLEDATA></DATA></TABLE>";
-    String file = "<VOTABLE><RESOURCE>" + table.formatted("ra", "dec", "", 9) + "%s</RESOURCE></VOTABLE>";
+    String file =
+        "<VOTABLE><RESOURCE>" + table.formatted("ra", "dec", "", 9) + "%s</RESOURCE></VOTABLE>";
     for (String unclear :
         List.of(
-            table.formatted("col1", "col2", "", 210), table.formatted("x", "north", "unit='deg'", 210))) {
+            table.formatted("col1", "col2", "", 210),
+            table.formatted("x", "north", "unit='deg'", 210))) {
       assertRefused(() -> cones(file.formatted(unclear)), "table 2");
     }
     for (String other :

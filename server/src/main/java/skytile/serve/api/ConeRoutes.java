@@ -158,7 +158,9 @@ final class ConeRoutes {
     }
     Iterator<List<String>> rows = ids.stream().map(id -> Found.of(id, centre).cells()).iterator();
     return Response.of(
-        VO_TYPE, VoTable.of(VoTable.Version.V1_1, "objects", COLUMNS, rows, next.isPresent(), warning(call)));
+        VO_TYPE,
+        VoTable.of(
+            VoTable.Version.V1_1, "objects", COLUMNS, rows, next.isPresent(), warning(call)));
   }
 
   /** The protocol forbids refusing a parameter that is not supported, so the answer names it. */
@@ -167,7 +169,9 @@ final class ConeRoutes {
         call.rawQuery().keySet().stream()
             .filter(name -> !VO_PARAMETERS.contains(name.toUpperCase(Locale.ROOT)))
             .toList();
-    return ignored.isEmpty() ? "" : "these parameters have no effect: " + String.join(", ", ignored);
+    return ignored.isEmpty()
+        ? ""
+        : "these parameters have no effect: " + String.join(", ", ignored);
   }
 
   /** The protocol takes names in any letter case, and ignores those that it does not know. */

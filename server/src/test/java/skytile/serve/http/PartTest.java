@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.List;
 import org.apache.james.mime4j.MimeException;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,9 @@ class PartTest {
         List.of(
             sent("latin1", GREEK.getBytes(UTF_8)),
             sent("\"UTF-16LE\"", (PLAIN + "\n").getBytes(UTF_8)),
-            sent("ISO-2022-JP", "name,ra,dec\n\u661f,1,2\n".getBytes("ISO-2022-JP")))) {
+            sent(
+                "ISO-2022-JP",
+                "name,ra,dec\n\u661f,1,2\n".getBytes(Charset.forName("ISO-2022-JP"))))) {
       assertThatThrownBy(part::requireOneReading).hasMessageContaining("charset=utf-8");
     }
   }
