@@ -23,7 +23,7 @@ That rewrite dropped the commit's limit, and the stall came back: 132 s on three
 Fresh metadata does not help the positions' producer. It asks only brokers that it is connected to, if one can take a request, and it writes to one alone. The alerts' producer escapes because its one request in flight fills the connection. This is from reading.
 So a position gets a request's 15 s again, and a take-over's mark 5 s, since each new producer may begin at the same broker.
 
-The next writer could then have been told an old end by that broker, missed a tail, and repeated it. So all its other clients begin at the broker that took the mark, which names no fenced broker.
-That proves nothing if `skytile-positions` has one replica, so a short partition is still doubted for 10 s.
+The next writer lost 5 s more in reading the positions from that broker. By reading, it could also be told an old end, miss a tail and repeat it, though five take-overs through such a broker did not show that. So all its other clients begin at the broker that took the mark, which names no fenced broker.
+The longest waits on three stock brokers were then 15 s, 17 s and 21 s. The mark proves nothing if `skytile-positions` has one replica, so a short partition is still doubted for 10 s.
 
 **Test.** In `TopicWatchTest`: `aPositionThatIsNotAnsweredEndsTheWriterAfterOneRequest`, `aRunningPublisherLeavesABrokerThatHasLostItsController` and `aPositionThatIsNotStoredRepeatsNothing`.

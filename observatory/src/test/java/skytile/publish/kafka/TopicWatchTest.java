@@ -328,15 +328,7 @@ class TopicWatchTest {
           writer.send(2, Ids.alertId(1, 1), TestWriter.SMALL);
           writer.complete(1);
         }
-        // Clients that begin at that broker are told an old end, and each picks whom to ask next.
-        for (int begun = 0; begun < 5; ) {
-          try (TestWriter next = new TestWriter(misled)) {
-            assertThat(next.begin().position().completeThrough()).isEqualTo(1);
-            begun++;
-          } catch (Unavailable failure) {
-            assertThat(failure).hasMessageContaining("take no record");
-          }
-        }
+        assertThat(afterTheMark(misled).brokers()).isEqualTo(sound.address());
       }
       assertThat(TopicReader.read(sound.access(), "cut"))
           .containsOnlyKeys(1L, 2L)
@@ -387,6 +379,17 @@ class TopicWatchTest {
       third.publishThrough(2);
     }
     assertHasOnce("held", 1L, 2L);
+  }
+
+  /** As a publisher does, it tries new clients until a mark is taken. */
+  private static KafkaSettings afterTheMark(KafkaSettings settings) throws Exception {
+    while (true) {
+      try (Positions positions = positions(settings)) {
+        return positions.read();
+      } catch (Unavailable failure) {
+        assertThat(failure).hasMessageContaining("take no record");
+      }
+    }
   }
 
   private static KafkaSettings impatient(KafkaSettings usual) {
