@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -49,27 +50,33 @@ final class Deliveries {
    * these needs a seal, since it counts only if it has the content that the cluster or the log has.
    */
   List<Parcel> earlierForms(Arrival arrival) throws IOException {
-    Parcel all = Parcel.of(arrival.tablesAndMissing());
-    List<Parcel> forms = new ArrayList<>(List.of(all.without(sent.choiceFor(arrival).chips())));
-    List<Integer> marked = chipsOf(all.files().stream().filter(FileNames::isMissingChip));
-    forms.add(
-        forms
-            .getFirst()
-            .except(file -> FileNames.isTable(file) && FileNames.isOfChips(file, marked)));
-    // With no log, the cluster must be asked which chips it has, and a late one may be unreadable.
-    // The chip that was sealed first is enough to name the exposure.
+    Parcel chosen = Parcel.of(arrival.tablesAndMissing()).without(sent.choiceFor(arrival).chips());
+    List<Integer> marked = chipsOf(chosen.files().stream().filter(FileNames::isMissingChip));
+    return withAndWithoutCoverage(
+        List.of(
+            chosen,
+            chosen.except(file -> FileNames.isTable(file) && FileNames.isOfChips(file, marked))));
+  }
+
+  /**
+   * Those and, with no log, the chip that was sealed first, alone. That is enough to ask the cluster
+   * which chips it has, where a late one is unreadable. It must never be sent as a new exposure.
+   */
+  List<Parcel> formsToLookUp(Arrival arrival) throws IOException {
+    List<Parcel> forms = new ArrayList<>(earlierForms(arrival));
     if (arrival.isChips() && !sent.knows(arrival.name())) {
-      all.files().stream()
+      Parcel all = Parcel.of(arrival.tablesAndMissing());
+      List<Path> tables = all.files().stream().filter(FileNames::isTable).toList();
+      tables.stream()
           .filter(file -> FileNames.chip(file).isPresent() && Files.exists(FileNames.sealOf(file)))
-          .filter(FileNames::isTable)
           .min(Comparator.comparingLong(file -> FileNames.sealOf(file).toFile().lastModified()))
-          .map(
-              first ->
-                  all.files().stream()
-                      .filter(FileNames::isTable)
-                      .filter(file -> !file.equals(first)))
-          .ifPresent(others -> forms.add(all.without(chipsOf(others))));
+          .map(first -> all.without(chipsOf(tables.stream().filter(file -> !file.equals(first)))))
+          .ifPresent(forms::add);
     }
+    return withAndWithoutCoverage(forms);
+  }
+
+  private static List<Parcel> withAndWithoutCoverage(List<Parcel> forms) {
     return forms.stream()
         .flatMap(
             form ->
@@ -205,6 +212,20 @@ final class Deliveries {
       } catch (BadInput e) {
         throw Hold.waiting(arrival, String.valueOf(e.getMessage()));
       }
+    }
+
+    /** Those of {@code --chips} that have no file, if it has a file for each chip. */
+    List<Integer> chipsWithNoFile() {
+      List<Path> own = parcel.files().stream().filter(it -> !FileNames.isCoverage(it)).toList();
+      if (!arrival.isChips()
+          || own.stream().anyMatch(file -> FileNames.chip(file).isEmpty())
+          || staged.sources().stream().anyMatch(table -> table.chips().cardinality() > 1)) {
+        return List.of();
+      }
+      BitSet absent = (BitSet) settings.chips().orElseGet(BitSet::new).clone();
+      chipsOf(own.stream()).forEach(absent::clear);
+      staged.groups().forEach(each -> absent.andNot(each.chips));
+      return absent.stream().boxed().toList();
     }
 
     void send(Optional<Seal> seal) throws Hold, IOException, InterruptedException {

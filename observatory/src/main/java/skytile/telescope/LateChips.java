@@ -3,6 +3,7 @@ package skytile.telescope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,14 @@ final class LateChips {
 
   void wentWithout(List<Integer> chips) {
     chips.forEach(chip -> leftOutNanos.put(chip, nanoTime.getAsLong()));
+  }
+
+  /** Takes over what an earlier run knew. */
+  void recall(int chip, Instant leftOut) {
+    Duration age = Duration.between(leftOut, Instant.now());
+    if (age.abs().compareTo(REMEMBERED) < 0) {
+      leftOutNanos.put(chip, nanoTime.getAsLong() - age.toNanos());
+    }
   }
 
   /** Any thread may ask. */

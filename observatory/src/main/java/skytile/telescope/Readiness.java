@@ -84,12 +84,10 @@ final class Readiness {
     try {
       Readiness look = new Readiness(arrival, promises, still);
       Optional<Seal> own = arrival.ownSeal();
-      Whole whole =
+      return
           own.isPresent()
               ? look.bySeal(own.get(), givenUp)
               : look.byParts(arrival.isChips() ? chips : new BitSet(), givenUp);
-      look.checkNoLinkLeadsOut();
-      return whole;
     } catch (BadInput e) {
       throw Hold.faultIn(arrival, e);
     }
@@ -214,7 +212,9 @@ final class Readiness {
   private void doubtUnfinished(Predicate<Path> byFinalPath) {
     for (Path file : inside.temporary()) {
       Path later = Listing.finalPath(file);
-      if (!FileNames.isSeal(later) && !hashes.containsKey(later) && byFinalPath.test(later)) {
+      // A file in a hidden folder is not read, though a seal may list it there.
+      boolean isACopy = Listing.isTemporary(file) && hashes.containsKey(later);
+      if (!FileNames.isSeal(later) && !isACopy && byFinalPath.test(later)) {
         doubts.put(file, Inputs.unfinished(file));
       }
     }
@@ -320,15 +320,6 @@ final class Readiness {
             arrival.isChips() && !FileNames.isCoverage(file)
                 ? arrival.sealName()
                 : candidates.getLast());
-  }
-
-  private void checkNoLinkLeadsOut() throws IOException {
-    Path folder = FileNames.folderOf(arrival.paths().getFirst()).toRealPath();
-    for (Path file : hashes.keySet()) {
-      BadInput.require(
-          !Files.exists(file) || file.toRealPath().startsWith(folder),
-          file + " is sealed, and a link leads it out of the watched folder; copy it in");
-    }
   }
 
   private boolean hasSettled() {

@@ -26,6 +26,7 @@ import skytile.table.ExposureStamp;
  *
  * <ul>
  *   <li>{@code NAME MJD CHIPS without}, written before it is sent without those chips;
+ *   <li>{@code NAME CHIPS TIME lacked}, also written before, so that the alarm outlasts a restart;
  *   <li>{@code NAME DIGEST HAS-COVERAGE sealed}, for its own seal;
  *   <li>{@code NAME FINGERPRINT ID MJD FILES OWN-ID CAME saved}, which up to release 3.0 ended
  *       after the MJD.
@@ -68,6 +69,7 @@ final class SentLog {
   private final Map<String, Proof> newestByName = new HashMap<>();
   private final Map<String, Choice> choices = new HashMap<>();
   private final Map<String, Sealed> seals = new HashMap<>();
+  private final Map<Integer, Instant> lastLacked = new HashMap<>();
 
   /** Known once the log has been compared with the cluster. */
   private Optional<Proof> last = Optional.empty();
@@ -81,6 +83,12 @@ final class SentLog {
         .forEach(line -> put(Long.parseLong(line.group("paths")), proofIn(line)));
     LogFile.matching(lines, "without", MJD + " (?<chips>[-,0-9]*)")
         .forEach(line -> choices.put(LogFile.nameIn(line), choiceIn(line)));
+    LogFile.matching(lines, "lacked", " (?<chips>[-,0-9]+) (?<time>[-0-9]+T[0-9:.]+Z)")
+        .forEach(
+            line -> {
+              Instant time = Instant.parse(line.group("time"));
+              Chips.parse(line.group("chips")).stream().forEach(chip -> lastLacked.put(chip, time));
+            });
     LogFile.matching(lines, "sealed", " (?<digest>\\S+) (?<coverage>true|false)")
         .forEach(
             line ->
@@ -198,6 +206,15 @@ final class SentLog {
       log.append(LogFile.line(arrival.name(), mjd, Chips.format(chips), "without"));
       choices.put(arrival.name(), choice);
     }
+  }
+
+  void noteLack(Arrival arrival, List<Integer> chips) throws IOException {
+    log.append(LogFile.line(arrival.name(), Chips.format(chips), Instant.now(), "lacked"));
+  }
+
+  /** When an earlier run last went without each chip. */
+  Map<Integer, Instant> lastLacked() {
+    return lastLacked;
   }
 
   void add(Arrival arrival, Proof proof, Optional<Seal> seal) throws IOException {

@@ -85,6 +85,7 @@ public final class Watcher {
     register = new SavedExposures(connection);
     coverageWait = new CoverageWait(promises.coverage(), register::lastHasCoverage);
     lateChips = new LateChips(nanoTime, output);
+    sent.lastLacked().forEach(lateChips::recall);
     entries =
         new EntryQueue(
             folder, settings.allowGaps(), promises.settle(), sent, stillness, lateChips, output);
@@ -208,7 +209,7 @@ public final class Watcher {
 
   /** Logs an arrival if the cluster has it, but for what came too late. Nothing new is sent. */
   private boolean confirm(Arrival arrival) throws IOException, InterruptedException {
-    for (Parcel form : deliveries.earlierForms(arrival)) {
+    for (Parcel form : deliveries.formsToLookUp(arrival)) {
       try (Delivery delivery = deliveries.read(arrival, form)) {
         if (delivery.isNew()) {
           return false;
@@ -369,9 +370,21 @@ public final class Watcher {
 
   private void send(Arrival arrival, Delivery delivery, Optional<Seal> seal)
       throws Hold, IOException, InterruptedException {
+    List<Integer> lacked =
+        seal.isPresent() && delivery.parcel.missingChips().isEmpty()
+            ? delivery.chipsWithNoFile()
+            : delivery.parcel.missingChips();
+    if (delivery.isNew() && !lacked.isEmpty()) {
+      sent.noteLack(arrival, lacked);
+    }
     delivery.send(seal);
     if (delivery.isNew()) {
-      lateChips.wentWithout(delivery.parcel.missingChips());
+      lateChips.wentWithout(lacked);
+      if (!lacked.equals(delivery.parcel.missingChips())) {
+        output.note(
+            "%s: its seal lists no file for chip %s of --chips, so it went without"
+                .formatted(arrival.name(), Chips.format(lacked)));
+      }
       coverageWait.follow(arrival.hasCoverageFile(), sent.lastSealListedCoverage());
     }
     if (arrival.hasCoverageFile()

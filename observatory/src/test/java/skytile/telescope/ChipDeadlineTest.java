@@ -52,6 +52,26 @@ class ChipDeadlineTest extends WatchedInbox {
     assertThat(rig.watcher().missingChips()).containsExactly(6);
   }
 
+  @Test
+  void theAlarmOutlastsARestartForItsTenMinutes() throws Exception {
+    writeAllBut(1, 6);
+    assertThat(rig.settle()).containsExactly(1);
+    rig.restart();
+    assertThat(rig.watcher().missingChips()).containsExactly(6);
+    String log = Files.readString(rig.log);
+    String earlier = Instant.now().minus(Duration.ofMinutes(11)) + " lacked";
+    Files.writeString(rig.log, log.replaceAll("\\S+ lacked", earlier));
+    rig.restart();
+    rig.settle();
+    assertThat(rig.watcher().missingChips()).isEmpty();
+
+    // The watcher died before it heard that the exposure was saved.
+    Files.writeString(rig.log, log.substring(0, log.indexOf(" without") + " without".length()));
+    rig.restart();
+    rig.settle();
+    assertThat(rig.watcher().missingChips()).containsExactly(6);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

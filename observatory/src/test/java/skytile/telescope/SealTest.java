@@ -107,7 +107,6 @@ class SealTest extends WatchedInbox {
         "(sha256sum e1.csv ../out.csv; echo end) > e1.csv.done",
         "(sha256sum e1.csv x/../../out.csv; echo end) > e1.csv.done",
         "(sha256sum $PWD/e1.csv; echo end) > e1.csv.done",
-        "ln -sf ../out.csv e1.csv; (sha256sum e1.csv; echo end) > e1.csv.done",
         "cp e1.csv e2.csv; (sha256sum e1.csv e2.csv; echo end) > e1.csv.done",
         "(md5sum e1.csv; echo end) > e1.csv.done",
         "echo end > e1.csv.done"
@@ -333,6 +332,80 @@ class SealTest extends WatchedInbox {
     rig.restoreTo(1);
     writeSealed(inbox, "e3.csv", table(3, 3, 0));
     assertThat(rig.settle()).as(rig.output()).containsExactly(5, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e1", "e1/1.csv", "e1.done"})
+  void aLinkOutOfTheFolderGoesOnceItLeadsToTheSealedBytes(String link) throws Exception {
+    writeChips(1, 2);
+    Sealer.seal(inbox.resolve("e1"));
+    Path held = Files.move(inbox.resolve(link), dir.resolve("held"));
+    Files.createSymbolicLink(inbox.resolve(link), dir.resolve("target"));
+    assertThat(rig.settle()).isEmpty();
+    Files.move(held, dir.resolve("target"));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(2);
+  }
+
+  @Test
+  void aLinkToOtherBytesWaits() throws Exception {
+    Path file = writeSealed(inbox, "e1.csv", table(1, 1, 0));
+    Files.delete(file);
+    Files.createSymbolicLink(file, write(dir, "out.csv", table(1, 1, 1)));
+    waitsFor("does not have the bytes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".rsync-partial/1.csv", ".raw/1.csv"})
+  void aSealedTableInAHiddenFolderHoldsItsEntry(String name) throws Exception {
+    writeChips(1, 1);
+    write(inbox, "e1/" + name, table(1, 1, 1));
+    assertThat(shell(inbox, "(find e1 -type f -exec sha256sum {} + && echo end) > e1.done"))
+        .isZero();
+    waitsFor(name + " has the name of an unfinished file");
+  }
+
+  @Test
+  void aSealThatOmitsOneOfTheListedChipsGoesAndRaisesTheAlarm() throws Exception {
+    rig.chips = Chips.parse("0-4");
+    rig.restart();
+    writeChips(1, 2);
+    write(inbox, "e1/2.csv", TestFiles.HEADER);
+    write(inbox, "e1/3.csv.missing", "");
+    Sealer.seal(inbox.resolve("e1"));
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).missingChips()).isEmpty();
+    assertThat(rig.watcher().missingChips()).containsExactly(4);
+    assertThat(rig.output()).contains("e1: its seal lists no file for chip 4");
+    rig.restart();
+    assertThat(rig.watcher().missingChips()).containsExactly(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e1/cat.csv", "e1/part-0.csv", "e1.csv"})
+  void aSealedEntryThatIsNotDividedByChipRaisesNoAlarm(String name) throws Exception {
+    rig.chips = Chips.parse("0-4");
+    rig.restart();
+    String rows = "0," + row(1, 1, 0) + "1," + row(1, 1, 1);
+    write(inbox, name, "chip," + TestFiles.HEADER + rows);
+    Sealer.seal(inbox.resolve(Path.of(name).getName(0)));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(rig.watcher().missingChips()).isEmpty();
+  }
+
+  /** Such a log vouches for a subfolder by its time, whichever of its files are read. */
+  @Test
+  void aLogWithNoHashesNeverLetsOneChipGoForALostExposure() throws Exception {
+    writeSealed(inbox, "e1/0.csv", table(1, 1, 0));
+    Path other = writeSealed(inbox, "e1/1.csv", table(1, 1, 1));
+    long fingerprint = Arrival.fingerprint(List.of(inbox.resolve("e1")));
+    Files.writeString(rig.log, "e1 " + fingerprint + " 1 60001.0 saved");
+    Files.writeString(other, "exposureId,mj");
+    rig.restart();
+    waitsFor("the cluster has lost exposure 1");
+    Files.writeString(other, table(1, 1, 1));
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(2);
   }
 
   private void writeChips(int id, int chips) throws IOException {
