@@ -3,6 +3,7 @@ package skytile.telescope;
 import static skytile.telescope.Hold.waitIf;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,16 +134,27 @@ final class EntryQueue {
     return arrival.hasDetections(sent.choiceFor(arrival).chips());
   }
 
-  /** Whether seals that are alone announce nothing: they are markers, or of what is gone. */
+  /** Whether seals that are alone announce nothing: they are markers, or of a log, or of what is gone. */
   private boolean isSpent(Arrival arrival, List<Path> skips) throws IOException {
     String stem = FileNames.stem(FileNames.sealed(arrival.seals().getFirst()));
-    boolean isBlank = true;
+    boolean namesNoTable = true;
     for (Path seal : arrival.seals()) {
-      isBlank &= seal.toFile().length() == 0;
+      namesNoTable &= seal.toFile().length() == 0 || isOfNoTable(seal);
     }
-    return isBlank
+    return namesNoTable
         || hasTheSealThatWasSent(arrival)
         || skips.stream().anyMatch(skip -> FileNames.stem(FileNames.unskipped(skip)).equals(stem));
+  }
+
+  private static boolean isOfNoTable(Path file) throws IOException {
+    try {
+      return Files.isRegularFile(FileNames.sealed(file))
+          && Seal.read(file)
+              .filter(seal -> seal.hashes().keySet().stream().noneMatch(FileNames::standsForAChip))
+              .isPresent();
+    } catch (BadInput _) {
+      return false;
+    }
   }
 
   boolean hasTheSealThatWasSent(Arrival arrival) throws IOException {

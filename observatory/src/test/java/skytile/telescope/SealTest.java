@@ -408,6 +408,20 @@ class SealTest extends WatchedInbox {
     assertThat(rig.saved.get(1L).size()).isEqualTo(2);
   }
 
+  @Test
+  void theSealOfALogHoldsNothingUpButThatOfAPackedTableDoes() throws Exception {
+    rig.allowsGaps = true;
+    rig.restart();
+    for (String name : List.of("e1.log", "e3.csv.bz2")) {
+      write(inbox, name, "no table");
+      assertThat(shell(inbox, "(sha256sum %s && echo end) > %1$s.done".formatted(name))).isZero();
+    }
+    for (int id : List.of(1, 2, 4)) {
+      writeSealed(inbox, "e" + id + ".csv", table(id, id, 0));
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
   private void writeChips(int id, int chips) throws IOException {
     for (int chip = 0; chip < chips; chip++) {
       write(inbox, "e" + id + "/" + chip + ".csv", table(id, id, chip));
