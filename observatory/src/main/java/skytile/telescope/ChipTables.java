@@ -102,15 +102,20 @@ final class ChipTables {
     return chips;
   }
 
-  /** Whether its only table is a chip's, as {@code e7/3.csv} is beside {@code e7/coverage.csv}. */
+  /**
+   * Whether its only table is a chip's, as {@code e7-chip3.csv} is, or {@code e7/3.csv} beside
+   * {@code e7/coverage.csv}.
+   */
   private boolean isOneChip(SpooledExposure spooled) {
     int table = spooled.tables.first();
     Path file = reading.sources.get(table).file();
     Path folder = FileNames.folderOf(file);
     boolean isNamedSo =
-        FileNames.nameOf(file).matches("[0-9]+\\.[^0-9]*")
-            && tablesInFolder.getOrDefault(folder, 0L) == 1
-            && coverageStems.contains(folder.toString());
+        FileNames.namesAChip(file)
+            ? FileNames.chip(file).stream().anyMatch(chipsOf(table)::get)
+            : FileNames.nameOf(file).matches("[0-9]+\\.[^0-9]*")
+                && tablesInFolder.getOrDefault(folder, 0L) == 1
+                && coverageStems.contains(folder.toString());
     boolean hasEmptySiblings =
         emptyByName.getOrDefault(sharedName(table), List.of()).stream()
             .anyMatch(other -> other != table);

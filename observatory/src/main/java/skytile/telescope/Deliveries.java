@@ -59,8 +59,9 @@ final class Deliveries {
   }
 
   /**
-   * Those and, with no log, the chip that was sealed first, alone. That is enough to ask the cluster
-   * which chips it has, where a late one is unreadable. It must never be sent as a new exposure.
+   * Those and, with no log, the chip that was sealed first, alone. That is enough to ask the
+   * cluster which chips it has, where a late one is unreadable. It must never be sent as a new
+   * exposure.
    */
   List<Parcel> formsToLookUp(Arrival arrival) throws IOException {
     List<Parcel> forms = new ArrayList<>(earlierForms(arrival));

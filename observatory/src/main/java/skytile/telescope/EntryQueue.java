@@ -134,7 +134,10 @@ final class EntryQueue {
     return arrival.hasDetections(sent.choiceFor(arrival).chips());
   }
 
-  /** Whether seals that are alone announce nothing: they are markers, or of a log, or of what is gone. */
+  /**
+   * Whether seals that are alone announce nothing: they are markers, or of a log, or of what is
+   * gone.
+   */
   private boolean isSpent(Arrival arrival, List<Path> skips) throws IOException {
     String stem = FileNames.stem(FileNames.sealed(arrival.seals().getFirst()));
     boolean namesNoTable = true;

@@ -84,10 +84,9 @@ final class Readiness {
     try {
       Readiness look = new Readiness(arrival, promises, still);
       Optional<Seal> own = arrival.ownSeal();
-      return
-          own.isPresent()
-              ? look.bySeal(own.get(), givenUp)
-              : look.byParts(arrival.isChips() ? chips : new BitSet(), givenUp);
+      return own.isPresent()
+          ? look.bySeal(own.get(), givenUp)
+          : look.byParts(arrival.isChips() ? chips : new BitSet(), givenUp);
     } catch (BadInput e) {
       throw Hold.faultIn(arrival, e);
     }

@@ -422,6 +422,15 @@ class SealTest extends WatchedInbox {
     assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
   }
 
+  @Test
+  void theOnlyChipThatIsLeftGivesNoLimitsForTheOthers() throws Exception {
+    write(inbox, "e1-chip0.csv", "chip," + TestFiles.HEADER + "0," + row(1, 1, 0));
+    write(inbox, "e1-coverage.csv", COVERAGE + "1,900,10,0,19,0,19,9,10,9\n");
+    Sealer.seal(inbox.resolve("e1"));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(rig.saved.get(1L).coverage().size()).isEqualTo(1);
+  }
+
   private void writeChips(int id, int chips) throws IOException {
     for (int chip = 0; chip < chips; chip++) {
       write(inbox, "e" + id + "/" + chip + ".csv", table(id, id, chip));
