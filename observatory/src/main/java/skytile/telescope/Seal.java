@@ -39,9 +39,6 @@ record Seal(Path file, Map<Path, String> hashes) {
   private static final Pattern TAGGED_LINE =
       Pattern.compile("(?s)(?<escaped>\\\\)?SHA256 \\((?<name>.+)\\) = (?<hash>\\p{XDigit}{64})");
 
-  /** A table with such an ending would be hashed like a log, and its rows left out. */
-  private static final Pattern PACKED = Pattern.compile("(?i)\\.(bz2|xz|zst|lz4|zip|z)$");
-
   private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\nr])");
 
   /** A file lacks the bytes that were sealed, as it does until its copy is complete. */
@@ -88,14 +85,9 @@ record Seal(Path file, Map<Path, String> hashes) {
         !FileNames.isTable(sealed) || listed.stream().anyMatch(each -> each.startsWith(sealed)),
         "%s does not list %s; make it anew, in its own folder"
             .formatted(file, FileNames.nameOf(sealed)));
-    for (Path each : listed) {
-      Matcher packed = PACKED.matcher(FileNames.nameOf(each));
-      Path table = packed.find() ? FileNames.withoutEnding(each, packed.group()) : each;
-      if (FileNames.isTable(table) && !listed.contains(table)) {
-        throw new BadInput(
-            "%s lists %s, but only gzip is read; unpack it, and seal it anew"
-                .formatted(file, each));
-      }
+    Optional<String> unread = UnreadTables.among(listed);
+    if (unread.isPresent()) {
+      throw new BadInput("%s lists %s, and seal it anew".formatted(file, unread.get()));
     }
   }
 

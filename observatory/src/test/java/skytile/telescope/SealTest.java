@@ -289,6 +289,26 @@ class SealTest extends WatchedInbox {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"1.dat", "1.fits.fz", "1.h5.gz"})
+  void aSealedChipInAFormatThatIsNotReadHoldsItsEntry(String name) throws Exception {
+    writeChips(1, 2);
+    Files.move(inbox.resolve("e1/1.csv"), inbox.resolve("e1/" + name));
+    Sealer.seal(inbox.resolve("e1"));
+    waitsFor(name);
+  }
+
+  @Test
+  void sealedLogsAndPicturesHoldNothingUp() throws Exception {
+    writeChips(1, 2);
+    for (String name : List.of("1.png", "2.log", "10023.png", "notes.dat", "stamps/7.png")) {
+      Files.createDirectories(inbox.resolve("e1/" + name).getParent());
+      Files.writeString(inbox.resolve("e1/" + name), "no table");
+    }
+    Sealer.seal(inbox.resolve("e1"));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"1.csv", "coverage.csv"})
   void aSealSpeaksOnlyForWhatItLists(String name) throws Exception {
     rig.chips = Chips.parse("0-1");
