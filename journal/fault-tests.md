@@ -670,6 +670,45 @@ These remain.
 - **Not tried:** clocks, two of five voters dead beside a slow disk, changes of the voters, Arrow and JSON streams, backups, long histories in crowded fields,
   and faults aimed at the resolver's index, other than the loss of the leader. The status's `problems` and counts of tiles were not checked.
 
+## Runs 17 to 23: release 4
+
+A model that wrote none of the code listed the promises, recorded clients under faults, and judged the record. No promise was seen to break.
+
+| promise | what the record must show |
+| --- | --- |
+| Saved; one alert; one object; whole history | The final replay has just the acknowledged content. Objects of lone stars on tile edges, histories and limits equal the checker's own. A lone node with no faults and other tiles gives the same bytes |
+| The same bytes; never stale | Every node's replay, the mirror's, resumed streams and Python's are alike. A look-up holds all that a client had seen before it asked |
+| Receipts | An id has one receipt in all its 200s and 201s, in the watcher's log, and on the lone node. A wrong `previousReceipt` is never accepted, and the watcher always sends the right one |
+| Seals and `--chip-deadline` | Each entry is saved, whole, and not sent before its last torn file is mended. `missingChips` is just the chip that crashed, and its late file is never sent |
+| Recipe 3 | Receipts name it, and alerts have its two fields. Only `Soak` checked the summary |
+| Kafka | librdkafka, killed now and then, gets every alert with the stream's bytes, and each object's in order. Repeats in the topic are counted |
+
+**The rig.** Each node had a network namespace and a small disk in memory, 16 shards and 512 MiB. An exposure had up to about 1,100 detections, and came every 1.2 to 1.8 s, or faster from rival uploaders.
+The writer put down files and seals in any order, and left a quarter of them half written for a while. A relay recorded the watcher's uploads and dropped 6% of the answers.
+The watcher, Python, the mirror and the brokers were killed throughout, and the mirror was paused too. It published to the same topic as the cluster, so that the two contended for it.
+Nodes got two or three faults at once, often with no majority left: kills, pauses, whole and partial cuts, slow links, and disks that were empty, old, flipped, full, slow, hung or failing.
+
+| run | code | what | faults | exposures | alerts | watcher's kills | worst wait on the stream, and on Kafka, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 17 | `ce34a563` | Five nodes, and a watcher with default options. 15 disks came back empty, and 13 faults put back an old copy of all or a part | 110 | 1,031 | 271,819 | 58 | 28.5, 32.5 |
+| 18 | `ce34a563` | `--chip-deadline 6`. 44 exposures lost a chip, and 32 of those came late | 29 | 222 | 54,079 | 14 | 36.3, 39.0 |
+| 19 | `ce34a563` | `Soak` at full size under `scripts/fault`, one fault at a time, with its watcher, Python and Kafka options | 23 | 50 | 3,401,067 | 33 | 10.4, 24.8 |
+| 20 | `ce34a563` | Of three nodes, one is old, one empty and one silent; then `go-on --without`. Only one exposure was lost | 3 | 230 | 63,581 | 11 | 55.3, 58.2 |
+| 21 | `af660e05` | The same, with 17 acknowledged exposures lost. Each was sent again, and kept its receipt and its bytes | 4 | 252 | 62,753 | 14 | 5.6, 57.3 |
+| 22 | `af660e05` | Three rival uploaders with receipts. Three nodes were added, and five removed | 30 | 520 | 117,199 | none ran | 12.1, 22.2 |
+| 23 | `41e76055` | Run 17's seed again, with the writer mended | 76 | 481 | 127,240 | 23 | 17.0, 8.0 |
+
+The topic held no repeat in any run but 19, where they were not counted. Run 20 was not repeated on a lone node. Up to four runs shared eight cores of a busy machine, and the waits include time without a majority, so they judge nothing.
+That load starved the watcher, so runs 18 and 20 were ended before their planned 40 and 4 faults. Run 23 was ended before its 110 for lack of time.
+In runs 20 and 21, look-ups and 425s were not judged until the lost exposures were back.
+
+**The checker catches planted faults.** It caught each of 32 changes to run 18's record, such as a lost alert, a short history, a second receipt, an upload before the seal fitted, and a gap or a swap on Kafka. None was planted in the product.
+
+**One false alarm.** The checker first failed run 17, for 11 uploads that began before the writer had finished. The writer's "half" of a file with only a header was the whole file, which it later wrote again.
+In all 11, the only file written after the upload began was such a one. Judged by the times of the other files, the same record passes. The writer now leaves such a file empty, and run 23 passed the unchanged check. Nobody else has read that change.
+
+**Not tried:** power cuts that lose unsynced writes, clock jumps, HTTPS, an upgrade under load, a restore from a backup, faults of the mirror's or the brokers' disks, and long histories. Changes after `41e76055`, some of them to the watcher, were in no run.
+
 ## On one machine
 
 | check | result |
