@@ -709,6 +709,8 @@ In all 11, the only file written after the upload began was such a one. Judged b
 
 **Not tried:** power cuts that lose unsynced writes, clock jumps, HTTPS, an upgrade under load, a restore from a backup, faults of the mirror's or the brokers' disks, and long histories. Changes after `41e76055`, some of them to the watcher, were in no run.
 
+After the watcher's last fixes, the first kind of run was repeated on 7cf83ed4 with another seed: 55 faults, 418 exposures, a worst wait of 11 s on the stream, and no repeat on Kafka. Every promise held, and a lone node gave the same bytes and receipts.
+
 ## On one machine
 
 | check | result |

@@ -62,7 +62,7 @@ No test was changed for that. Both trials had two cores to themselves, two class
 | those, and the other classes that take clusters through restarts or load | We stopped it after 48 minutes, with 231 of its 232 classes done. The first 13 went to Python and the release |
 
 The second trial was of unfinished work, with the lint's warnings allowed, and it was not clean: the format check failed, and so did a Python test and a Kafka test of the alert schema, which was
-being changed. None failed on a time limit.
+being changed. None failed on a time limit. A third, of 7003dc1e, passed in **49 minutes**. The rest of that machine was busy, and other work shared its two cores for the first minutes.
 
 Each module now has its own tests. Maven would run them a module at a time, each waiting for the last one's slowest class, so `-Pone-queue` has the tools' Surefire scan them all.
 The simulation needs the simulated sky and the verifier, which therefore became `referee`, below the server. A module for the simulation alone would have had no source.
