@@ -1,0 +1,51 @@
+package skytile.buffer;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.atomic.AtomicInteger;
+import skytile.world.Invariants;
+
+/**
+ * A piece of memory outside the heap. One thread fills it, and any may then read it. Its last
+ * release gives it back for reuse, and one that is never released is left to the collector.
+ */
+public final class Slab {
+  private final ByteBuffer memory;
+  private final AtomicInteger references = new AtomicInteger(1);
+
+  private Slab(ByteBuffer memory) {
+    this.memory = memory;
+  }
+
+  /** One of at least this many bytes, which hold anything. */
+  public static Slab of(int bytes) {
+    return new Slab(SpareSlabs.take(bytes));
+  }
+
+  public int capacity() {
+    return memory.capacity();
+  }
+
+  /** A little-endian window on it, valid until it is released. */
+  public ByteBuffer view(int from, int length) {
+    return memory.slice(from, length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Appends a range to a buffer. */
+  public void copy(int from, int length, ByteBuffer out) {
+    out.put(out.position(), memory, from, length).position(out.position() + length);
+  }
+
+  public Slab retain() {
+    Invariants.check(references.getAndIncrement() > 0, "only a slab that is held is retained");
+    return this;
+  }
+
+  public void release() {
+    int left = references.decrementAndGet();
+    Invariants.check(left >= 0, "a slab is released once for each hold");
+    if (left == 0) {
+      SpareSlabs.keep(memory);
+    }
+  }
+}
