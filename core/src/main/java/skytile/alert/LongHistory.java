@@ -12,6 +12,9 @@ public record LongHistory(int detections, long bytes, int unmeasuredFluxes, int 
   /** The most detections in a history that is not long. Streams' blocks depend on it. */
   public static final int MOST_SHORT = 16_384;
 
+  /** Every page but the last has this many detections. A multiple of 8, so that bitmaps join. */
+  public static final int PAGE_DETECTIONS = 4096;
+
   static final LongHistory NONE = new LongHistory(0, 0, 0, 0);
 
   /** With a curve's first rows added, whose records have this length. */

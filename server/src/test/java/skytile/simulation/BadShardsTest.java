@@ -9,8 +9,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.owner.StreamPart;
 import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamPart;
 
 class BadShardsTest {
   /** Neither disk takes a write, so no repair can end the fault. */

@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
-import skytile.publish.stream.AlertSource;
-import skytile.publish.stream.AlertSource.BuildAlerts;
+import skytile.owner.AlertSource;
+import skytile.owner.AlertSource.BuildAlerts;
+import skytile.owner.StreamPart;
 import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamPart;
 
 /** Which replica builds the alerts that a subscriber of node 0 takes. All three hold all shards. */
 class ColdReadsTest {

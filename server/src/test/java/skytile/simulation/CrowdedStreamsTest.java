@@ -28,16 +28,16 @@ import skytile.exposure.Exposure;
 import skytile.filter.Where;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
-import skytile.publish.stream.AlertSource;
-import skytile.publish.stream.AlertSource.BuildAlerts;
-import skytile.publish.stream.AlertSource.ListAlerts;
+import skytile.owner.AlertSource;
+import skytile.owner.AlertSource.BuildAlerts;
+import skytile.owner.AlertSource.ListAlerts;
+import skytile.owner.StreamPart;
 import skytile.publish.stream.AvroContainer;
 import skytile.publish.stream.BlockWriter;
 import skytile.publish.stream.Framing;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamConnection;
 import skytile.publish.stream.StreamLimits;
-import skytile.publish.stream.StreamPart;
 import skytile.world.KnownBug;
 
 /** Many readers on a node whose budgets hold one listing, and less than one full block. */

@@ -20,11 +20,11 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
-import skytile.publish.stream.AlertSource;
-import skytile.publish.stream.AlertSource.BuildAlerts;
-import skytile.publish.stream.AlertSource.ListAlerts;
+import skytile.owner.AlertSource;
+import skytile.owner.AlertSource.BuildAlerts;
+import skytile.owner.AlertSource.ListAlerts;
+import skytile.owner.StreamPart;
 import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamPart;
 
 /** Subscribers come with new conditions, and leave at once. */
 class PassingFiltersTest {

@@ -17,10 +17,10 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.filter.Where;
-import skytile.publish.stream.AlertSource;
-import skytile.publish.stream.AlertSource.BuildAlerts;
+import skytile.owner.AlertSource;
+import skytile.owner.AlertSource.BuildAlerts;
+import skytile.owner.StreamPart;
 import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamPart;
 
 /** What node 0, which lacks some tiles, has built for its filters. A row's flux is its number. */
 class PushdownTest {

@@ -34,15 +34,15 @@ import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.filter.Watchlist;
 import skytile.filter.Where;
-import skytile.publish.stream.AlertSource;
-import skytile.publish.stream.AlertSource.BuildAlerts;
-import skytile.publish.stream.AlertSource.ListAlerts;
+import skytile.owner.AlertSource;
+import skytile.owner.AlertSource.BuildAlerts;
+import skytile.owner.AlertSource.ListAlerts;
+import skytile.owner.StreamPart;
 import skytile.publish.stream.AvroContainer;
 import skytile.publish.stream.BlockWriter;
 import skytile.publish.stream.Framing;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamConnection;
-import skytile.publish.stream.StreamPart;
 
 /** What a stream costs a node, and its reader, beside the alerts that it is sent. */
 class StreamCostTest {

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 import skytile.alert.Recipe;
 import skytile.cluster.Peers;
 import skytile.exposure.Exposure;
-import skytile.publish.stream.AlertSource.ListAlerts;
-import skytile.publish.stream.ListScope;
+import skytile.owner.AlertSource.ListAlerts;
+import skytile.owner.ListScope;
 import skytile.save.ledger.Admission;
 
 class StuckReadsTest {

@@ -2,6 +2,7 @@ package skytile.publish.stream;
 
 import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
+import skytile.owner.AlertKeys;
 
 /**
  * Alerts that are built together: a range of the stream's order, or some rows of one.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import skytile.exposure.DecidedExposure;
+import skytile.owner.AlertKeys;
 import skytile.save.access.LedgerClient;
 
 /**

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import skytile.owner.ListScope;
 
 /**
  * What one stream holds of the {@link PlanTurns}. Its own steps use it, and whoever stops the

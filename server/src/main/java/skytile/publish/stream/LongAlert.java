@@ -21,7 +21,7 @@ public record LongAlert(
     LongHistory history,
     byte[] suffix) {
   /** Every page but the last has this many detections. A multiple of 8, so that bitmaps join. */
-  public static final int PAGE_DETECTIONS = 4096;
+  public static final int PAGE_DETECTIONS = LongHistory.PAGE_DETECTIONS;
 
   /** A way to write a page of detections. Equal ones give equal bytes. Safe on any thread. */
   interface PageFormat {

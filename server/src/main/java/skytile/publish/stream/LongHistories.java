@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import skytile.cluster.SharedCache;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
+import skytile.owner.TileOwners;
 import skytile.publish.stream.LongAlert.PageFormat;
 import skytile.world.Invariants;
 

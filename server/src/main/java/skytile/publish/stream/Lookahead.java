@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
+import skytile.owner.AlertKeys;
+import skytile.owner.ListScope;
 
 /**
  * The chunks just ahead of one {@link Cursor}. It asks for each one's columns, runs the filter on

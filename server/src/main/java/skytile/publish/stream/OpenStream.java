@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import skytile.filter.Filter;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
+import skytile.owner.ListScope;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;

@@ -2,6 +2,7 @@ package skytile.publish.stream;
 
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
+import skytile.owner.AlertKeys;
 
 /**
  * Some rows of a chunk, for one thread. If they are to be built by themselves, they are {@linkplain

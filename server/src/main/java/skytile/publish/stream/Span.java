@@ -2,6 +2,7 @@ package skytile.publish.stream;
 
 import java.util.List;
 import skytile.exposure.ExposureRecord;
+import skytile.owner.ListScope;
 
 /**
  * Consecutive exposures that are planned together: a large one alone, or many small ones, so that

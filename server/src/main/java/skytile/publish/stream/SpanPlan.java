@@ -6,6 +6,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntPredicate;
 import skytile.filter.Filter;
+import skytile.owner.AlertKeys;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;

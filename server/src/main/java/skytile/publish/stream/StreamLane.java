@@ -17,8 +17,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.cluster.Requester;
+import skytile.cluster.SharedCache;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
+import skytile.owner.AlertKeys;
+import skytile.owner.ListScope;
+import skytile.owner.StreamPart;
+import skytile.owner.TileOwners;
 import skytile.world.Futures;
 import skytile.world.SharedPool;
 import skytile.world.World;
@@ -170,7 +175,9 @@ final class StreamLane {
     if (!own.equals(ListScope.ALL)) {
       return !span.patch().isEmpty() || slots.demand(isLive) < MOST ? own : ListScope.ALL;
     }
-    return ListScope.conditionOf(stream.selection())
+    return stream
+        .selection()
+        .condition()
         .filter(_ -> isLive)
         .flatMap(it -> Optional.of(pushdown(span)).filter(all -> all.conditions().contains(it)))
         .orElse(ListScope.ALL);
@@ -220,7 +227,7 @@ final class StreamLane {
     Supplier<CompletableFuture<SpanPlan>> list =
         () ->
             owners
-                .list(span, scope, isLive)
+                .list(span.first(), span.last(), span.recipe(), scope, isLive)
                 .thenApplyAsync(lists -> SpanPlan.merge(lists, chunkBytes), finisher);
     return plans.get(
         new PlanKey(span.first(), span.last(), scope),
@@ -341,8 +348,12 @@ final class StreamLane {
       return read(avro, it -> it.select(source.wanted, product.chunk(), true, pool), senders)
           .thenApply(json -> counted(json, jsonBytes));
     }
+    Chunk chunk = product.chunk();
+    boolean isTagged = slots.wantsTags(isLive);
     return owners
-        .fetch(product.chunk(), slots.wantsTags(isLive), pool, isLive, finisher)
+        .fetch(chunk.keys(), chunk.recipe(), chunk.history(), isLive)
+        .thenApplyAsync(
+            it -> ChunkBytes.join(chunk, it.shardOfRow(), it.byShard(), isTagged, pool), finisher)
         .thenApply(built -> counted(built, fetchedBytes));
   }
 

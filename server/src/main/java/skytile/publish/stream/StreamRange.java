@@ -7,6 +7,7 @@ import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
+import skytile.owner.TileOwners;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Watermarks;

@@ -141,7 +141,7 @@ final class StreamSlots {
       this.client = client;
       this.isLive = isLive;
       history = selection.history();
-      condition = ListScope.conditionOf(selection);
+      condition = selection.condition();
       taken = (selection.filter().isPresent() ? USUAL_FILTER_SHARE : 1) / selection.share().count();
     }
 

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.alert.Alerts;
+import skytile.owner.AlertKeys;
 
 class ChunkBytesTest {
   @Test

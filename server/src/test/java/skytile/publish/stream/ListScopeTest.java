@@ -11,6 +11,8 @@ import skytile.cluster.Member;
 import skytile.cluster.Placement;
 import skytile.filter.Filter;
 import skytile.filter.Where;
+import skytile.owner.ListScope;
+import skytile.owner.StreamPart;
 import skytile.sky.AwkwardSky;
 import skytile.sky.Healpix;
 import skytile.sky.Position;

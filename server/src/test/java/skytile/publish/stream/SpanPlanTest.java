@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import skytile.cluster.Charter;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
+import skytile.owner.AlertKeys;
 import skytile.sky.AwkwardSky;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;

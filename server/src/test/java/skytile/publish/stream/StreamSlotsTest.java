@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import skytile.limit.Holder;
 import skytile.limit.Holder.State;
 import skytile.limit.Origin;
+import skytile.owner.StreamPart;
 
 class StreamSlotsTest {
   private final StreamSlots slots = new StreamSlots(StreamLimits.at(4096));

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.owner;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collections;
@@ -9,7 +9,6 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import skytile.cluster.ClusterMap;
 import skytile.filter.Filter;
-import skytile.filter.Where;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Ranges;
@@ -25,8 +24,7 @@ import skytile.sky.Vector;
 public record ListScope(StreamPart part, List<Long> patch, List<String> conditions) {
   public static final ListScope ALL = new ListScope(StreamPart.WHOLE, List.of(), List.of());
 
-  static final int MAX_CONDITIONS = 128;
-  private static final int MAX_CHARACTERS = 512;
+  public static final int MAX_CONDITIONS = 128;
 
   /** A patch has at most this many cells of this order, which is a 200th of a field. */
   private static final int PATCH_CELLS = 256;
@@ -36,21 +34,8 @@ public record ListScope(StreamPart part, List<Long> patch, List<String> conditio
   /** With more, a stream does better to share the listing of all alerts. */
   private static final int PATCH_OBJECTS = 64;
 
-  /**
-   * The condition of a stream that can take part in a pushdown. Anyone may subscribe, so a
-   * watchlist or a costly condition stays on its own node.
-   */
-  static Optional<String> conditionOf(Selection selection) {
-    return selection.share().equals(StreamPart.WHOLE)
-            && selection.filter().orElse(null) instanceof Where where
-            && !where.isCostly()
-            && where.text().length() <= MAX_CHARACTERS
-        ? Optional.of(where.text())
-        : Optional.empty();
-  }
-
   /** The ids of all objects whose alerts can pass, if those are a small patch; or else none. */
-  static List<Long> patchOf(Filter filter) {
+  public static List<Long> patchOf(Filter filter) {
     Optional<Set<Long>> objects = filter.objects().filter(some -> some.size() <= PATCH_OBJECTS);
     if (objects.isPresent()) {
       return ranges(
@@ -83,13 +68,13 @@ public record ListScope(StreamPart part, List<Long> patch, List<String> conditio
   }
 
   /** Whether an object's alerts are listed, if they pass the conditions. */
-  boolean holds(long objectId) {
+  public boolean holds(long objectId) {
     int found = Collections.binarySearch(patch, objectId);
     return part.holds(objectId) && (patch.isEmpty() || (found < 0 ? ~found : found + 1) % 2 == 1);
   }
 
   /** The shards that can hold none of its alerts. */
-  List<Integer> shardsWithout(ClusterMap map) {
+  public List<Integer> shardsWithout(ClusterMap map) {
     if (patch.isEmpty()) {
       return List.of();
     }

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.owner;
 
 import java.util.BitSet;
 import java.util.List;
@@ -7,9 +7,12 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import skytile.alert.AlertColumns;
 import skytile.alert.Alerts;
+import skytile.alert.Recipe;
 import skytile.cluster.Requester;
+import skytile.cluster.SharedCache;
 import skytile.filter.Where;
 import skytile.limit.MemoryShare;
+import skytile.owner.AlertSource.Wanted;
 import skytile.world.Futures;
 
 /**
@@ -19,7 +22,7 @@ import skytile.world.Futures;
 final class PushdownFilters {
   /** Builds light alerts. */
   interface Builder {
-    CompletableFuture<Alerts> build(Chunk chunk, Requester askers);
+    CompletableFuture<Alerts> build(Wanted chunk, Requester askers);
   }
 
   private static final int CHUNK_BYTES = 2 << 20;
@@ -27,7 +30,7 @@ final class PushdownFilters {
   private final SharedCache<String, Where> compiled =
       new SharedCache<>(MemoryShare.CONDITION_CACHE::bytes, where -> 512 + where.memoryBytes());
   private final SharedCache<AlertKeys, AlertColumns> columns =
-      new SharedCache<>(MemoryShare.PUSHDOWN_COLUMNS::bytes, StreamLane::weightOf);
+      new SharedCache<>(MemoryShare.PUSHDOWN_COLUMNS::bytes, some -> 2048 + 240L * some.size());
 
   CompletableFuture<List<Where>> compile(List<String> conditions, Executor on) {
     Function<String, CompletableFuture<Where>> parse =
@@ -47,12 +50,13 @@ final class PushdownFilters {
     AlertKeys.Builder kept = new AlertKeys.Builder(0);
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     for (AlertKeys chunk : rows.cut(CHUNK_BYTES)) {
-      Chunk light = new Chunk(chunk, recipe, false);
+      Wanted light = new Wanted(chunk, recipe, false);
       Function<Requester, CompletableFuture<AlertColumns>> compute =
           askers ->
               builder
                   .build(light, askers)
-                  .thenApply(it -> AlertColumns.decode(light.schema(), it.heads(), it.size()));
+                  .thenApply(
+                      it -> AlertColumns.decode(Recipe.of(recipe).schema(), it.heads(), it.size()));
       done =
           done.thenCompose(_ -> columns.get(chunk, asker, compute))
               .thenAcceptAsync(

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.owner;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -12,11 +12,13 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.alert.Alerts;
+import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
+import skytile.cluster.SharedCache;
 import skytile.coverage.LastLimits;
 import skytile.exposure.CurveSource;
 import skytile.exposure.ExtrasWanted;
@@ -92,7 +94,9 @@ public final class AlertSource {
 
   public record Built(int shard, Alerts alerts) {}
 
-  private record LightOrder(Chunk chunk, boolean onlyIfCached) {}
+  record Wanted(AlertKeys keys, int recipe, boolean history) {}
+
+  private record LightOrder(Wanted chunk, boolean onlyIfCached) {}
 
   private record Listing(int shard, long first, long last, StreamPart part, List<Long> patch) {}
 
@@ -214,7 +218,7 @@ public final class AlertSource {
   private CompletableFuture<Optional<Built>> build(
       Order order, BuildAlerts request, Requester asker) {
     boolean onlyIfCached = request.onlyIfCached().contains(order.shard());
-    Chunk chunk = new Chunk(order.rows(), request.recipe(), request.history());
+    Wanted chunk = new Wanted(order.rows(), request.recipe(), request.history());
     Function<Requester, CompletableFuture<Optional<Built>>> read =
         askers -> read(order.shard(), chunk, executor(request.live()), onlyIfCached, askers);
     return request.live() && !request.history()
@@ -223,7 +227,7 @@ public final class AlertSource {
   }
 
   private CompletableFuture<Optional<Built>> read(
-      int shard, Chunk chunk, Executor on, boolean onlyIfCached, Requester asker) {
+      int shard, Wanted chunk, Executor on, boolean onlyIfCached, Requester asker) {
     AlertKeys rows = chunk.keys();
     Recipe recipe = Recipe.of(chunk.recipe());
     long last = rows.exposureId(rows.size() - 1);
@@ -269,7 +273,7 @@ public final class AlertSource {
             world.queries(),
             store -> store.lightCurveBytes(object, exposureId))
         .thenApply(bytes -> new AlertKeys(object, new long[] {request.alertId()}, bytes))
-        .thenApply(rows -> new Chunk(rows, request.recipe(), true))
+        .thenApply(rows -> new Wanted(rows, request.recipe(), true))
         .thenCompose(chunk -> read(request.shard(), chunk, world.queries(), false, asker))
         .thenApply(built -> built.orElseThrow().alerts());
   }
@@ -283,7 +287,7 @@ public final class AlertSource {
         store ->
             store
                 .detections(
-                    asked.objectId(), asked.afterId(), asked.through(), LongAlert.PAGE_DETECTIONS)
+                    asked.objectId(), asked.afterId(), asked.through(), LongHistory.PAGE_DETECTIONS)
                 .bytes());
   }
 

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import skytile.cluster.Requester;
 import skytile.world.Futures;
 
 class SharedCacheTest {

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.owner;
 
 import java.time.Duration;
 import java.util.List;
@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -22,17 +21,18 @@ import skytile.cluster.ReplicaCalls;
 import skytile.cluster.ReplicaCalls.Patience;
 import skytile.cluster.Request;
 import skytile.exposure.Ids;
-import skytile.publish.stream.AlertSource.BuildAlert;
-import skytile.publish.stream.AlertSource.BuildAlerts;
-import skytile.publish.stream.AlertSource.Built;
-import skytile.publish.stream.AlertSource.FindAlert;
-import skytile.publish.stream.AlertSource.ListAlerts;
-import skytile.publish.stream.AlertSource.Order;
-import skytile.publish.stream.AlertSource.ReadDetections;
+import skytile.owner.AlertSource.BuildAlert;
+import skytile.owner.AlertSource.BuildAlerts;
+import skytile.owner.AlertSource.Built;
+import skytile.owner.AlertSource.FindAlert;
+import skytile.owner.AlertSource.ListAlerts;
+import skytile.owner.AlertSource.Order;
+import skytile.owner.AlertSource.ReadDetections;
+import skytile.owner.AlertSource.Wanted;
 import skytile.world.Futures;
 
 /** The tile owners, as a stream server asks them. */
-final class TileOwners {
+public final class TileOwners {
   /** Replicas are tried again and again for this long before a stream is cut. */
   private static final Duration LIMIT = Duration.ofSeconds(45);
 
@@ -48,13 +48,13 @@ final class TileOwners {
   private final Supplier<Optional<ClusterMap>> map;
   private final LiveWaits waits;
 
-  TileOwners(ReplicaCalls replicas, Supplier<Optional<ClusterMap>> map, LiveWaits waits) {
+  public TileOwners(ReplicaCalls replicas, Supplier<Optional<ClusterMap>> map, LiveWaits waits) {
     this.waits = waits;
     this.replicas = replicas;
     this.map = map;
   }
 
-  double localShare() {
+  public double localShare() {
     return replicas.localShare();
   }
 
@@ -62,16 +62,15 @@ final class TileOwners {
    * Each shard's alerts in the span. Success shows that it is published. A pushdown reads every
    * history, so all nodes send theirs to a shard's first replica, which does that once.
    */
-  CompletableFuture<List<AlertKeys>> list(Span span, ListScope scope, boolean live) {
+  public CompletableFuture<List<AlertKeys>> list(
+      long first, long last, int recipe, ListScope scope, boolean live) {
     Patience patience = live ? LIVE : REPLAY;
     return withMap(
             live && scope.conditions().isEmpty(),
             known -> {
               List<Integer> empty = scope.shardsWithout(known);
               Function<List<Integer>, ListAlerts> request =
-                  shards ->
-                      new ListAlerts(
-                          shards, span.first(), span.last(), span.recipe(), scope, live, empty);
+                  shards -> new ListAlerts(shards, first, last, recipe, scope, live, empty);
               return scope.conditions().isEmpty()
                   ? replicas.ask(known.allShards(), patience, request)
                   : replicas.askInOrder(known.allShards(), patience, request);
@@ -79,22 +78,24 @@ final class TileOwners {
         .thenApply(ByShard::join);
   }
 
-  /** Has a chunk built, and puts it together on the executor. */
-  CompletableFuture<ChunkBytes> fetch(
-      Chunk chunk, boolean isTagged, PagePool pool, boolean live, Executor on) {
+  public record Fetched(int[] shardOfRow, Alerts[] byShard) {}
+
+  /** Has alerts built. */
+  public CompletableFuture<Fetched> fetch(
+      AlertKeys keys, int recipe, boolean history, boolean live) {
+    Wanted chunk = new Wanted(keys, recipe, history);
     return withMap(
         live,
         known -> {
           int[] shardOfRow = new int[chunk.keys().size()];
           Map<Integer, Order> orders = split(chunk.keys(), known, shardOfRow);
           return build(chunk, orders, known, live)
-              .thenApplyAsync(
+              .thenApply(
                   replies -> {
                     Alerts[] byShard = new Alerts[known.charter().shards()];
                     replies.forEach(built -> byShard[built.shard()] = built.alerts());
-                    return ChunkBytes.join(chunk, shardOfRow, byShard, isTagged, pool);
-                  },
-                  on);
+                    return new Fetched(shardOfRow, byShard);
+                  });
         });
   }
 
@@ -103,7 +104,7 @@ final class TileOwners {
    * replica reads it, so that a cold field is read once, by all disks together.
    */
   private CompletableFuture<List<Built>> build(
-      Chunk chunk, Map<Integer, Order> orders, ClusterMap known, boolean live) {
+      Wanted chunk, Map<Integer, Order> orders, ClusterMap known, boolean live) {
     Patience patience = live ? LIVE : REPLAY;
     BiFunction<List<Integer>, List<Integer>, BuildAlerts> request =
         (shards, onlyIfCached) ->
@@ -133,12 +134,13 @@ final class TileOwners {
             });
   }
 
-  CompletableFuture<Alerts> build(long objectId, long alertId, int recipe) {
+  public CompletableFuture<Alerts> build(long objectId, long alertId, int recipe) {
     return askReplica(objectId, LOOK_UP, shard -> new BuildAlert(shard, objectId, alertId, recipe));
   }
 
   /** The next page of an object's Avro records. */
-  CompletableFuture<byte[]> detections(long objectId, long afterId, long through, boolean live) {
+  public CompletableFuture<byte[]> detections(
+      long objectId, long afterId, long through, boolean live) {
     return askReplica(
         objectId,
         live ? LIVE : REPLAY,
@@ -157,7 +159,7 @@ final class TileOwners {
   }
 
   /** The object that an alert of a decided exposure went to; empty if there is no such alert. */
-  CompletableFuture<Optional<Long>> objectOf(long alertId) {
+  public CompletableFuture<Optional<Long>> objectOf(long alertId) {
     if (Ids.exposureOf(alertId) == 0) {
       return CompletableFuture.completedFuture(Optional.empty());
     }

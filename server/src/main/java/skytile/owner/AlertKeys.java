@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.owner;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -17,24 +17,24 @@ import skytile.store.shard.ShardStore;
  *     exposure. Replicas may differ in it
  */
 public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
-  static final AlertKeys NONE = new AlertKeys(new long[0], new long[0], new int[0]);
+  public static final AlertKeys NONE = new AlertKeys(new long[0], new long[0], new int[0]);
 
   private static final int MAX_CHUNK_ROWS = 4096;
 
-  int size() {
+  public int size() {
     return alertIds.length;
   }
 
-  long exposureId(int row) {
+  public long exposureId(int row) {
     return Ids.exposureOf(alertIds[row]);
   }
 
   /** A bound on what is held of an alert, and of its light curve. */
-  long cost(int row) {
+  public long cost(int row) {
     return (long) Recipe.MAX_HEAD_BYTES + Math.min(curveBytes[row], ShardStore.HELD_CURVE_BYTES);
   }
 
-  long cost(BitSet rows) {
+  public long cost(BitSet rows) {
     long sum = 0;
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       sum += cost(row);
@@ -42,13 +42,13 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return sum;
   }
 
-  BitSet all() {
+  public BitSet all() {
     BitSet rows = new BitSet(size());
     rows.set(0, size());
     return rows;
   }
 
-  AlertKeys select(BitSet rows) {
+  public AlertKeys select(BitSet rows) {
     Builder some = new Builder(rows.cardinality());
     for (int from = rows.nextSetBit(0), to; from >= 0; from = rows.nextSetBit(to)) {
       to = rows.nextClearBit(from);
@@ -61,7 +61,7 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
    * Cuts them into chunks of a bounded {@link #cost}; one alert may be larger. A pile-up counts as
    * one alert and stays together, so that its light alerts take one reading of their history.
    */
-  List<AlertKeys> cut(long maxBytes) {
+  public List<AlertKeys> cut(long maxBytes) {
     List<AlertKeys> chunks = new ArrayList<>();
     for (int from = 0, to = 1; from < size(); from = to++) {
       long bytes = cost(from);
@@ -88,12 +88,12 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
             || (row + 1 < size() && objectIds[row + 1] == object));
   }
 
-  int longestCurveBytes() {
+  public int longestCurveBytes() {
     return Arrays.stream(curveBytes).max().orElse(0);
   }
 
   /** Where the rows of this exposure and earlier ones end, looking from a row on. */
-  int endOfExposure(int from, long exposureId) {
+  public int endOfExposure(int from, long exposureId) {
     int end = exposureId(size() - 1) <= exposureId ? size() : from;
     while (end < size() && exposureId(end) <= exposureId) {
       end++;
@@ -102,7 +102,7 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   }
 
   /** Compares a row with any alert, in the stream's order. */
-  int compare(int row, long objectId, long alertId) {
+  public int compare(int row, long objectId, long alertId) {
     int order = Long.compare(exposureId(row), Ids.exposureOf(alertId));
     order = order != 0 ? order : Long.compare(objectIds[row], objectId);
     return order != 0 ? order : Long.compare(alertIds[row], alertId);
@@ -119,28 +119,28 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return size() == 0 ? 0 : Long.hashCode(alertIds[0] * 31 + alertIds[size() - 1]) + size();
   }
 
-  static final class Builder {
+  public static final class Builder {
     private final LongArrayList objectIds;
     private final LongArrayList alertIds;
     private final IntArrayList curveBytes;
 
-    Builder(int expectedRows) {
+    public Builder(int expectedRows) {
       objectIds = new LongArrayList(expectedRows);
       alertIds = new LongArrayList(expectedRows);
       curveBytes = new IntArrayList(expectedRows);
     }
 
-    int size() {
+    public int size() {
       return alertIds.size();
     }
 
-    void add(AlertKeys rows, int from, int to) {
+    public void add(AlertKeys rows, int from, int to) {
       objectIds.addElements(size(), rows.objectIds, from, to - from);
       curveBytes.addElements(size(), rows.curveBytes, from, to - from);
       alertIds.addElements(size(), rows.alertIds, from, to - from);
     }
 
-    AlertKeys take() {
+    public AlertKeys take() {
       return new AlertKeys(
           objectIds.toLongArray(), alertIds.toLongArray(), curveBytes.toIntArray());
     }

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.cluster;
 
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -12,7 +12,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import skytile.cluster.Requester;
 import skytile.world.Disposable;
 import skytile.world.Futures;
 
@@ -22,7 +21,7 @@ import skytile.world.Futures;
  * least wanted. A value is never freed under a lease, and a failed load is forgotten. Any thread
  * may use it.
  */
-final class SharedCache<K, V> {
+public final class SharedCache<K, V> {
   private static final Requester STAYS = () -> false;
 
   private final LongSupplier maxWeight;
@@ -37,7 +36,7 @@ final class SharedCache<K, V> {
   }
 
   /** For values on the heap, which are all forgotten if that is about to run out. */
-  SharedCache(LongSupplier maxWeight, ToLongFunction<V> weigh) {
+  public SharedCache(LongSupplier maxWeight, ToLongFunction<V> weigh) {
     this.maxWeight = maxWeight;
     this.weigh = weigh;
     free = _ -> {};
@@ -45,7 +44,7 @@ final class SharedCache<K, V> {
   }
 
   /** For values that must be freed. */
-  SharedCache(LongSupplier maxWeight, ToLongFunction<V> weigh, Consumer<V> free) {
+  public SharedCache(LongSupplier maxWeight, ToLongFunction<V> weigh, Consumer<V> free) {
     this.maxWeight = maxWeight;
     this.weigh = weigh;
     this.free = free;
@@ -57,12 +56,12 @@ final class SharedCache<K, V> {
    * Looks for what it lacks in another cache, to which it adds nothing. Called before its first
    * use.
    */
-  void alsoRead(SharedCache<K, V> cache) {
+  public void alsoRead(SharedCache<K, V> cache) {
     other = cache;
   }
 
   /** A hold on a value. Each that is given out is released once. */
-  final class Lease {
+  public final class Lease {
     private final K key;
     private final CompletableFuture<V> value = new CompletableFuture<>();
     private @Nullable V loaded;
@@ -74,7 +73,7 @@ final class SharedCache<K, V> {
       this.key = key;
     }
 
-    CompletableFuture<V> value() {
+    public CompletableFuture<V> value() {
       return value;
     }
 
@@ -90,7 +89,7 @@ final class SharedCache<K, V> {
     }
 
     /** Makes the value the first to go. */
-    void demote() {
+    public void demote() {
       synchronized (SharedCache.this) {
         var entries = contents.get().entries;
         if (equals(entries.get(key))) {
@@ -99,7 +98,7 @@ final class SharedCache<K, V> {
       }
     }
 
-    void release() {
+    public void release() {
       synchronized (SharedCache.this) {
         holders--;
         settle();
@@ -115,7 +114,7 @@ final class SharedCache<K, V> {
   }
 
   /** The load may be dropped: its requester has left once all who share it have. */
-  Lease lease(K key, Requester requester, Function<Requester, CompletableFuture<V>> load) {
+  public Lease lease(K key, Requester requester, Function<Requester, CompletableFuture<V>> load) {
     return leaseIfPresent(key, requester).orElseGet(() -> leaseOrLoad(key, requester, load));
   }
 
@@ -157,7 +156,7 @@ final class SharedCache<K, V> {
    * The other cache is never asked under this one's lock. It takes that lock under its own, when it
    * asks whether a load here has left.
    */
-  Optional<Lease> leaseIfPresent(K key, Requester requester) {
+  public Optional<Lease> leaseIfPresent(K key, Requester requester) {
     Optional<Lease> own = leaseOwn(key, requester);
     return own.isPresent() || other == null ? own : other.leaseIfPresent(key, requester);
   }
@@ -174,7 +173,7 @@ final class SharedCache<K, V> {
   }
 
   /** Whether the value is cached or on its way. */
-  boolean has(K key) {
+  public boolean has(K key) {
     return hasOwn(key) || (other != null && other.has(key));
   }
 
@@ -183,11 +182,11 @@ final class SharedCache<K, V> {
   }
 
   /** For values that need no freeing, or to load one ahead of its use. */
-  CompletableFuture<V> get(K key, Supplier<CompletableFuture<V>> load) {
+  public CompletableFuture<V> get(K key, Supplier<CompletableFuture<V>> load) {
     return get(key, STAYS, _ -> load.get());
   }
 
-  CompletableFuture<V> get(
+  public CompletableFuture<V> get(
       K key, Requester requester, Function<Requester, CompletableFuture<V>> load) {
     Lease lease = lease(key, requester, load);
     lease.release();

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.owner;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -13,7 +13,7 @@ import skytile.world.Futures;
  * to the tiles, so that no subscriber's own link or filter can make the node look unwell. Any
  * thread may use it.
  */
-final class LiveWaits {
+public final class LiveWaits {
   private final LongSupplier nanoTime;
 
   /** Oldest first. */
@@ -27,13 +27,13 @@ final class LiveWaits {
    *
    * @param pool that of live delivery. A stream may wait in its queue before it makes any call
    */
-  LiveWaits(LongSupplier nanoTime, Executor pool) {
+  public LiveWaits(LongSupplier nanoTime, Executor pool) {
     this.pool = pool;
     this.nanoTime = nanoTime;
   }
 
   /** Counts the call until it ends, and returns it. */
-  synchronized <T> CompletableFuture<T> time(CompletableFuture<T> call) {
+  public synchronized <T> CompletableFuture<T> time(CompletableFuture<T> call) {
     Object key = new Object();
     startNanos.put(key, nanoTime.getAsLong());
     Futures.whenDone(call, () -> forget(key));
@@ -41,7 +41,7 @@ final class LiveWaits {
   }
 
   /** Also puts an empty task into the pool's queue, unless the last one is still there. */
-  synchronized Duration longest() {
+  public synchronized Duration longest() {
     if (probe.isDone()) {
       probe = time(CompletableFuture.runAsync(() -> {}, pool));
     }

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.owner;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
@@ -16,11 +16,11 @@ public record StreamPart(int index, int count) {
     }
   }
 
-  boolean holds(long objectId) {
+  public boolean holds(long objectId) {
     return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(objectId), count) == index;
   }
 
-  BitSet rowsOf(AlertKeys keys) {
+  public BitSet rowsOf(AlertKeys keys) {
     BitSet rows = keys.all();
     for (int row = 0; count > 1 && row < keys.size(); row++) {
       rows.set(row, holds(keys.objectIds()[row]));
