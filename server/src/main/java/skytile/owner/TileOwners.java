@@ -1,5 +1,6 @@
 package skytile.owner;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.alert.Alerts;
+import skytile.alert.LongHistory;
+import skytile.buffer.AlertBytes;
 import skytile.cluster.ByShard;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.ReplicaCalls;
@@ -76,6 +79,50 @@ public final class TileOwners {
                   : replicas.askInOrder(known.allShards(), patience, request);
             })
         .thenApply(ByShard::join);
+  }
+
+  /** The scalar fields of some alerts. */
+  public CompletableFuture<Heads> heads(AlertKeys keys, int recipe, boolean live) {
+    return fetch(keys, recipe, false, live)
+        .thenApply(
+            fetched -> {
+              AlertBytes light = joined(fetched).bytes();
+              ByteBuffer bytes = ByteBuffer.allocate((int) light.length(0, light.size()));
+              int[] ends = new int[light.size()];
+              for (int row = 0; row < ends.length; row++) {
+                light.copy(row, bytes);
+                ends[row] = bytes.position();
+              }
+              light.release();
+              return new Heads(keys, recipe, bytes.array(), ends);
+            });
+  }
+
+  /** The alerts of these heads, with their histories. */
+  public CompletableFuture<BuiltAlerts> whole(Heads heads, boolean live) {
+    return whole(heads.keys(), heads.recipe(), live);
+  }
+
+  /** Alerts with their histories, for a caller that needs no heads. */
+  public CompletableFuture<BuiltAlerts> whole(AlertKeys keys, int recipe, boolean live) {
+    return fetch(keys, recipe, true, live).thenApply(TileOwners::joined);
+  }
+
+  private static BuiltAlerts joined(Fetched fetched) {
+    AlertBytes.Builder bytes = new AlertBytes.Builder(fetched.shardOfRow().length, 0);
+    TreeMap<Integer, LongHistory> leftOut = new TreeMap<>();
+    int[] next = new int[fetched.byShard().length];
+    for (int row = 0; row < fetched.shardOfRow().length; row++) {
+      Alerts built = fetched.byShard()[fetched.shardOfRow()[row]];
+      int at = next[fetched.shardOfRow()[row]]++;
+      built.write(at, bytes.begin(built.length(at)));
+      bytes.end();
+      LongHistory history = built.longHistory(at);
+      if (history != null) {
+        leftOut.put(row, history);
+      }
+    }
+    return new BuiltAlerts(bytes.build(), leftOut);
   }
 
   public record Fetched(int[] shardOfRow, Alerts[] byShard) {}
