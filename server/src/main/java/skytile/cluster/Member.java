@@ -8,6 +8,11 @@ package skytile.cluster;
  * @param holdsTiles false for a node that only serves streams, or is being emptied
  */
 public record Member(int id, String host, int port, String zone, boolean holdsTiles) {
+  /** The same for nodes that are known to be side by side: a zone, or one node without any. */
+  public String place() {
+    return zone.isEmpty() ? "node " + id : "zone " + zone;
+  }
+
   public int peerPort() {
     return port + 1;
   }

@@ -76,6 +76,7 @@ public final class Peers {
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final PeerHealth health;
+  private final Distances distances;
   private final Duties duties;
   private final Protocol protocol;
 
@@ -86,6 +87,7 @@ public final class Peers {
     this.loop = loop;
     this.network = network;
     this.health = new PeerHealth(loop, this);
+    this.distances = new Distances(loop, this);
     this.duties = new Duties(loop);
     this.protocol = new Protocol(self, loop);
     learn(seeds);
@@ -118,6 +120,10 @@ public final class Peers {
 
   public PeerHealth health() {
     return health;
+  }
+
+  public Distances distances() {
+    return distances;
   }
 
   /** This node's own, which its peers judge it by. */

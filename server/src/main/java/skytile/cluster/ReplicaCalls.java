@@ -26,6 +26,9 @@ import skytile.world.Scheduler;
  * each node. When a node refuses, or is silent or slow, its shards are also asked of their next
  * replicas, and the first answer counts. Of a reply {@link ByShard}, only the refused shards are
  * asked again. Any thread may use it.
+ *
+ * <p>Of the replicas that seem well it asks this node, then those of its site, and then the others
+ * by their {@link Distances}.
  */
 public final class ReplicaCalls {
   /**
@@ -65,7 +68,7 @@ public final class ReplicaCalls {
     return new Inquiry<R>(ReplicaCalls::holders, true, patience, request).start(shards);
   }
 
-  /** The same, but this node's own replica is asked only in its turn. */
+  /** The same, but this node's own replica is asked only in its turn within its site. */
   public <R> CompletableFuture<List<R>> askInOrder(
       List<Integer> shards,
       Patience patience,
@@ -91,9 +94,22 @@ public final class ReplicaCalls {
         .thenApply(List::getFirst);
   }
 
-  /** Whether this node holds a replica of the shard, but not the first. */
+  /** Whether the node is this one, or in its site. */
+  public boolean isNear(int node) {
+    return peers.distances().isNear(node);
+  }
+
+  /**
+   * A shard's replicas: those of this site in the map's order, and then the others, the nearest
+   * first. So a site's nodes agree on the first.
+   */
+  public List<Integer> ranked(ClusterMap known, int shard) {
+    return peers.distances().nearestFirst(holders(known, shard));
+  }
+
+  /** Whether this node holds a replica of the shard, but not its site's first. */
   public boolean isLaterReplica(ClusterMap known, int shard) {
-    return known.replicas().get(shard).indexOf(peers.self()) > 0;
+    return ranked(known, shard).indexOf(peers.self()) > 0;
   }
 
   /** Asks any voter, in the same way. */
@@ -257,7 +273,8 @@ public final class ReplicaCalls {
           .filter(node -> !asked.containsKey(node))
           .min(
               Comparator.comparingInt(peers.health()::doubt)
-                  .thenComparing(node -> prefersSelf && node != peers.self()));
+                  .thenComparing(node -> prefersSelf && node != peers.self())
+                  .thenComparing(peers.distances()::to));
     }
 
     private Map<Integer, Call> stillOpen(Map<Integer, Call> asked) {

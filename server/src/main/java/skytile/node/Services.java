@@ -208,6 +208,7 @@ public final class Services {
                   keeper::standing,
                   files::isSlowAndAsked,
                   follower.streams()::longestLiveWait);
+              peers.distances().start();
               keeper.start();
               registerFollower.start(shardsCleared, follower.tiles());
               controller.start();

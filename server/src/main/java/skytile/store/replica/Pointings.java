@@ -110,7 +110,9 @@ public final class Pointings {
         .ifPresent(
             known -> {
               for (int shard : known.shardsOf(peers.self())) {
-                boolean isFirstReplica = known.firstReplica(shard) == peers.self();
+                boolean isFirstReplica =
+                    peers.distances().nearestFirst(known.replicas().get(shard)).getFirst()
+                        == peers.self();
                 if (isFirstReplica || hasTimeToSpare) {
                   parts.add(new Part(field, shard, isFirstReplica, 0));
                 }
