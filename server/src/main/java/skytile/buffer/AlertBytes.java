@@ -19,9 +19,6 @@ public final class AlertBytes {
   /** The zero byte before each row. */
   public static final int TAG_BYTES = 1;
 
-  /** Bounds what one alert keeps alive while a connection waits to send it. */
-  private static final int SLAB_BYTES = 1 << 20;
-
   private static final int LEAST_FURTHER_BYTES = 16 << 10;
 
   private final int size;
@@ -134,7 +131,7 @@ public final class AlertBytes {
             writtenBytes < expectedBytes
                 ? expectedBytes - writtenBytes
                 : Math.max(LEAST_FURTHER_BYTES, writtenBytes - expectedBytes);
-        filling = Slab.of(Math.max(TAG_BYTES + maxBytes, (int) Math.min(rest, SLAB_BYTES)));
+        filling = Slab.of(Math.max(TAG_BYTES + maxBytes, (int) Math.min(rest, Slab.USUAL_BYTES)));
         held.add(filling);
         out = filling.view(0, filling.capacity());
       }

@@ -3,6 +3,7 @@ package skytile.buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import skytile.world.Invariants;
 
 /**
@@ -10,6 +11,9 @@ import skytile.world.Invariants;
  * release gives it back for reuse, and one that is never released is left to the collector.
  */
 public final class Slab {
+  /** Bounds what one alert keeps alive while a connection waits to send it. */
+  static final int USUAL_BYTES = 1 << 20;
+
   private final ByteBuffer memory;
   private final AtomicInteger references = new AtomicInteger(1);
 
@@ -20,6 +24,14 @@ public final class Slab {
   /** One of at least this many bytes, which hold anything. */
   public static Slab of(int bytes) {
     return new Slab(SpareSlabs.take(bytes));
+  }
+
+  /** Takes spare memory from the system now, so that no exposure waits for that. */
+  public static void claim(long bytes) {
+    Stream.generate(() -> of(USUAL_BYTES))
+        .limit(bytes / USUAL_BYTES)
+        .toList()
+        .forEach(Slab::release);
   }
 
   public int capacity() {

@@ -10,6 +10,7 @@ import skytile.owner.AlertSource;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
 import skytile.publish.lookup.TileLookups;
+import skytile.publish.send.StreamSender;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
 import skytile.save.access.HeldExposures;
@@ -59,6 +60,7 @@ public final class SurveyFollower {
   private final TileOwner tiles;
   private final Pointings pointings;
   private final Streams streams;
+  private final StreamSender sender;
   private final Feed feed;
 
   public SurveyFollower(
@@ -91,6 +93,7 @@ public final class SurveyFollower {
     TileLookups.serve(peers, tiles.shards(), world.queries());
     new AlertSource(world, peers, tiles.shards());
     streams = new Streams(world, ledger, replicas, limits);
+    sender = new StreamSender(world, limits);
     feed = new Feed(world, ledger, source.files(), source.lastSaved());
     var _ = pointings.listen(feed::announce);
   }
@@ -117,6 +120,10 @@ public final class SurveyFollower {
 
   public Pointings pointings() {
     return pointings;
+  }
+
+  public StreamSender sender() {
+    return sender;
   }
 
   public Streams streams() {

@@ -111,6 +111,11 @@ public enum MemoryShare {
                 .formatted(exposureId, detections, PROCESS_MIB, most, DEFAULT_MIB / 2));
   }
 
+  /** How many streams may be open. Each holds some tens of KiB that no share covers. */
+  public static int maxStreams(int memoryMib) {
+    return Math.max(1024, 3 * memoryMib);
+  }
+
   public static int maxDetections(int memoryMib) {
     return rowsAt(memoryMib, Exposure.MAX_DETECTIONS);
   }

@@ -92,7 +92,8 @@ final class Frontend {
             BackupRoutes.routes(ledger, replicas),
             new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(),
             new RegistryRoutes(topics, ledger::nextRecipe).routes(),
-            reads.apply(new StreamRoutes(follower.streams(), subscribers).routes()),
+            reads.apply(
+                new StreamRoutes(follower.streams(), follower.sender(), subscribers).routes()),
             reads.apply(PublicApi.reading(ledger, lookups, publisher)))
         .flatMap(List::stream)
         .toList();

@@ -18,6 +18,7 @@ import skytile.decide.Resolver;
 import skytile.follow.SurveyFollower;
 import skytile.publish.feed.Feed;
 import skytile.publish.feed.LogFiles;
+import skytile.publish.send.StreamSender;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
 import skytile.save.access.ClusterLedger;
@@ -255,6 +256,10 @@ public final class Services {
 
   public Pointings pointings() {
     return follower.pointings();
+  }
+
+  public StreamSender sender() {
+    return follower.sender();
   }
 
   public Streams streams() {

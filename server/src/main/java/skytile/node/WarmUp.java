@@ -29,11 +29,10 @@ import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.limit.MemoryShare;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.AvroContainer;
-import skytile.publish.stream.BlockWriter;
-import skytile.publish.stream.Framing;
+import skytile.publish.send.AvroContainer;
+import skytile.publish.send.Framing;
+import skytile.publish.send.StreamConnection;
 import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamConnection;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
 import skytile.save.files.FileSettings;
@@ -136,11 +135,12 @@ final class WarmUp {
     Selection selection =
         new Selection(Selection.Bounds.between(id, id), StreamPart.WHOLE, filter, true);
     boolean hasCheckpoints = id % 4 < 2;
-    BlockWriter.connect(
-        await(node.streams().open(selection)),
-        _ -> new AvroContainer("null", hasCheckpoints, false),
-        new Framing(hasCheckpoints, 0, 1),
-        drain);
+    node.sender()
+        .connect(
+            await(node.streams().open(selection)),
+            _ -> new AvroContainer("null", hasCheckpoints, false),
+            new Framing(hasCheckpoints, 0, 1),
+            drain);
     return drain.closed();
   }
 

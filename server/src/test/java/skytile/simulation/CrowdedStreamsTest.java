@@ -32,12 +32,10 @@ import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.AvroContainer;
-import skytile.publish.stream.BlockWriter;
-import skytile.publish.stream.Framing;
+import skytile.publish.send.AvroContainer;
+import skytile.publish.send.Framing;
+import skytile.publish.send.StreamConnection;
 import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamConnection;
-import skytile.publish.stream.StreamLimits;
 import skytile.world.KnownBug;
 
 /** Many readers on a node whose budgets hold one listing, and less than one full block. */
@@ -149,17 +147,15 @@ class CrowdedStreamsTest {
   @ParameterizedTest
   @ValueSource(ints = {150, 1500})
   void aReaderIsNeverCutForThoseThatDoNotReadWhetherOrNotTheirStreamsAreOver(int rows) {
-    leaveNoRoomToSpill();
     expose(rows);
     byte[] alone = finish(open(1, "", () -> 0));
     List<Reader> stalled = IntStream.range(0, 10).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     assertThat(finish(open(1, "", () -> 0))).isEqualTo(alone);
-    assertThat(stalled).anyMatch(reader -> reader.wasCut);
+    assertThat(stalled).noneMatch(reader -> reader.wasCut);
   }
 
   @Test
   void aReaderFromElsewhereNeedNotOutlastThoseThatDoNotRead() {
-    leaveNoRoomToSpill();
     expose(6000);
     List<Reader> stalled = IntStream.range(0, 40).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     Reader prompt = open(1, "", () -> 0);
@@ -167,7 +163,7 @@ class CrowdedStreamsTest {
     site.timeline.rest(Duration.ofSeconds(15));
     assertThat(prompt.closed).isCompleted();
     assertThat(prompt.wasCut).isFalse();
-    assertThat(stalled).anyMatch(reader -> !reader.wasCut);
+    assertThat(stalled).noneMatch(reader -> reader.wasCut);
   }
 
   @Test
@@ -269,21 +265,6 @@ class CrowdedStreamsTest {
     assertThat(readers).allMatch(reader -> reader.closed.isDone());
   }
 
-  private void leaveNoRoomToSpill() {
-    StreamLimits was = site.streams;
-    site.streams =
-        new StreamLimits(
-            was.streams(),
-            was.replays(),
-            was.filterBytes(),
-            was.chunkBytes(),
-            Long.MAX_VALUE,
-            was.live(),
-            was.replay());
-    machine.life.kill();
-    site.start(machine);
-  }
-
   private void expose(int rows) {
     Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, rows);
     for (int row = 0; row < rows; row++) {
@@ -309,7 +290,11 @@ class CrowdedStreamsTest {
     var format = new AvroContainer("null", false, false);
     site.insist(
         node -> node.streams().open(selection, reader),
-        stream -> BlockWriter.connect(stream, _ -> format, new Framing(false, 0, 1), reader));
+        stream ->
+            machine
+                .services
+                .sender()
+                .connect(stream, _ -> format, new Framing(false, 0, 1), reader));
     site.timeline.rest(Duration.ofMillis(20));
     return reader;
   }

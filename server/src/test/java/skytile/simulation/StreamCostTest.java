@@ -38,11 +38,10 @@ import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.AvroContainer;
-import skytile.publish.stream.BlockWriter;
-import skytile.publish.stream.Framing;
+import skytile.publish.send.AvroContainer;
+import skytile.publish.send.Framing;
+import skytile.publish.send.StreamConnection;
 import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamConnection;
 
 /** What a stream costs a node, and its reader, beside the alerts that it is sent. */
 class StreamCostTest {
@@ -282,8 +281,11 @@ class StreamCostTest {
     Reader reader = new Reader(new ByteArrayOutputStream(), new CompletableFuture<>());
     var format = new AvroContainer(codec, true, filter.toMatch().isPresent());
     site.insist(
-        node -> node.streams().open(selection),
-        stream -> BlockWriter.connect(stream, _ -> format, framing, reader));
+        node ->
+            node.streams()
+                .open(selection)
+                .thenAccept(stream -> node.sender().connect(stream, _ -> format, framing, reader)),
+        _ -> {});
     return reader;
   }
 }

@@ -42,9 +42,9 @@ import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
 import skytile.publish.kafka.TopicReader;
-import skytile.publish.stream.ArrowStream;
-import skytile.publish.stream.AvroContainer;
-import skytile.publish.stream.JsonLines;
+import skytile.publish.send.ArrowStream;
+import skytile.publish.send.AvroContainer;
+import skytile.publish.send.JsonLines;
 import skytile.world.LongRun;
 
 /** Readers cross from the stored survey of {@link StoredFolderTest} into exposures of recipe 3. */

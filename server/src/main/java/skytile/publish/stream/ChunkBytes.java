@@ -6,91 +6,88 @@ import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import skytile.alert.AlertColumns;
-import skytile.alert.AlertJson;
 import skytile.alert.AlertSchema;
 import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
+import skytile.buffer.AlertBytes;
+import skytile.owner.AlertKeys;
 
-/**
- * A chunk's alerts as they are sent, end to end, which any subscriber may read. They are Avro,
- * unless the subscriber has asked for {@linkplain Subscriber#form JSON}.
- */
+/** A chunk's alerts as they are sent, which any subscriber may read. */
 public final class ChunkBytes {
   /** A row's ids and offsets. */
   private static final long ROW_BYTES = 36;
 
-  final Pages pages;
-
-  /** 1 if each alert follows the zero byte that picks its branch of a union, and otherwise 0. */
-  final int tagBytes;
-
   private final Chunk chunk;
-  private final int[] offsets;
+  private final AlertBytes alerts;
   private final int[] headLengths;
 
-  /** By row. In the pages those rows hold light alerts. */
-  private final NavigableMap<Integer, LongAlert> longAlerts = new TreeMap<>();
+  /** By row. Those rows hold light alerts. */
+  private final NavigableMap<Integer, LongAlert> longAlerts;
 
-  private ChunkBytes(Chunk chunk, boolean isTagged, PagePool pool) {
+  private ChunkBytes(
+      Chunk chunk,
+      AlertBytes alerts,
+      int[] headLengths,
+      NavigableMap<Integer, LongAlert> longAlerts) {
     this.chunk = chunk;
-    pages = new Pages(pool);
-    tagBytes = isTagged ? 1 : 0;
-    offsets = new int[chunk.keys().size() + 1];
-    headLengths = new int[chunk.keys().size()];
+    this.alerts = alerts;
+    this.headLengths = headLengths;
+    this.longAlerts = longAlerts;
   }
 
   /** Puts shards' alerts in the chunk's order. */
-  static ChunkBytes join(
-      Chunk chunk, int[] shardOfRow, Alerts[] byShard, boolean isTagged, PagePool pool) {
-    ChunkBytes joined = new ChunkBytes(chunk, isTagged, pool);
+  static ChunkBytes join(Chunk chunk, int[] shardOfRow, Alerts[] byShard) {
+    AlertKeys keys = chunk.keys();
+    var bytes =
+        new AlertBytes.Builder(
+            keys.size(),
+            Arrays.stream(byShard)
+                .filter(Objects::nonNull)
+                .mapToLong(it -> (long) it.heads().length + it.histories().length + it.size())
+                .sum());
+    int[] headLengths = new int[keys.size()];
+    NavigableMap<Integer, LongAlert> longAlerts = new TreeMap<>();
     int[] next = new int[byShard.length];
-    return joined.fill(row -> joined.add(row, byShard[shardOfRow[row]], next[shardOfRow[row]]++));
-  }
-
-  /** A copy of some rows, which are turned from Avro into JSON lines if that is asked for. */
-  ChunkBytes select(BitSet rows, Chunk named, boolean toJson, PagePool pool) {
-    ChunkBytes selected = new ChunkBytes(named, false, pool);
-    int[] sources = rows.stream().toArray();
-    return selected.fill(row -> selected.add(row, this, sources[row], toJson));
-  }
-
-  private ChunkBytes fill(IntConsumer addRow) {
-    try {
-      for (int row = 0; row < size(); row++) {
-        pages.append(Pages.ZERO, 0, tagBytes);
-        addRow.accept(row);
-        offsets[row + 1] = pages.length();
+    for (int row = 0; row < keys.size(); row++) {
+      Alerts built = byShard[shardOfRow[row]];
+      int at = next[shardOfRow[row]]++;
+      built.write(at, bytes.begin(built.length(at)));
+      bytes.end();
+      headLengths[row] = built.headLength(at);
+      LongHistory leftOut = built.longHistory(at);
+      if (leftOut != null) {
+        longAlerts.put(
+            row,
+            new LongAlert(
+                chunk.schema(),
+                keys.objectIds()[row],
+                keys.alertIds()[row],
+                built.bytes(at),
+                leftOut));
       }
-      return this;
-    } catch (RuntimeException | OutOfMemoryError failure) {
-      free();
-      throw failure;
     }
+    return new ChunkBytes(chunk, bytes.build(), headLengths, longAlerts);
   }
 
-  private void add(int row, Alerts built, int at) {
-    built.write(at, pages::append);
-    headLengths[row] = built.headLength(at);
-    LongHistory leftOut = built.longHistory(at);
-    if (leftOut != null) {
-      longAlerts.put(
-          row, new LongAlert(schema(), objectId(row), alertId(row), built.bytes(at), leftOut));
+  /** A copy of some rows. */
+  ChunkBytes select(BitSet rows, Chunk named) {
+    int[] sources = rows.stream().toArray();
+    var bytes =
+        new AlertBytes.Builder(sources.length, rows.stream().mapToLong(alerts::length).sum());
+    NavigableMap<Integer, LongAlert> someLong = new TreeMap<>();
+    for (int row = 0; row < sources.length; row++) {
+      bytes.copy(alerts, sources[row]);
+      if (longAlerts.containsKey(sources[row])) {
+        someLong.put(row, longAlert(sources[row]));
+      }
     }
+    return new ChunkBytes(
+        named, bytes.build(), rows.stream().map(row -> headLengths[row]).toArray(), someLong);
   }
 
-  private void add(int row, ChunkBytes source, int at, boolean toJson) {
-    if (toJson) {
-      byte[] avro = source.bytes(at);
-      pages.append(AlertJson.lines(schema(), avro, avro.length));
-    } else {
-      pages.append(source.pages, source.start(at), source.offset(at + 1));
-    }
-    headLengths[row] = source.headLengths[at];
-    if (source.nextLong(at) == at) {
-      longAlerts.put(row, source.longAlert(at));
-    }
+  public AlertBytes alerts() {
+    return alerts;
   }
 
   int size() {
@@ -109,30 +106,16 @@ public final class ChunkBytes {
     return chunk.keys().objectIds()[row];
   }
 
-  /** The length of the alerts in a range of rows, without their tags. */
   public int length(int from, int to) {
-    return offsets[to] - offsets[from] - tagBytes * (to - from);
+    return Math.toIntExact(alerts.length(from, to));
   }
 
-  /** Appends one alert. */
   public void copy(int row, ByteBuffer out) {
-    pages.copy(start(row), offsets[row + 1], out);
+    alerts.copy(row, out);
   }
 
   public byte[] bytes(int row) {
-    ByteBuffer out = ByteBuffer.allocate(length(row, row + 1));
-    copy(row, out);
-    return out.array();
-  }
-
-  /** Where a row begins in the pages, with its tag. */
-  int offset(int row) {
-    return offsets[row];
-  }
-
-  /** Where its alert begins. */
-  int start(int row) {
-    return offsets[row] + tagBytes;
+    return alerts.bytes(row);
   }
 
   /** The first row from this one on whose history is left out, or else the size. */
@@ -147,17 +130,17 @@ public final class ChunkBytes {
   AlertColumns decodeColumns() {
     ByteBuffer heads = ByteBuffer.allocate(Arrays.stream(headLengths).sum());
     for (int row = 0; row < size(); row++) {
-      pages.copy(start(row), start(row) + headLengths[row], heads);
+      heads.put(alerts.view(row).limit(headLengths[row]));
     }
     return AlertColumns.decode(schema(), heads.array(), size());
   }
 
   /** What it counts for in a cache. */
   long weight() {
-    return 1024 + pages.capacity() + size() * ROW_BYTES;
+    return 1024 + alerts.weight() + size() * ROW_BYTES;
   }
 
   void free() {
-    pages.release();
+    alerts.release();
   }
 }

@@ -61,7 +61,6 @@ final class Cursor {
       ahead.letGo();
     }
     ahead.followLane();
-    stream.queue().tick(subscriber.room().isDone() && ahead.first().isPresent());
     if (++ticks % TICKS_A_HEARTBEAT == 0) {
       subscriber.heartbeat();
     }
@@ -99,11 +98,7 @@ final class Cursor {
       return false;
     }
     if (pick.isEnd()) {
-      if (taken > 0 && !mayQueue()) {
-        return false;
-      }
       finish(pick.span());
-      stream.queue().used();
       return true;
     }
     var lease = stream.lane().alerts(stream, pick);
@@ -112,11 +107,7 @@ final class Cursor {
       return false;
     }
     try {
-      if (!mayQueue()) {
-        return false;
-      }
       offer(pick, lease.value().resultNow());
-      stream.queue().used();
       if (pick.rows().wanted.isEmpty()) {
         ahead.removeFirst();
         // Nobody else is likely to want a filter's own alerts.
@@ -128,19 +119,6 @@ final class Cursor {
       lease.release();
     }
     return true;
-  }
-
-  /** Whether the node has memory for a block. If not, the next step comes once it has. */
-  private boolean mayQueue() {
-    if (stream.isOwn()) {
-      return true;
-    }
-    CompletableFuture<?> turn = stream.queue().ask();
-    if (turn.isDone()) {
-      return true;
-    }
-    steps.await(turn, _ -> step());
-    return false;
   }
 
   private <T> CompletableFuture<T> noting(CompletableFuture<T> awaited) {

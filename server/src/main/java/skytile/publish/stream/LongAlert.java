@@ -24,7 +24,7 @@ public record LongAlert(
   public static final int PAGE_DETECTIONS = LongHistory.PAGE_DETECTIONS;
 
   /** A way to write a page of detections. Equal ones give equal bytes. Safe on any thread. */
-  interface PageFormat {
+  public interface PageFormat {
     PageFormat AVRO = (records, _) -> records;
 
     /** Renders Avro records, which are the history's from this row on. */
@@ -32,12 +32,12 @@ public record LongAlert(
   }
 
   /** Part of what is sent for an alert. */
-  sealed interface Section {}
+  public sealed interface Section {}
 
-  record Bytes(byte[] bytes) implements Section {}
+  public record Bytes(byte[] bytes) implements Section {}
 
   /** The whole history. */
-  record Pages(PageFormat format) implements Section {}
+  public record Pages(PageFormat format) implements Section {}
 
   public LongAlert(
       AlertSchema schema, long objectId, long alertId, byte[] light, LongHistory history) {
@@ -45,24 +45,24 @@ public record LongAlert(
   }
 
   /** The same, with what follows the light alert in these bytes as its suffix. */
-  LongAlert extendedTo(byte[] longer) {
+  public LongAlert extendedTo(byte[] longer) {
     byte[] added = Arrays.copyOfRange(longer, light.length, longer.length);
     return new LongAlert(schema, objectId, alertId, light, history, added);
   }
 
-  byte[] withoutHistory() {
+  public byte[] withoutHistory() {
     return ArrayUtils.addAll(light, suffix);
   }
 
   /** The Avro bytes before the history's records. */
-  byte[] head() {
+  public byte[] head() {
     byte[] head = Arrays.copyOf(light, light.length + Integer.BYTES);
     int count = light.length - 1;
     return Arrays.copyOf(head, count + BinaryData.encodeInt(history.detections(), head, count));
   }
 
   /** The Avro bytes after them. */
-  byte[] tail() {
+  public byte[] tail() {
     return ArrayUtils.addAll(new byte[1], suffix);
   }
 
@@ -71,7 +71,7 @@ public record LongAlert(
     return head().length + history.bytes() + tail().length;
   }
 
-  int pages() {
+  public int pages() {
     return Math.ceilDiv(history.detections(), PAGE_DETECTIONS);
   }
 

@@ -63,8 +63,8 @@ public final class LongHistories {
   }
 
   /** An alert as a block of a stream. */
-  public Parts parts(LongAlert alert, StreamFormat format) {
-    return new Parts(alert, format.sections(alert));
+  public Parts parts(LongAlert alert, List<LongAlert.Section> sections) {
+    return new Parts(alert, sections);
   }
 
   private CompletableFuture<Page> page(Key key, int firstRow) {

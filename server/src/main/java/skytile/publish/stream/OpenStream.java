@@ -18,7 +18,7 @@ import skytile.world.Unavailable;
 /** A stream that is open, and holds its slot in the node's limits until it is closed. */
 public final class OpenStream {
   /** A subscriber that keeps the node waiting this long at a time is a slow one. */
-  static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
+  public static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A subscriber may take this long to come over from a failed node, and still counts as live. */
   private static final Duration MOVING = Duration.ofSeconds(20);
@@ -35,13 +35,10 @@ public final class OpenStream {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile boolean hasConnection;
-  private final QueueTurns.Account queue;
   private final SubscriberLag lag;
   private final long openedNanos;
   private volatile long completeThrough;
   private volatile int stripes = 1;
-  private Subscriber.Form form = Subscriber.Form.AVRO;
-  private int chunkIndex;
 
   /**
    * Takes a slot, or throws {@link Unavailable}.
@@ -68,8 +65,6 @@ public final class OpenStream {
     lag = new SubscriberLag(ahead, start.lastPublished(), recent, openedNanos);
     slot = streams.slots().enter(selection, isLive(), lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
-    queue = streams.queues().new Account(slot);
-    whenStopped(queue::leave);
   }
 
   public Selection selection() {
@@ -81,7 +76,7 @@ public final class OpenStream {
   }
 
   /** Notes that this many connections, this one among them, each go through the same alerts. */
-  void setStripes(int count) {
+  public void setStripes(int count) {
     stripes = count;
   }
 
@@ -95,8 +90,6 @@ public final class OpenStream {
    * @param executor runs one task at a time; the subscriber is called and filters are run on it
    */
   public void deliverTo(Subscriber subscriber, Executor executor) {
-    form = subscriber.form();
-    slot.isTagged = form == Subscriber.Form.TAGGED_AVRO;
     new Cursor(streams.ledger(), this, subscriber, executor).begin();
   }
 
@@ -104,18 +97,14 @@ public final class OpenStream {
    * An executor that runs one task at a time, in this client's share of the senders. Streams that
    * are behind or have a costly filter get only some of those threads.
    */
-  Executor newExecutor(Consumer<Throwable> onFailure) {
+  public Executor newExecutor(Consumer<Throwable> onFailure) {
     boolean isCostly = selection.filter().filter(Filter::isCostly).isPresent();
     return new SerialExecutor(
         task -> streams.senders(!isCostly && isLive()).shareOf(origin()).execute(task), onFailure);
   }
 
-  Origin origin() {
+  public Origin origin() {
     return slot.origin();
-  }
-
-  Subscriber.Form form() {
-    return form;
   }
 
   /**
@@ -133,9 +122,9 @@ public final class OpenStream {
   }
 
   /** From now on it keeps its slot until the connection closes, which may be long after its end. */
-  void attach(StreamConnection connection) {
+  public void keepUntil(CompletableFuture<?> disconnected) {
     hasConnection = true;
-    Futures.whenDone(connection.closed(), this::close);
+    Futures.whenDone(disconnected, this::close);
   }
 
   /** Takes no more steps. What its connection has queued stays, and can be evicted. */
@@ -176,11 +165,6 @@ public final class OpenStream {
     return slot.isHeldUp();
   }
 
-  /** The memory that its connection has queued, or may. */
-  QueueTurns.Account queue() {
-    return queue;
-  }
-
   /** The node's own streams are few, and wait for no turn: their steps may be held up for long. */
   boolean isOwn() {
     return origin().equals(Holder.NODE.origin());
@@ -190,7 +174,7 @@ public final class OpenStream {
     requireFit.accept(start.until());
   }
 
-  boolean isStopped() {
+  public boolean isStopped() {
     return stopped.isDone();
   }
 
@@ -230,16 +214,11 @@ public final class OpenStream {
   /** Notes that it is at a chunk of the span that starts with this exposure. */
   void advanceTo(long exposureId, int index) {
     completeThrough = Math.max(completeThrough, exposureId - 1);
-    chunkIndex = index;
     lag.reach(exposureId, streams.ledger().lastWatermarks().lastPublished(), nanoTime());
     slot.isLive = isLive();
     if (slot.isLive) {
       slot.caughtUp();
     }
-  }
-
-  int chunkIndex() {
-    return chunkIndex;
   }
 
   public LongHistories longHistories() {
@@ -256,13 +235,5 @@ public final class OpenStream {
 
   long nanoTime() {
     return streams.loop().nanoTime();
-  }
-
-  PagePool memory() {
-    return streams.memory();
-  }
-
-  BlockShelf shelf() {
-    return streams.shelf();
   }
 }

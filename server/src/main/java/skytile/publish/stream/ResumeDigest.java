@@ -48,7 +48,7 @@ public record ResumeDigest(long asOf, HistoryDigest digest) {
         Long.parseLong(text.substring(0, hyphen)), HistoryDigest.parse(text.substring(hyphen + 1)));
   }
 
-  static ResumeDigest of(DecidedExposure exposure) {
+  public static ResumeDigest of(DecidedExposure exposure) {
     return new ResumeDigest(exposure.id(), exposure.digest());
   }
 

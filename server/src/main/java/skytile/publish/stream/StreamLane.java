@@ -34,10 +34,6 @@ import skytile.world.World;
  * the first's caches, and can take nothing from it. Any thread may use it.
  */
 final class StreamLane {
-  /** Names a block of an unfiltered stream, whose alerts follow from its first and their count. */
-  record BlockKey(
-      StreamFormat format, StreamPart share, boolean history, long firstAlertId, int count) {}
-
   private record PlanKey(long first, long last, ListScope scope) {}
 
   private record Product(Chunk chunk, boolean isJson) {}
@@ -65,7 +61,6 @@ final class StreamLane {
 
   private final TileOwners owners;
   private final StreamSlots slots;
-  private final PagePool pool;
   private final boolean isLive;
   private final int chunkBytes;
   private final int maxFetches;
@@ -79,7 +74,6 @@ final class StreamLane {
   private final SharedCache<PlanKey, SpanPlan> plans;
   private final SharedCache<AlertKeys, AlertColumns> columns;
   private final SharedCache<Product, ChunkBytes> alerts;
-  private final SharedCache<BlockKey, byte[]> blocks;
   private final PlanTurns planTurns;
   private final LongHistories longHistories;
   private final Limiter listings;
@@ -103,12 +97,10 @@ final class StreamLane {
       World world,
       TileOwners owners,
       StreamSlots slots,
-      PagePool pool,
       StreamLimits limits,
       @Nullable StreamLane live) {
     this.owners = owners;
     this.slots = slots;
-    this.pool = pool;
     isLive = live == null;
     StreamLimits.Budget budget = isLive ? limits.live() : limits.replay();
     chunkBytes = limits.chunkBytes();
@@ -116,12 +108,11 @@ final class StreamLane {
     period = () -> Math.floorDiv(world.loop().nanoTime(), AGEING_NANOS);
     senders = world.senders();
     finisher = senders.shareOf(this);
-    alertCacheBytes = isLive ? pool::cacheBytes : budget::alertCacheBytes;
+    alertCacheBytes = () -> budget.alertCacheBytes() * 3 / 4;
     plans = new SharedCache<>(budget::planCacheBytes, SpanPlan::heapBytes);
     planTurns = new PlanTurns(budget.planCacheBytes(), finisher, world.loop()::nanoTime);
     columns = new SharedCache<>(budget::columnCacheBytes, StreamLane::weightOf);
     alerts = new SharedCache<>(alertCacheBytes, ChunkBytes::weight, ChunkBytes::free);
-    blocks = new SharedCache<>(budget::blockCacheBytes, block -> 256L + block.length);
     if (live != null) {
       plans.alsoRead(live.plans);
       columns.alsoRead(live.columns);
@@ -152,7 +143,7 @@ final class StreamLane {
 
   /** How many chunks one subscriber may ask for ahead of itself. */
   int maxDepth(OpenStream stream) {
-    long bytes = (long) chunkBytes * (isJson(stream) ? 1 + JsonLines.GROWTH : 1);
+    long bytes = (long) chunkBytes;
     return Math.clamp(alertCacheBytes.getAsLong() / bytes / 2, 1, maxFetches);
   }
 
@@ -326,7 +317,7 @@ final class StreamLane {
           return CompletableFuture.completedFuture(Optional.empty());
         };
     Supplier<CompletableFuture<ChunkBytes>> copy =
-        () -> read(whole(whole, rank, who), it -> it.select(some.wanted, own.chunk(), false, pool));
+        () -> read(whole(whole, rank, who), it -> it.select(some.wanted, own.chunk()));
     return turns(own)
         .run(1, rank, finisher, turn)
         .thenCompose(built -> built.map(CompletableFuture::completedFuture).orElseGet(copy));
@@ -342,36 +333,16 @@ final class StreamLane {
   /** Avro comes from the tile owners, and JSON from Avro. */
   private CompletableFuture<ChunkBytes> build(
       Rows rows, Product product, long rank, Requester who) {
-    if (product.isJson()) {
-      Rows source = new Rows(rows.chunk, rows.wanted);
-      var avro = alerts(source, false, 1, rank, who);
-      return read(avro, it -> it.select(source.wanted, product.chunk(), true, pool), senders)
-          .thenApply(json -> counted(json, jsonBytes));
-    }
     Chunk chunk = product.chunk();
-    boolean isTagged = slots.wantsTags(isLive);
     return owners
         .fetch(chunk.keys(), chunk.recipe(), chunk.history(), isLive)
-        .thenApplyAsync(
-            it -> ChunkBytes.join(chunk, it.shardOfRow(), it.byShard(), isTagged, pool), finisher)
+        .thenApplyAsync(it -> ChunkBytes.join(chunk, it.shardOfRow(), it.byShard()), finisher)
         .thenApply(built -> counted(built, fetchedBytes));
   }
 
   private static ChunkBytes counted(ChunkBytes made, Counter bytes) {
     bytes.increment(made.length(0, made.size()));
     return made;
-  }
-
-  /** Compresses a block or turns it into another format, once for all who give the same key. */
-  CompletableFuture<byte[]> render(
-      OpenStream stream, Optional<BlockKey> key, Supplier<byte[]> work) {
-    long rank = rank(stream, stream.completeThrough() + 1, stream.chunkIndex());
-    Function<Holder, CompletableFuture<byte[]>> inTurn =
-        client ->
-            renders.run(
-                client, 1, rank, senders, () -> CompletableFuture.completedFuture(work.get()));
-    return key.map(shared -> blocks.get(shared, () -> inTurn.apply(Holder.NODE)))
-        .orElseGet(() -> inTurn.apply(Holder.pinned(stream.origin())));
   }
 
   /** Whether making all of a chunk is cheaper than making this share of it piecemeal. */
@@ -383,7 +354,7 @@ final class StreamLane {
   }
 
   private static boolean isJson(OpenStream stream) {
-    return stream.form() == Subscriber.Form.JSON;
+    return false;
   }
 
   private Limiter turns(Product product) {

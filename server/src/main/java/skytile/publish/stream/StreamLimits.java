@@ -29,7 +29,7 @@ public record StreamLimits(
   public static StreamLimits at(int memoryMib) {
     int cores = Runtime.getRuntime().availableProcessors();
     return new StreamLimits(
-        1024,
+        MemoryShare.maxStreams(memoryMib),
         64,
         MemoryShare.FILTERS.bytesAt(memoryMib),
         2 << 20,

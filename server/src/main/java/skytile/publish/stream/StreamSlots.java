@@ -1,20 +1,13 @@
 package skytile.publish.stream;
 
-import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.filter.Filter;
-import skytile.limit.FairShare;
-import skytile.limit.FairShare.Claim;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.limit.Origin;
@@ -29,7 +22,6 @@ final class StreamSlots {
   private final Limiter streams;
   private final Limiter replays;
   private final Limiter filterBytes;
-  private final Counter evictions = Limiter.evictionsUnder("bytes queued for streams");
   private final Set<Slot> open = new LinkedHashSet<>();
 
   StreamSlots(StreamLimits limits) {
@@ -52,11 +44,6 @@ final class StreamSlots {
     return reading(isLive).filter(slot -> slot.history).mapToDouble(slot -> slot.taken).sum();
   }
 
-  /** Whether most of what they took was tagged, so that chunks had better be built that way. */
-  synchronized boolean wantsTags(boolean isLive) {
-    return reading(isLive).mapToDouble(slot -> slot.isTagged ? slot.taken : -slot.taken).sum() > 0;
-  }
-
   synchronized List<String> liveConditions() {
     return reading(true).flatMap(slot -> slot.condition.stream()).distinct().toList();
   }
@@ -64,43 +51,6 @@ final class StreamSlots {
   private Stream<Slot> reading(boolean isLive) {
     return open.stream()
         .filter(slot -> slot.isLive == isLive && !slot.isFinished && !slot.isHeldUp());
-  }
-
-  /** What connections have queued, by address and by origin. */
-  synchronized Map<Object, Long> queuedByClient() {
-    Map<Object, Long> queued = new HashMap<>();
-    for (Slot slot : open) {
-      queued.merge(slot.origin().address(), slot.queuedBytes.get(), Long::sum);
-      queued.merge(slot.origin(), slot.queuedBytes.get(), Long::sum);
-    }
-    return queued;
-  }
-
-  /**
-   * Evicts stalled streams that have queued this much together, or else all that have any. Slow
-   * readers follow them only if they hold most of what is queued, and so are the cause themselves.
-   */
-  void evictStalled(long bytes) {
-    List<Claim<Slot>> heldUp = new ArrayList<>();
-    long queued = 0;
-    synchronized (this) {
-      for (Slot slot : open) {
-        Claim<Slot> claim = Claim.of(slot, slot, slot.queuedBytes.get());
-        queued += claim.amount();
-        if (slot.isHeldUp()) {
-          heldUp.add(claim);
-        }
-      }
-    }
-    Predicate<Claim<Slot>> isReading = claim -> claim.state() != Holder.State.STALLED;
-    if (heldUp.stream().filter(isReading).mapToLong(Claim::amount).sum() <= queued / 2) {
-      heldUp.removeIf(isReading);
-    }
-    long all = heldUp.stream().mapToLong(Claim::amount).sum();
-    List<Slot> victims =
-        new FairShare(Holder.NODE.origin(), 0, all).victims(heldUp, Math.min(all, bytes));
-    evictions.increment(victims.size());
-    victims.forEach(Slot::evict);
   }
 
   /** Gives a slot, for which others may be evicted, or throws {@link Unavailable}. */
@@ -126,10 +76,8 @@ final class StreamSlots {
     private final boolean history;
     private final Optional<String> condition;
     private final List<Limiter.Permit> permits = new ArrayList<>();
-    private final AtomicLong queuedBytes = new AtomicLong();
     private volatile Optional<Limiter.Permit> replay = Optional.empty();
     volatile boolean isLive;
-    volatile boolean isTagged;
 
     /** It takes no more alerts, though its connection may still hold some. */
     volatile boolean isFinished;
@@ -174,10 +122,6 @@ final class StreamSlots {
 
     boolean isReplay() {
       return replay.isPresent();
-    }
-
-    void queue(long bytes) {
-      queuedBytes.addAndGet(bytes);
     }
 
     void caughtUp() {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import skytile.alert.Alerts;
+import skytile.buffer.Slab;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.ExposureRecord;
 import skytile.limit.FairPool;
@@ -25,33 +26,23 @@ import skytile.world.World;
  * its {@link StreamLane} makes once for all. Any thread may use it.
  */
 public final class Streams implements AutoCloseable {
-  private static final int PAGES_A_CHUNK = 32;
-  private static final long LEAST_UNFINISHED_BYTES = 24 << 20;
-
   private final World world;
+  private final StreamLimits limits;
   private final LedgerClient ledger;
   private final LiveWaits waits;
   private final TileOwners owners;
   private final StreamSlots slots;
   private final StreamLane live;
   private final StreamLane replay;
-  private final PagePool pool;
-  private final QueueTurns queues;
-  private final BlockShelf shelf;
   private final SharedPool someSenders;
 
   public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
     this.world = world;
+    this.limits = limits;
     this.ledger = ledger;
     waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     owners = new TileOwners(replicas, ledger::map, waits);
     slots = new StreamSlots(limits);
-    pool = new PagePool(limits.chunkBytes() / PAGES_A_CHUNK, limits.live().alertCacheBytes());
-    shelf =
-        new BlockShelf(
-            Math.max(LEAST_UNFINISHED_BYTES, limits.live().alertCacheBytes() / 4),
-            limits.spillReserveBytes());
-    queues = new QueueTurns(pool, slots, limits.chunkBytes() / 4, world.loop()::nanoTime);
     Limiter turns = new Limiter("steps of slow streams", limits.live().renders());
     someSenders =
         new FairPool(
@@ -64,8 +55,8 @@ public final class Streams implements AutoCloseable {
                       () -> CompletableFuture.runAsync(step, Runnable::run));
             },
             world.loop()::nanoTime);
-    live = new StreamLane(world, owners, slots, pool, limits, null);
-    replay = new StreamLane(world, owners, slots, pool, limits, live);
+    live = new StreamLane(world, owners, slots, limits, null);
+    replay = new StreamLane(world, owners, slots, limits, live);
   }
 
   /**
@@ -142,7 +133,7 @@ public final class Streams implements AutoCloseable {
 
   /** Takes the live cache's memory from the system now, and not while subscribers wait. Blocks. */
   public void claimMemory() {
-    pool.claim();
+    Slab.claim(limits.live().alertCacheBytes() / 2);
   }
 
   /** How long this node has been waiting for alerts that its live subscribers want. */
@@ -154,9 +145,9 @@ public final class Streams implements AutoCloseable {
     return slots.streams();
   }
 
-  /** How many connections one subscriber may take now. Half the slots are kept for first ones. */
-  public int stripesOnOffer() {
-    return slots.isUnderHalfFull() ? Framing.MAX_STRIPES : 1;
+  /** Whether a subscriber may take several connections. Half the slots are kept for first ones. */
+  public boolean offersStripes() {
+    return slots.isUnderHalfFull();
   }
 
   /**
@@ -164,9 +155,7 @@ public final class Streams implements AutoCloseable {
    * The threads of its world must have ended.
    */
   @Override
-  public void close() {
-    pool.close();
-  }
+  public void close() {}
 
   Scheduler loop() {
     return world.loop();
@@ -178,18 +167,6 @@ public final class Streams implements AutoCloseable {
 
   SharedPool senders(boolean isPrompt) {
     return isPrompt ? world.senders() : someSenders;
-  }
-
-  PagePool memory() {
-    return pool;
-  }
-
-  BlockShelf shelf() {
-    return shelf;
-  }
-
-  QueueTurns queues() {
-    return queues;
   }
 
   StreamSlots slots() {

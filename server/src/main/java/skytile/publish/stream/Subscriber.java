@@ -6,18 +6,6 @@ import skytile.exposure.DecidedExposure;
 
 /** Where a subscription's alerts go. Every call comes on its executor, and must not block. */
 public interface Subscriber {
-  /** How a subscriber wants its chunks. */
-  enum Form {
-    AVRO,
-    /** It puts a zero byte before each alert, and so need not copy chunks that have them. */
-    TAGGED_AVRO,
-    JSON
-  }
-
-  default Form form() {
-    return Form.AVRO;
-  }
-
   /** Is done while the subscriber has room. Until it is, it is offered nothing. */
   CompletableFuture<?> room();
 

@@ -19,7 +19,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import skytile.publish.lookup.ConePage;
 import skytile.publish.lookup.Lookups;
-import skytile.publish.stream.AvroContainer;
+import skytile.publish.send.AvroContainer;
 import skytile.serve.api.VoTable.Column;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;

@@ -6,9 +6,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import skytile.publish.send.StreamConnection;
 import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.LongHistories.Page;
-import skytile.publish.stream.StreamConnection;
 import skytile.serve.http.Call;
 import skytile.world.Unavailable;
 

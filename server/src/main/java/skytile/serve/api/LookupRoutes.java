@@ -17,12 +17,12 @@ import skytile.coverage.UpperLimit;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
 import skytile.publish.lookup.Lookups;
-import skytile.publish.stream.AvroContainer;
-import skytile.publish.stream.JsonLines;
+import skytile.publish.send.AvroContainer;
+import skytile.publish.send.JsonLines;
+import skytile.publish.send.StreamConnection;
+import skytile.publish.send.StreamFormat;
 import skytile.publish.stream.LongAlert;
 import skytile.publish.stream.LongHistories;
-import skytile.publish.stream.StreamConnection;
-import skytile.publish.stream.StreamFormat;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Json;
@@ -89,7 +89,7 @@ final class LookupRoutes {
   private Response longAlert(Call call, String type, LongAlert alert) {
     StreamFormat format =
         type.equals(AVRO) ? AvroContainer.PLAIN : new JsonLines(alert.schema(), false, false);
-    LongHistories.Parts parts = lookups.longHistories().parts(alert, format);
+    LongHistories.Parts parts = lookups.longHistories().parts(alert, format.sections(alert));
     return streamed(
         call,
         type,

@@ -18,15 +18,15 @@ import skytile.alert.AlertSchema;
 import skytile.exposure.Ids;
 import skytile.limit.MemoryShare;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.ArrowStream;
-import skytile.publish.stream.AvroContainer;
-import skytile.publish.stream.BlockWriter;
-import skytile.publish.stream.Framing;
-import skytile.publish.stream.JsonLines;
+import skytile.publish.send.ArrowStream;
+import skytile.publish.send.AvroContainer;
+import skytile.publish.send.Framing;
+import skytile.publish.send.JsonLines;
+import skytile.publish.send.StreamFormat;
+import skytile.publish.send.StreamSender;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.ResumeDigest;
 import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamFormat;
 import skytile.publish.stream.StreamRange;
 import skytile.publish.stream.Streams;
 import skytile.serve.http.BodyReader;
@@ -51,6 +51,7 @@ public final class StreamRoutes {
   private static final int MAX_DESCRIBED = 1024;
 
   private final Streams streams;
+  private final StreamSender sender;
   private final Subscribers subscribers;
   private final Counter refusals =
       Counter.builder("skytile.streams.refused")
@@ -64,9 +65,10 @@ public final class StreamRoutes {
 
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
 
-  public StreamRoutes(Streams streams, Subscribers subscribers) {
+  public StreamRoutes(Streams streams, StreamSender sender, Subscribers subscribers) {
     this.subscribers = subscribers;
     this.streams = streams;
+    this.sender = sender;
   }
 
   public List<Route> routes() {
@@ -115,7 +117,8 @@ public final class StreamRoutes {
     }
     StreamFormat format = formatOfSchema.apply(subscription.start().schema());
     Map<String, String> headers = new TreeMap<>();
-    headers.put("Skytile-Stripes", Integer.toString(streams.stripesOnOffer()));
+    headers.put(
+        "Skytile-Stripes", Integer.toString(streams.offersStripes() ? Framing.MAX_STRIPES : 1));
     headers.put("Skytile-From", Long.toString(subscription.start().from()));
     if (!bounds.follow()) {
       headers.put("Skytile-Until", Long.toString(subscription.start().until()));
@@ -124,7 +127,7 @@ public final class StreamRoutes {
         format.mediaType(),
         headers,
         subscription.isLive(),
-        body -> BlockWriter.connect(subscription, formatOfSchema, framing, body));
+        body -> sender.connect(subscription, formatOfSchema, framing, body));
   }
 
   /** For an operator: the parameters that were given, and the size of each part of the body. */

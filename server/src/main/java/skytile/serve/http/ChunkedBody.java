@@ -13,7 +13,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import skytile.publish.stream.StreamConnection;
+import skytile.publish.send.StreamConnection;
 
 /**
  * The body of a streamed response. Any thread may call it, and calls take effect in the order in

@@ -26,8 +26,8 @@ public record HttpLimits(
     Duration stall) {
   public static final HttpLimits DEFAULT =
       new HttpLimits(
-          4096,
-          2560,
+          MemoryShare.maxStreams(MemoryShare.PROCESS_MIB) + 3072,
+          MemoryShare.maxStreams(MemoryShare.PROCESS_MIB) + 1536,
           256,
           MemoryShare.UNSENT_ANSWERS.statedBytes(),
           Duration.ofSeconds(60),

@@ -43,6 +43,7 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.node.TestCluster;
+import skytile.publish.send.JsonLines;
 
 /** Each parameter of the stream, on real node processes, read with stock Avro. */
 @Timeout(180)

@@ -21,6 +21,7 @@ import skytile.client.Outcome;
 import skytile.client.Reply;
 import skytile.client.Upload;
 import skytile.node.TestCluster;
+import skytile.publish.send.JsonLines;
 import skytile.world.LongRun;
 
 /** A subscriber to one field of three, whose stream passes over the exposures of the others. */

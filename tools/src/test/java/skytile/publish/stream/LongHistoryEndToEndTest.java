@@ -42,6 +42,9 @@ import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
+import skytile.publish.send.ArrowStream;
+import skytile.publish.send.AvroContainer;
+import skytile.publish.send.JsonLines;
 import skytile.serve.http.Json;
 import skytile.world.LongRun;
 

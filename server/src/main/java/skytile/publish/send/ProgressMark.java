@@ -1,4 +1,6 @@
-package skytile.publish.stream;
+package skytile.publish.send;
+
+import skytile.publish.stream.ResumeDigest;
 
 /**
  * What a {@code Progress} record says.

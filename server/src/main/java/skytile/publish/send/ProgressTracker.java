@@ -1,9 +1,11 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import java.util.List;
 import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.exposure.DecidedExposure;
+import skytile.publish.stream.ResumeDigest;
+import skytile.publish.stream.StreamRange;
 
 /** Knows what one stream's next {@link ProgressMark} says. */
 final class ProgressTracker {

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.publish.stream.OpenStream;
 import skytile.world.Futures;
 
 /**
@@ -39,7 +40,7 @@ final class Outbox {
       CompletableFuture<List<ByteBuf>> bytes, long weight, boolean wasReady, @Nullable Mark mark) {}
 
   private final StreamConnection connection;
-  private final OpenStream stream;
+  private final StreamSender sender;
   private final Executor executor;
   private final Overflow overflow;
   private final Queue<Item> items = new ArrayDeque<>();
@@ -56,11 +57,11 @@ final class Outbox {
   private boolean ending;
   private boolean cutting;
 
-  Outbox(StreamConnection connection, OpenStream stream, Executor executor) {
+  Outbox(StreamConnection connection, StreamSender sender, Executor executor) {
     this.executor = executor;
     this.connection = connection;
-    this.stream = stream;
-    overflow = new Overflow(connection, stream, executor, this::settle);
+    this.sender = sender;
+    overflow = new Overflow(connection, sender, executor, this::settle);
   }
 
   CompletableFuture<?> room() {
@@ -141,26 +142,22 @@ final class Outbox {
   }
 
   private void write(List<ByteBuf> bytes, long weight) {
-    boolean overflows = overflow.isBusy() || stream.memory().isShort();
+    boolean overflows = overflow.isBusy() || sender.memory().isShort();
     if (overflows && overflow.take(bytes)) {
       mostUnsent = LEAST_UNSENT_BYTES;
       unsent -= weight;
       hold(-weight);
-      stream.queue().pass();
       return;
     }
-    long startNanos = stream.nanoTime();
+    long startNanos = sender.nanoTime();
     writes++;
     CompletableFuture<?> written = connection.write(bytes);
-    if (overflows) {
-      stream.queue().stuckUntil(written);
-    }
     Futures.whenDone(written, () -> executor.execute(() -> sent(weight, startNanos)));
   }
 
   private void sent(long weight, long startNanos) {
     mostUnsent =
-        stream.nanoTime() - startNanos < OpenStream.SLOW_NANOS
+        sender.nanoTime() - startNanos < OpenStream.SLOW_NANOS
             ? Math.min(MOST_UNSENT_BYTES, mostUnsent + weight / 8)
             : LEAST_UNSENT_BYTES;
     writes--;
@@ -183,13 +180,13 @@ final class Outbox {
 
   private void hold(long more) {
     held += more;
-    stream.queue().add(more);
+    sender.memory().queue(more);
   }
 
   private void checkRoom() {
     if (!overflow.isBusy()
         && (held < OWN_BYTES
-            || (unsent < mostUnsent && held < MOST_BYTES && !stream.memory().isTight()))) {
+            || (unsent < mostUnsent && held < MOST_BYTES && !sender.memory().isTight()))) {
       room.complete(null);
     } else if (room.isDone()) {
       room = new CompletableFuture<>();

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -18,6 +18,11 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.filter.Watchlist;
+import skytile.publish.stream.ChunkBytes;
+import skytile.publish.stream.LongAlert;
+import skytile.publish.stream.LongHistories;
+import skytile.publish.stream.OpenStream;
+import skytile.publish.stream.Subscriber;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
@@ -30,7 +35,7 @@ import skytile.world.Unavailable;
  * among older exposures keeps its header back until it has an alert to send, so that a reader who
  * resumes after the last old alert that it wants gets the new schema, and is not cut again.
  */
-public final class BlockWriter implements Subscriber {
+final class BlockWriter implements Subscriber {
   private static final Logger LOG = LoggerFactory.getLogger(BlockWriter.class);
 
   /**
@@ -42,6 +47,7 @@ public final class BlockWriter implements Subscriber {
   /** A reader that has had this many marks can resume from them. */
   private static final int MAX_HELD_MARKS = 64;
 
+  private final StreamSender sender;
   private final OpenStream subscription;
   private final Function<AlertSchema, StreamFormat> formats;
   private final StreamConnection connection;
@@ -60,7 +66,6 @@ public final class BlockWriter implements Subscriber {
   private @Nullable AlertSchema schema;
 
   private boolean isAtOtherSchema;
-  private long firstAlertId;
   private long blocks;
   private int count;
 
@@ -68,10 +73,12 @@ public final class BlockWriter implements Subscriber {
   private long length;
 
   private BlockWriter(
+      StreamSender sender,
       OpenStream subscription,
       Function<AlertSchema, StreamFormat> formats,
       Framing framing,
       StreamConnection connection) {
+    this.sender = sender;
     this.subscription = subscription;
     this.formats = formats;
     this.format = formats.apply(subscription.start().schema());
@@ -82,35 +89,30 @@ public final class BlockWriter implements Subscriber {
               LOG.error("writing a stream failed", why);
               connection.abort();
             });
-    outbox = new Outbox(connection, subscription, executor);
-    block = new OpenBlock(subscription.memory(), subscription.shelf());
-    tagBytes = form() == Form.TAGGED_AVRO ? 1 : 0;
+    outbox = new Outbox(connection, sender, executor);
+    block = new OpenBlock(sender.memory(), sender.shelf());
+    tagBytes = format.isTagged() ? 1 : 0;
     this.framing = framing;
     toMatch = subscription.selection().filter().flatMap(Filter::toMatch);
-    subscription.queue().expect((long) format.growth() * format.blockBytes());
     progress = new ProgressTracker(subscription.start());
   }
 
   /** Streams until the subscription ends or fails, or the connection closes. */
-  public static void connect(
+  static void connect(
+      StreamSender sender,
       OpenStream subscription,
       Function<AlertSchema, StreamFormat> formats,
       Framing framing,
       StreamConnection connection) {
     subscription.setStripes(framing.stripes());
-    BlockWriter writer = new BlockWriter(subscription, formats, framing, connection);
-    subscription.attach(connection);
+    BlockWriter writer = new BlockWriter(sender, subscription, formats, framing, connection);
+    subscription.keepUntil(connection.closed());
     Futures.whenDone(connection.closed(), () -> writer.executor.execute(writer.block::discard));
     writer.executor.execute(
         () -> {
           writer.sendProgress(false);
           subscription.deliverTo(writer, writer.executor);
         });
-  }
-
-  @Override
-  public Form form() {
-    return format.form();
   }
 
   @Override
@@ -133,7 +135,7 @@ public final class BlockWriter implements Subscriber {
               .map(list -> alert.extendedTo(MatchedAlert.encode(alert.light(), list::matches)))
               .orElse(alert);
       longAlertSent = new CompletableFuture<>();
-      sendParts(subscription.longHistories().parts(whole, format));
+      sendParts(subscription.longHistories().parts(whole, format.sections(whole)));
     }
   }
 
@@ -152,14 +154,11 @@ public final class BlockWriter implements Subscriber {
    * A part takes its turn before it is read, since any number of streams may be waiting for one.
    */
   private CompletableFuture<?> sendPart(LongHistories.Parts parts) {
-    return subscription
-        .queue()
-        .reserve()
-        .thenComposeAsync(_ -> parts.next(), executor)
+    return parts
+        .next()
         .thenAcceptAsync(
             part -> {
               part.filter(_ -> !subscription.isStopped()).ifPresent(this::send);
-              subscription.queue().made();
               if (part.isEmpty()) {
                 longAlertSent.complete(null);
               } else if (!subscription.isStopped()) {
@@ -183,7 +182,6 @@ public final class BlockWriter implements Subscriber {
   @Override
   public int take(ChunkBytes alerts, int from, int to) {
     beginAlert(alerts.schema(), alerts.alertId(from));
-    firstAlertId = count == 0 ? alerts.alertId(from) : firstAlertId;
     int end = toMatch.isPresent() ? gather(alerts, from, toMatch.get()) : gather(alerts, from, to);
     count += end - from;
     if (length >= format.blockBytes()) {
@@ -303,17 +301,10 @@ public final class BlockWriter implements Subscriber {
       outbox.add(slices, body.weight());
       return;
     }
-    Selection selection = subscription.selection();
-    var key =
-        new StreamLane.BlockKey(
-            format, selection.share(), selection.history(), firstAlertId, count);
+    StreamFormat its = format;
+    int alerts = count;
     CompletableFuture<byte[]> rendered =
-        subscription
-            .lane()
-            .render(
-                subscription,
-                Optional.of(key).filter(_ -> selection.filter().isEmpty()),
-                () -> key.format().block(key.count(), join(slices, bytes), bytes));
+        sender.render(subscription.origin(), () -> its.block(alerts, join(slices, bytes), bytes));
     Futures.whenDone(rendered, () -> slices.forEach(ByteBuf::release));
     outbox.add(rendered, Math.max(body.weight(), (long) format.growth() * bytes));
   }

@@ -1,8 +1,9 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import skytile.exposure.DetectionCodec;
+import skytile.publish.stream.LongAlert;
 
 /**
  * Avro's codecs, used without compressing. An Avro block starts with its length, so one that is too

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

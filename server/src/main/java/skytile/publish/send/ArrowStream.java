@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +10,7 @@ import skytile.alert.MatchedAlert;
 import skytile.arrow.ArrowEncoder;
 import skytile.arrow.DetectionBuffer;
 import skytile.arrow.LongAlertBatch;
+import skytile.publish.stream.LongAlert;
 
 /**
  * An Arrow IPC stream, with a record batch for each block. Progress is a batch of no rows, whose
@@ -28,11 +29,6 @@ public record ArrowStream(
   @Override
   public byte[] header(AlertSchema same) {
     return encoder().header();
-  }
-
-  @Override
-  public Subscriber.Form form() {
-    return Subscriber.Form.AVRO;
   }
 
   /** Each batch costs its reader some work for every column, so batches are larger. */

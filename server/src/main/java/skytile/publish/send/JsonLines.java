@@ -1,13 +1,13 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import skytile.alert.AlertJson;
 import skytile.alert.AlertSchema;
+import skytile.publish.stream.LongAlert;
 
 /** One JSON object a line. */
 public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatches)
@@ -27,17 +27,6 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
   @Override
   public byte[] header(AlertSchema same) {
     return new byte[0];
-  }
-
-  /** Lines are rendered by the chunk, for all streams, unless they hold one stream's matches. */
-  @Override
-  public Subscriber.Form form() {
-    return hasMatches ? Subscriber.Form.AVRO : Subscriber.Form.JSON;
-  }
-
-  @Override
-  public Optional<Frame> frame(int count, int length) {
-    return hasMatches ? Optional.empty() : Optional.of(new Frame(new byte[0], new byte[0]));
   }
 
   @Override

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skytile.publish.stream.ChunkBytes;
 
 /**
  * The alerts that one connection has gathered for its next block. A long run of them is slices of
@@ -35,9 +36,6 @@ final class OpenBlock {
   /** Has what comes before the slices. */
   private BlockShelf.@Nullable Place shelved;
 
-  /** A page that two blocks share counts for the first. */
-  private @Nullable ByteBuf lastPage;
-
   OpenBlock(PagePool pool, BlockShelf shelf) {
     this.shelf = shelf;
     pageBytes = pool.pageBytes();
@@ -46,16 +44,8 @@ final class OpenBlock {
 
   /** Adds a range of rows, each after so many bytes of tag. */
   void add(ChunkBytes alerts, int from, int to, int tagBytes) {
-    if (alerts.tagBytes != tagBytes) {
-      for (int row = from; row < to; row++) {
-        copies.append(Pages.ZERO, 0, tagBytes);
-        copies.append(alerts.pages, alerts.start(row), alerts.offset(row + 1));
-      }
-    } else if (alerts.length(from, to) < LEND_BYTES) {
-      copies.append(alerts.pages, alerts.offset(from), alerts.offset(to));
-    } else {
-      lendCopies();
-      alerts.pages.lend(alerts.offset(from), alerts.offset(to), this::borrow);
+    for (int row = from; row < to; row++) {
+      add(alerts.bytes(row), tagBytes);
     }
   }
 
@@ -126,12 +116,5 @@ final class OpenBlock {
   private void lendCopies() {
     copies.lend(copiesLent, copies.length(), slices::add);
     copiesLent = copies.length();
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private void borrow(ByteBuf slice) {
-    slices.add(slice);
-    weight += slice.unwrap() == lastPage ? 0 : pageBytes;
-    lastPage = slice.unwrap();
   }
 }

@@ -1,8 +1,9 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import java.util.List;
 import java.util.Optional;
 import skytile.alert.AlertSchema;
+import skytile.publish.stream.LongAlert;
 
 /** How a stream's alerts become bytes, a block at a time. Safe on any thread. */
 public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLines {
@@ -15,8 +16,10 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
 
   byte[] header(AlertSchema schema);
 
-  /** How the alerts of a block are gathered. */
-  Subscriber.Form form();
+  /** Whether each alert follows the zero byte that picks its branch of a union. */
+  default boolean isTagged() {
+    return false;
+  }
 
   /** What comes before and after a block's alerts, if those are sent just as they were gathered. */
   default Optional<Frame> frame(int count, int length) {

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -23,6 +23,7 @@ import org.apache.avro.io.BinaryData;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.AlertSchema;
 import skytile.alert.MatchedAlert;
+import skytile.publish.stream.LongAlert;
 
 /**
  * An Avro object container. Its sync marker is fixed, so that every node sends the same bytes.
@@ -85,8 +86,8 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   }
 
   @Override
-  public Subscriber.Form form() {
-    return hasProgress ? Subscriber.Form.TAGGED_AVRO : Subscriber.Form.AVRO;
+  public boolean isTagged() {
+    return hasProgress;
   }
 
   @Override

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -30,12 +30,12 @@ final class Overflow {
   private int given;
   private boolean isBusy;
 
-  Overflow(StreamConnection connection, OpenStream stream, Executor executor, Runnable whenIdle) {
+  Overflow(StreamConnection connection, StreamSender sender, Executor executor, Runnable whenIdle) {
     this.connection = connection;
     this.executor = executor;
     this.whenIdle = whenIdle;
-    shelf = stream.shelf();
-    pieceBytes = stream.memory().pieceBytes();
+    shelf = sender.shelf();
+    pieceBytes = sender.memory().pieceBytes();
   }
 
   /** Whether the socket has yet to take some bytes, which all later ones must follow. */

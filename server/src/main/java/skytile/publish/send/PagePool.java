@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.publish.send;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
