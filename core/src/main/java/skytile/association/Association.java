@@ -2,11 +2,9 @@ package skytile.association;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalInt;
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.stream.IntStream;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
 import skytile.sky.Cone;
 import skytile.world.Invariants;
 
@@ -15,17 +13,24 @@ import skytile.world.Invariants;
  * Candidates}, fit each chip's {@link Calibration}, weigh the {@link Odds}, and then do the {@link
  * Joining} and the {@link Founding}. docs/reference/association.md states it in full.
  *
+ * <p>It can be applied here, or {@linkplain #split split} among the owners of the tiles. Each then
+ * works on its {@link Share}, and the {@link Seam} joins their answers. The bits are the same.
+ *
  * <p>Immutable. Time and memory follow the detections and the objects near them.
  */
 public final class Association {
   private final Exposure exposure;
   private final Detections detections;
   private final Scale scale;
+  private final BitSet chips = new BitSet();
 
   private Association(Exposure exposure, Scale scale) {
     this.exposure = exposure;
-    this.detections = new Detections(exposure, scale);
+    this.detections = new Detections(SkyRows.of(exposure), scale);
     this.scale = scale;
+    for (int key : exposure.keys()) {
+      chips.set(Ids.chipOf(key));
+    }
   }
 
   /** Does all the work that does not depend on the known objects. */
@@ -42,12 +47,11 @@ public final class Association {
    * is one cell of order 13, and so lies inside one tile.
    */
   public SearchArea area() {
-    return SearchAreas.around(detections, scale.radians(Scale.REACH));
+    return SearchAreas.around(List.of(detections), scale.radians(Scale.REACH));
   }
 
   public boolean isWithin(Cone cone) {
-    return IntStream.range(0, detections.size())
-        .allMatch(at -> cone.contains(detections.vector(at)));
+    return detections.areWithin(cone);
   }
 
   /**
@@ -56,15 +60,17 @@ public final class Association {
    * a field may be thinned one by one, and the decisions are those of the whole field.
    */
   public static KnownObjects thinned(KnownObjects piece, List<Association> exposures) {
-    Catalog known = new Catalog(piece, exposures.getFirst().scale);
+    return thinned(
+        piece, exposures.stream().map(one -> one.detections).toList(), exposures.getFirst().scale);
+  }
+
+  static KnownObjects thinned(KnownObjects piece, List<Detections> readers, Scale scale) {
+    Catalog known = new Catalog(piece, scale);
     BitSet read = new BitSet(piece.size());
-    for (Association one : exposures) {
-      Candidates candidates = new Candidates(one.detections, known, one.scale);
-      IntStream.range(0, candidates.pairs()).map(candidates::object).forEach(read::set);
-      IntStream.range(0, one.detections.size())
-          .map(detection -> known.index().find(one.detections.ownId(detection)))
-          .filter(sameId -> sameId >= 0)
-          .forEach(read::set);
+    for (Pairing pairing : Chunks.map(readers, some -> Pairing.of(some, known))) {
+      for (int detection = 0; detection < pairing.detections().size(); detection++) {
+        pairing.markObjects(detection, read);
+      }
     }
     return piece.at(read.stream().toArray());
   }
@@ -77,28 +83,32 @@ public final class Association {
   /** The same, from objects that were made ready. */
   public Decision decide(Catalog known) {
     Invariants.check(known.scale().equals(scale), "a catalog is made for one match radius");
-    Candidates candidates = new Candidates(detections, known, scale);
-    Calibration calibration = new Calibration(detections, candidates, scale);
-    Odds odds = new Odds(detections, candidates, calibration, scale);
-    int[] joined = Joining.of(detections, known, candidates, odds, scale);
-    AtomicIntegerArray founders = new AtomicIntegerArray(joined.length);
-    long[] objectIds = new long[joined.length];
-    byte[] confidences = new byte[joined.length];
-    Chunks.forEach(
-        joined.length,
-        (_, from, to) -> {
-          candidates.prefetch(from, to);
-          Founding founding = new Founding(detections, odds, scale, joined, founders);
-          for (int detection = from; detection < to; detection++) {
-            int row = detections.row(detection);
-            objectIds[row] =
-                joined[detection] == Joining.NONE
-                    ? detections.ownId(founding.founderOf(detection))
-                    : known.ids()[joined[detection]];
-            confidences[row] = odds.confidence(detection, joined[detection]);
-          }
-        });
-    return new Decision(
-        objectIds, confidences, calibration.shifts(), OptionalInt.of(Founding.count(founders)));
+    Seam all = new Seam(this, List.of(), Pairing.of(detections, known), List.of());
+    return all.settle(all.fit(List.of()), List.of()).decision();
+  }
+
+  /** Deals the detections out, in pieces of about so many where the tiles allow. */
+  public Split split(Split.Tiling tiling, int pieceRows) {
+    return new Split(this, tiling, pieceRows);
+  }
+
+  /** Some detections, which rise, with the objects that their pieces have lent. */
+  Pairing pair(int[] some, List<KnownObjects> lent) {
+    return Pairing.of(
+        new Detections(detections.columns().at(some), scale),
+        new Catalog(KnownObjects.sum(lent), scale));
+  }
+
+  Detections detections() {
+    return detections;
+  }
+
+  Scale scale() {
+    return scale;
+  }
+
+  /** Those that have detections. */
+  BitSet chips() {
+    return chips;
   }
 }

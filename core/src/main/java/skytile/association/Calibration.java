@@ -1,17 +1,45 @@
 package skytile.association;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import skytile.exposure.Decision;
-import skytile.sky.Vector;
 
 /**
  * Each chip's scatter and shift, fitted to the gaps between its detections and their nearest
- * centroids. Some of those pairs are chance, so the fit uses only medians.
+ * centroids. Some of those pairs are chance, so the fit uses only medians. Those do not depend on
+ * the order of the gaps, so they may be measured in any pieces. It takes two passes: the first
+ * gives shifts to try, and the second shows whether they help.
  */
-final class Calibration {
+public final class Calibration {
+  /**
+   * The first pass over a piece, with no shift.
+   *
+   * @param onTheSky three for each misfit: its gap along the axes of the sky's own frame, which a
+   *     pole does not turn, in micro-arcseconds. Rounding keeps their order, and so their median
+   */
+  public record Gaps(Misfits plain, int[] onTheSky) {}
+
+  /**
+   * The shifts of the second pass, as in {@link Fit}.
+   *
+   * @param thinChips those with few pairs, which try the whole exposure's shift and also their own
+   */
+  public record Trial(int[] tried, int[] thinChips, int[] own) {}
+
+  /** The second pass over a piece. */
+  public record Shifted(Misfits tried, Misfits own) {}
+
+  /** The chips from one up to another. */
+  private record Chips(int from, int to) {
+    static Chips only(int chip) {
+      return new Chips(chip, chip + 1);
+    }
+  }
+
+  private record FirstPass(double variance, int[] shift) {}
+
   private static final int ENOUGH_PAIRS = 30;
 
   /** A chip with this few pairs gets a shift of its own only if that fits so many times better. */
@@ -22,153 +50,126 @@ final class Calibration {
   private static final double LEAST_VARIANCE = 0.05 * 0.05;
   private static final int CLIPPING_ROUNDS = 3;
 
-  private final Detections detections;
-  private final Candidates candidates;
+  private final BitSet present;
+  private final List<Gaps> gaps;
+  private final List<Misfits> plain;
+  private final int[] pairs;
+  private final int allPairs;
+  private final List<FirstPass> first;
+  private final Trial trial;
 
-  /** For each chip, its detections that have a candidate. */
-  private final List<int[]> paired;
+  /**
+   * Takes in the first pass.
+   *
+   * @param present the chips that have detections
+   */
+  Calibration(BitSet present, List<Gaps> gaps) {
+    this.present = present;
+    this.gaps = gaps;
+    plain = gaps.stream().map(Gaps::plain).toList();
+    pairs = new int[present.length()];
+    Arrays.setAll(pairs, chip -> count(plain, Chips.only(chip)));
+    allPairs = Arrays.stream(pairs).sum();
+    first =
+        statistics(
+            chips -> new FirstPass(clippedVariance(sample(plain, chips)), medianShift(chips)),
+            new FirstPass(DEFAULT_VARIANCE, new int[3]));
+    trial =
+        new Trial(
+            new int[3 * pairs.length],
+            present.stream().filter(this::isThin).toArray(),
+            new int[3 * pairs.length]);
+    for (int chip = 0; chip < pairs.length; chip++) {
+      System.arraycopy(first.get(chip).shift(), 0, trial.tried(), 3 * chip, 3);
+    }
+    for (int chip : trial.thinChips()) {
+      System.arraycopy(medianShift(Chips.only(chip)), 0, trial.own(), 3 * chip, 3);
+    }
+  }
 
-  private final Vector[] shifts;
-  private final double[] variances;
+  Trial trial() {
+    return trial;
+  }
 
-  Calibration(Detections detections, Candidates candidates, Scale scale) {
-    this.detections = detections;
-    this.candidates = candidates;
-    int chips = detections.chips();
-    paired = byChip().mapToObj(chip -> detections.ofChip(chip, candidates::any)).toList();
-    double[] values = new double[detections.size()];
-    double[][] skyGaps = new double[3][detections.size()];
-    Chunks.forEach(detections.size(), (_, from, to) -> measure(from, to, values, skyGaps));
-    double[] plain = statistics(values, Calibration::clippedVariance, DEFAULT_VARIANCE);
-    Vector[] tried = medianShifts(skyGaps, scale);
-    Chunks.forEach(detections.size(), (_, from, to) -> measureShifted(from, to, tried, values));
-    double[] shifted = statistics(values, Calibration::clippedVariance, DEFAULT_VARIANCE);
-    shifts = new Vector[chips];
-    variances = new double[chips];
-    for (int chip = 0; chip < chips; chip++) {
-      boolean helps = shifted[chip] < plain[chip] / 2;
-      shifts[chip] = helps ? tried[chip] : Decision.NO_SHIFT;
-      variances[chip] = Math.max(LEAST_VARIANCE, helps ? shifted[chip] : plain[chip]);
-      int[] some = paired.get(chip);
-      if (some.length >= FEW_PAIRS && some.length < ENOUGH_PAIRS) {
-        Vector own = medianShift(skyGaps, some, scale);
-        double least = Math.max(misfit(some, own, values), variances[chip]);
-        if (misfit(some, shifts[chip], values) > GAIN_WITH_FEW * least) {
-          shifts[chip] = own;
+  /** Takes in the second pass. A chip without detections gets no shift. */
+  Fit fit(List<Shifted> again) {
+    List<Misfits> tried = again.stream().map(Shifted::tried).toList();
+    List<Misfits> own = again.stream().map(Shifted::own).toList();
+    List<Double> shifted =
+        statistics(chips -> clippedVariance(sample(tried, chips)), DEFAULT_VARIANCE);
+    Fit fit = new Fit(new int[3 * pairs.length], new double[pairs.length]);
+    for (int chip = present.nextSetBit(0); chip >= 0; chip = present.nextSetBit(chip + 1)) {
+      double unshifted = first.get(chip).variance();
+      boolean helps = shifted.get(chip) < unshifted / 2;
+      double variance = Math.max(LEAST_VARIANCE, helps ? shifted.get(chip) : unshifted);
+      fit.variances()[chip] = variance;
+      if (isThin(chip)
+          && median(helps ? tried : plain, chip)
+              > GAIN_WITH_FEW * Math.max(median(own, chip), variance)) {
+        System.arraycopy(trial.own(), 3 * chip, fit.shifts(), 3 * chip, 3);
+      } else if (helps) {
+        System.arraycopy(trial.tried(), 3 * chip, fit.shifts(), 3 * chip, 3);
+      }
+    }
+    return fit;
+  }
+
+  private boolean isThin(int chip) {
+    return pairs[chip] >= FEW_PAIRS && pairs[chip] < ENOUGH_PAIRS;
+  }
+
+  /** A statistic of each chip. A chip with too few pairs takes the whole exposure's. */
+  private <T> List<T> statistics(Function<Chips, T> statistic, T otherwise) {
+    boolean isWholeNeeded = present.stream().anyMatch(chip -> pairs[chip] < ENOUGH_PAIRS);
+    T whole =
+        isWholeNeeded && allPairs >= ENOUGH_PAIRS
+            ? statistic.apply(new Chips(0, pairs.length))
+            : otherwise;
+    IntStream chips = IntStream.range(0, pairs.length);
+    return (Chunks.count(allPairs) > 1 ? chips.parallel() : chips)
+        .mapToObj(chip -> pairs[chip] < ENOUGH_PAIRS ? whole : statistic.apply(Chips.only(chip)))
+        .toList();
+  }
+
+  private int[] medianShift(Chips chips) {
+    double[] along = new double[count(plain, chips)];
+    int[] shift = new int[3];
+    for (int axis = 0; axis < shift.length; axis++) {
+      int filled = 0;
+      for (Gaps piece : gaps) {
+        int end = piece.plain().start(chips.to());
+        for (int at = piece.plain().start(chips.from()); at < end; at++) {
+          along[filled++] = piece.onTheSky()[3 * at + axis];
         }
       }
+      shift[axis] = (int) new Sample(along).at(along.length / 2);
     }
+    return shift;
   }
 
-  private static Vector medianShift(double[][] skyGaps, int[] some, Scale scale) {
-    return new Vector(
-        medianShift(new Sample(skyGaps[0], some), scale),
-        medianShift(new Sample(skyGaps[1], some), scale),
-        medianShift(new Sample(skyGaps[2], some), scale));
+  private static double median(List<Misfits> pieces, int chip) {
+    Sample sample = sample(pieces, Chips.only(chip));
+    return sample.at(sample.size() / 2);
   }
 
-  private static double medianShift(Sample gaps, Scale scale) {
-    return Math.rint(gaps.at(gaps.size() / 2) * scale.unitMicroarcsec());
-  }
-
-  /** The median of these detections' values under a shift. It overwrites them. */
-  private double misfit(int[] some, Vector shift, double[] values) {
-    Candidates.Gap gap = candidates.new Gap();
-    for (int detection : some) {
-      int pair = gap.measureNearest(detection, shift);
-      values[detection] = gap.squared() / candidates.widening(pair);
+  private static Sample sample(List<Misfits> pieces, Chips chips) {
+    double[] values = new double[count(pieces, chips)];
+    int filled = 0;
+    for (Misfits piece : pieces) {
+      int start = piece.start(chips.from());
+      int length = piece.start(chips.to()) - start;
+      System.arraycopy(piece.values(), start, values, filled, length);
+      filled += length;
     }
-    return new Sample(values, some).at(some.length / 2);
+    return new Sample(values);
   }
 
-  Vector shift(int detection) {
-    return shifts[detections.chip(detection)];
-  }
-
-  /** Along one axis, in squared units of length. */
-  double variance(int detection) {
-    return variances[detections.chip(detection)];
-  }
-
-  /** As a {@link Decision} holds them: up to the last chip that has detections and a shift. */
-  int[] shifts() {
-    int[] all = new int[3 * shifts.length];
-    int end = 0;
-    for (int chip = 0; chip < shifts.length; chip++) {
-      Vector shift = shifts[chip];
-      if (detections.hasChip(chip) && shift.dot(shift) > 0) {
-        all[3 * chip] = (int) shift.x();
-        all[3 * chip + 1] = (int) shift.y();
-        all[3 * chip + 2] = (int) shift.z();
-        end = 3 * chip + 3;
-      }
+  private static int count(List<Misfits> pieces, Chips chips) {
+    int count = 0;
+    for (Misfits piece : pieces) {
+      count += piece.start(chips.to()) - piece.start(chips.from());
     }
-    return Arrays.copyOf(all, end);
-  }
-
-  /** In sky order, so that the objects are read as they lie, and one large chip uses all cores. */
-  private void measure(int from, int to, double[] values, double[][] skyGaps) {
-    candidates.prefetch(from, to);
-    Candidates.Gap gap = candidates.new Gap();
-    for (int detection = from; detection < to; detection++) {
-      if (candidates.any(detection)) {
-        int pair = gap.measureNearest(detection, Decision.NO_SHIFT);
-        values[detection] = gap.squared() / candidates.widening(pair);
-        Vector onTheSky = gap.onTheSky();
-        skyGaps[0][detection] = onTheSky.x();
-        skyGaps[1][detection] = onTheSky.y();
-        skyGaps[2][detection] = onTheSky.z();
-      }
-    }
-  }
-
-  private void measureShifted(int from, int to, Vector[] shiftOfChip, double[] values) {
-    candidates.prefetch(from, to);
-    Candidates.Gap gap = candidates.new Gap();
-    for (int detection = from; detection < to; detection++) {
-      if (candidates.any(detection)) {
-        int pair = gap.measureNearest(detection, shiftOfChip[detections.chip(detection)]);
-        values[detection] = gap.squared() / candidates.widening(pair);
-      }
-    }
-  }
-
-  /** The median gap along each axis of the sky's own frame, which a pole does not turn. */
-  private Vector[] medianShifts(double[][] skyGaps, Scale scale) {
-    ToDoubleFunction<Sample> median = sample -> medianShift(sample, scale);
-    List<double[]> medians =
-        Arrays.stream(skyGaps).map(axis -> statistics(axis, median, 0)).toList();
-    return IntStream.range(0, paired.size())
-        .mapToObj(
-            chip -> new Vector(medians.get(0)[chip], medians.get(1)[chip], medians.get(2)[chip]))
-        .toArray(Vector[]::new);
-  }
-
-  /** A statistic of each chip's values. A chip with too few takes the whole exposure's. */
-  private double[] statistics(
-      double[] valueOfDetection, ToDoubleFunction<Sample> statistic, double otherwise) {
-    boolean isWholeNeeded =
-        IntStream.range(0, paired.size())
-            .anyMatch(chip -> detections.hasChip(chip) && paired.get(chip).length < ENOUGH_PAIRS);
-    int[] all =
-        IntStream.range(0, isWholeNeeded ? detections.size() : 0).filter(candidates::any).toArray();
-    double whole =
-        all.length < ENOUGH_PAIRS
-            ? otherwise
-            : statistic.applyAsDouble(new Sample(valueOfDetection, all));
-    return byChip()
-        .mapToObj(paired::get)
-        .mapToDouble(
-            some ->
-                some.length < ENOUGH_PAIRS
-                    ? whole
-                    : statistic.applyAsDouble(new Sample(valueOfDetection, some)))
-        .toArray();
-  }
-
-  private IntStream byChip() {
-    IntStream chips = IntStream.range(0, detections.chips());
-    return Chunks.count(detections.size()) > 1 ? chips.parallel() : chips;
+    return count;
   }
 
   /** Starts low, so that it settles on the true pairs and not on the chance ones. */

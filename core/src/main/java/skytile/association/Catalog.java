@@ -3,7 +3,6 @@ package skytile.association;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import skytile.sky.Healpix;
-import skytile.sky.Squares;
 import skytile.sky.Vector;
 import skytile.world.Invariants;
 
@@ -16,9 +15,6 @@ public final class Catalog {
    * What one that is {@linkplain #ready ready} takes for each object, in a field of any density.
    */
   public static final int BYTES_AN_OBJECT = 64;
-
-  /** How many bits an id has below those of its grid cell. */
-  private static final int FINE_BITS = 2 * (Healpix.MAX_ORDER - Squares.ORDER);
 
   // An object's values lie together. Its count is written last, and publishes the others.
   private static final int CENTROID_EAST = 3;
@@ -38,7 +34,7 @@ public final class Catalog {
         known,
         scale,
         known.ids(),
-        new CellIndex(known.ids(), FINE_BITS, scale),
+        new CellIndex(known.ids(), scale),
         new double[VALUES * known.size()]);
   }
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import skytile.sky.Healpix;
 import skytile.sky.Squares;
 
 /**
@@ -14,8 +15,10 @@ import skytile.sky.Squares;
 final class CellIndex {
   private static final int GROUP_BITS = 6;
 
+  /** How many bits an id has below those of its grid cell. */
+  private static final int FINE_BITS = 2 * (Healpix.MAX_ORDER - Squares.ORDER);
+
   private final long[] keys;
-  private final int fineBits;
   private final int sideBits;
 
   /** Each group's number. Number 0 is an empty group, which stands for all that are absent. */
@@ -32,18 +35,17 @@ final class CellIndex {
   /**
    * Indexes the points, in one pass.
    *
-   * @param keys each a grid cell, followed by {@code fineBits} bits that do not matter here
+   * @param keys ids, whose order within a grid cell matters only to {@link #find}
    * @param scale makes the cells so large that a search for candidates touches at most four
    */
-  CellIndex(long[] keys, int fineBits, Scale scale) {
+  CellIndex(long[] keys, Scale scale) {
     this.keys = keys;
-    this.fineBits = fineBits;
     int side = 2 * Squares.reach(scale.radians(Scale.REACH) * Squares.MOST_CELLS_PER_RADIAN);
     sideBits = Integer.SIZE - Integer.numberOfLeadingZeros(side - 1);
     LongArrayList groupMasks = LongArrayList.of(0);
     IntArrayList groupRanks = IntArrayList.of(0);
     starts = new int[keys.length + 1];
-    int shift = fineBits + 2 * sideBits;
+    int shift = FINE_BITS + 2 * sideBits;
     int occupied = 0;
     for (int point = 0; point < keys.length; ) {
       long group = keys[point] >>> shift >>> GROUP_BITS;
@@ -68,12 +70,12 @@ final class CellIndex {
   }
 
   long gridCell(int point) {
-    return keys[point] >>> fineBits;
+    return keys[point] >>> FINE_BITS;
   }
 
   /** The point with just this key, or a negative number. */
   int find(long key) {
-    long range = pointsAround(key >>> fineBits);
+    long range = pointsAround(key >>> FINE_BITS);
     return Arrays.binarySearch(keys, (int) (range >>> Integer.SIZE), (int) range, key);
   }
 

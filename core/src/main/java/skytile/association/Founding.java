@@ -58,13 +58,8 @@ final class Founding extends NearestSearch {
     return outcome(detection);
   }
 
-  /** How many detections have founded an object. */
-  static int count(AtomicIntegerArray founders) {
-    int count = 0;
-    for (int detection = 0; detection < founders.length(); detection++) {
-      count += founders.getPlain(detection) == detection + 1 ? 1 : 0;
-    }
-    return count;
+  static boolean hasFounded(AtomicIntegerArray founders, int detection) {
+    return founders.getPlain(detection) == detection + 1;
   }
 
   @Override

@@ -1,8 +1,10 @@
 package skytile.association;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 
 /**
  * Detections join known objects, best claim first (ties: lower object id, then lower alert id).
@@ -19,15 +21,17 @@ final class Joining {
   private final Catalog known;
   private final Candidates candidates;
   private final Odds odds;
+  private final IntPredicate isAlone;
   private final double twinChordSquared;
   private final double radiusChordSquared;
   private final int[] joined;
 
-  private Joining(
-      Detections detections, Catalog known, Candidates candidates, Odds odds, Scale scale) {
-    this.detections = detections;
-    this.known = known;
-    this.candidates = candidates;
+  private Joining(Pairing pairing, Odds odds, IntPredicate isAlone) {
+    Scale scale = pairing.scale();
+    this.detections = pairing.detections();
+    this.known = pairing.known();
+    this.candidates = pairing.candidates();
+    this.isAlone = isAlone;
     this.odds = odds;
     this.twinChordSquared = scale.chordSquared(Scale.TWIN);
     this.radiusChordSquared = scale.chordSquared(Scale.RADIUS);
@@ -35,12 +39,11 @@ final class Joining {
   }
 
   /** Each detection's object, by its place among the known ones, or {@link #NONE}. */
-  static int[] of(
-      Detections detections, Catalog known, Candidates candidates, Odds odds, Scale scale) {
-    Joining joining = new Joining(detections, known, candidates, odds, scale);
+  static int[] of(Pairing pairing, Odds odds, IntPredicate isAlone) {
+    Joining joining = new Joining(pairing, odds, isAlone);
     joining.settleClaims();
     Chunks.forEach(
-        detections.size(),
+        joining.joined.length,
         (_, from, to) -> {
           for (int detection = from; detection < to; detection++) {
             if (joining.joined[detection] == NONE) {
@@ -78,9 +81,15 @@ final class Joining {
         });
     long[] claims = Chunks.join(claimParts);
     LongArrays.parallelRadixSort(Chunks.join(rankParts), claims);
+    Int2IntOpenHashMap ofRow = new Int2IntOpenHashMap();
+    for (int detection = 0; detection < joined.length; detection++) {
+      if (joined[detection] == NONE && candidates.any(detection)) {
+        ofRow.put(detections.row(detection), detection);
+      }
+    }
     for (long claim : claims) {
       int object = (int) (claim >>> Integer.SIZE);
-      int detection = detections.ofRow((int) claim >>> 1);
+      int detection = ofRow.get((int) claim >>> 1);
       if (joined[detection] != NONE) {
         continue;
       }
@@ -155,7 +164,8 @@ final class Joining {
     int pair = candidates.start(detection);
     if (candidates.end(detection) == pair + 1
         && (odds.of(pair) > 0 || candidates.anchoredWithin(detection, radiusChordSquared) == 1)
-        && Solitude.isAlone(detections, detection)) {
+        && detections.crowd(detection) == 1 // a crowd's cell is under an arcminute across
+        && isAlone.test(detection)) {
       return candidates.object(pair);
     }
     // It cannot found an object whose id is taken.

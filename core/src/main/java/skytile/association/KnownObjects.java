@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
@@ -13,6 +14,7 @@ import skytile.exposure.Ids;
 import skytile.sky.Healpix;
 import skytile.sky.RadixSort;
 import skytile.sky.Vector;
+import skytile.world.Bisection;
 
 /**
  * What the rule needs to know of some objects, as columns by strictly rising id. The counts and the
@@ -29,21 +31,36 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
 
   /** What one decided exposure adds to its objects. */
   public static KnownObjects addedBy(Exposure exposure, Decision decision) {
-    KnownObjects rows = blank(exposure.size());
-    Chunks.forEach(
+    return ofSightings(
         exposure.size(),
+        (rows, row) ->
+            rows.sight(
+                row,
+                decision.objectIds()[row],
+                Healpix.centreVector(decision.objectIds()[row]),
+                Vector.of(exposure.ra()[row], exposure.dec()[row]),
+                decision.shift(Ids.chipOf(exposure.keys()[row]))));
+  }
+
+  /** Adds up so many detections, for each of which the caller calls {@link #sight}. */
+  static KnownObjects ofSightings(int count, ObjIntConsumer<KnownObjects> fill) {
+    KnownObjects rows = blank(count);
+    Chunks.forEach(
+        count,
         (_, from, to) -> {
           for (int row = from; row < to; row++) {
-            AnchorPlane plane = AnchorPlane.at(Healpix.centreVector(decision.objectIds()[row]));
-            Vector direction = Vector.of(exposure.ra()[row], exposure.dec()[row]);
-            Vector shift = decision.shift(Ids.chipOf(exposure.keys()[row]));
-            rows.ids[row] = decision.objectIds()[row];
-            rows.counts[row] = 1;
-            rows.eastSums[row] = AnchorPlane.offset(plane.east(), direction, shift);
-            rows.northSums[row] = AnchorPlane.offset(plane.north(), direction, shift);
+            fill.accept(rows, row);
           }
         });
     return rows.sortedAndAdded();
+  }
+
+  void sight(int row, long id, Vector anchor, Vector direction, Vector shift) {
+    AnchorPlane plane = AnchorPlane.at(anchor);
+    ids[row] = id;
+    counts[row] = 1;
+    eastSums[row] = AnchorPlane.offset(plane.east(), direction, shift);
+    northSums[row] = AnchorPlane.offset(plane.north(), direction, shift);
   }
 
   /** The objects of all the parts, with those that are in several added up. */
@@ -166,12 +183,23 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
 
   /** Its first rows, or all and then blank ones. */
   public KnownObjects resized(int size) {
-    return size == size()
+    return range(0, size);
+  }
+
+  /** Those from one id up to another. */
+  KnownObjects between(long fromId, long toId) {
+    return range(
+        Bisection.first(size(), at -> ids[at] >= fromId),
+        Bisection.first(size(), at -> ids[at] >= toId));
+  }
+
+  private KnownObjects range(int from, int to) {
+    return from == 0 && to == size()
         ? this
         : new KnownObjects(
-            Arrays.copyOf(ids, size),
-            Arrays.copyOf(counts, size),
-            Arrays.copyOf(eastSums, size),
-            Arrays.copyOf(northSums, size));
+            Arrays.copyOfRange(ids, from, to),
+            Arrays.copyOfRange(counts, from, to),
+            Arrays.copyOfRange(eastSums, from, to),
+            Arrays.copyOfRange(northSums, from, to));
   }
 }

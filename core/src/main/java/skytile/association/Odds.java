@@ -18,11 +18,11 @@ final class Odds {
 
   private final Detections detections;
   private final Candidates candidates;
-  private final Calibration calibration;
+  private final Fit calibration;
   private final Scale scale;
   private final double[] ofPair;
 
-  Odds(Detections detections, Candidates candidates, Calibration calibration, Scale scale) {
+  Odds(Detections detections, Candidates candidates, Fit calibration, Scale scale) {
     this.detections = detections;
     this.candidates = candidates;
     this.calibration = calibration;
@@ -36,7 +36,8 @@ final class Odds {
     Candidates.Gap gap = candidates.new Gap();
     for (int detection = from; detection < to; detection++) {
       for (int pair = candidates.start(detection); pair < candidates.end(detection); pair++) {
-        double squared = gap.measure(detection, pair, calibration.shift(detection));
+        double squared =
+            gap.measure(detection, pair, calibration.shift(detections.chip(detection)));
         double variance = variance(detection, pair);
         double fit =
             withinRadius(squared, variance) + MOVERS * withinRadius(gap.aheadSquared(), variance);
@@ -45,8 +46,12 @@ final class Odds {
     }
   }
 
+  private double variance(int detection) {
+    return calibration.variances()[detections.chip(detection)];
+  }
+
   private double variance(int detection, int pair) {
-    return calibration.variance(detection) * candidates.widening(pair);
+    return variance(detection) * candidates.widening(pair);
   }
 
   private static double withinRadius(double squared, double variance) {
@@ -61,7 +66,7 @@ final class Odds {
   /** Whether a detection that joined no object is a second report of a founder this near. */
   boolean isTwin(int detection, int founder, double chordSquared) {
     double squared = scale.lengthSquared(chordSquared);
-    double variance = calibration.variance(detection) + calibration.variance(founder);
+    double variance = variance(detection) + variance(founder);
     return squared < 0.1 * 0.1
         || density(squared, variance) / newSources(detection) > TWIN_COST
         || newSources(detection) > PILE_UP;
@@ -69,7 +74,8 @@ final class Odds {
 
   /** The pair with the least gap, once the chip's shift is taken off. */
   int nearestPair(int detection) {
-    return candidates.new Gap().measureNearest(detection, calibration.shift(detection));
+    return candidates.new Gap()
+        .measureNearest(detection, calibration.shift(detections.chip(detection)));
   }
 
   /**

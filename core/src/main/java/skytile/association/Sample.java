@@ -12,12 +12,12 @@ final class Sample {
 
   private final long[] remaining;
 
-  /** The values at these places, none of which is NaN. */
-  Sample(double[] values, int[] places) {
-    keys = new long[places.length];
-    remaining = new long[places.length];
-    for (int at = 0; at < places.length; at++) {
-      keys[at] = flipIfNegative(Double.doubleToRawLongBits(values[places[at]]));
+  /** None of the values is NaN. */
+  Sample(double[] values) {
+    keys = new long[values.length];
+    remaining = new long[values.length];
+    for (int at = 0; at < values.length; at++) {
+      keys[at] = flipIfNegative(Double.doubleToRawLongBits(values[at]));
     }
   }
 

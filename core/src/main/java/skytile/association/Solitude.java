@@ -17,10 +17,6 @@ final class Solitude extends NearestSearch {
   }
 
   static boolean isAlone(Detections detections, int detection) {
-    // The crowd's cell is under an arcminute across.
-    if (detections.crowd(detection) > 1) {
-      return false;
-    }
     Solitude search = new Solitude(detections, detection);
     search.search(detections.cell(detection), LIMIT);
     return !search.hasCompany;

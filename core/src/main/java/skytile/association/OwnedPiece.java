@@ -1,0 +1,75 @@
+package skytile.association;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import skytile.association.Calibration.Shifted;
+import skytile.association.Calibration.Trial;
+
+/** The rule's steps on one {@link Piece}, given its objects. Immutable. */
+final class OwnedPiece {
+  /** The answer for the seam, and what the rows that it does not hand back add to the objects. */
+  record Settlement(Piece.Settled answer, Verdicts verdicts, int[] kept) {
+    KnownObjects added() {
+      return verdicts.addedBy(kept);
+    }
+  }
+
+  private final KnownObjects objects;
+  private final Pairing pairing;
+  private final BitSet border = new BitSet();
+  private final Piece.Measured measured;
+
+  OwnedPiece(Piece piece, Detections detections, KnownObjects objects, Scale scale) {
+    this.objects = objects;
+    pairing = Pairing.of(detections, new Catalog(objects, scale));
+    Arrays.stream(piece.border()).forEach(border::set);
+    measured = new Piece.Measured(pairing.measure(border), lend(piece.border()));
+  }
+
+  Piece.Measured measured() {
+    return measured;
+  }
+
+  Shifted measureAgain(Trial trial) {
+    return pairing.measureAgain(border, trial);
+  }
+
+  /**
+   * Applies the rule to all its rows, and hands back those for which that may be wrong. A border
+   * row's candidates here include all of its true ones in this piece, with their true odds, so no
+   * link is missed. Solitude reaches beyond any border, so the few rows that ask go back too.
+   */
+  Settlement settle(Fit fit) {
+    BitSet unsure = (BitSet) border.clone();
+    Verdicts verdicts =
+        new Verdicts(
+            pairing,
+            fit,
+            detection -> {
+              synchronized (unsure) {
+                unsure.set(detection);
+              }
+              return false;
+            });
+    BitSet entangled = Entanglement.of(unsure, pairing, verdicts.odds());
+    int[] seam = entangled.stream().toArray();
+    int[] kept = Chunks.where(pairing.detections().size(), at -> !entangled.get(at));
+    return new Settlement(
+        new Piece.Settled(
+            verdicts.objectIds(),
+            verdicts.confidences(),
+            verdicts.newObjects(kept),
+            seam,
+            lend(seam)),
+        verdicts,
+        kept);
+  }
+
+  private KnownObjects lend(int[] detections) {
+    BitSet read = new BitSet();
+    for (int detection : detections) {
+      pairing.markObjects(detection, read);
+    }
+    return objects.at(read.stream().toArray());
+  }
+}
