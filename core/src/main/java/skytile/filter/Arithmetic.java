@@ -3,6 +3,7 @@ package skytile.filter;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
+import skytile.filter.Term.Numeric;
 import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
 
@@ -13,10 +14,16 @@ enum Arithmetic {
   MULTIPLY,
   DIVIDE,
   REMAINDER,
+  POWER,
+  LEAST,
+  GREATEST,
+  COALESCE,
   BIT_AND,
   BIT_OR,
   SHIFT_LEFT,
   SHIFT_RIGHT;
+
+  static final int POWER_STEPS = 24;
 
   boolean isBitwise() {
     return compareTo(BIT_AND) >= 0;
@@ -24,9 +31,10 @@ enum Arithmetic {
 
   Real of(Real left, Real right) {
     return new Real(
-        alerts -> {
-          double[] a = left.values().apply(alerts);
-          double[] b = right.values().apply(alerts);
+        form(left, right),
+        batch -> {
+          double[] a = left.values().apply(batch);
+          double[] b = right.values().apply(batch);
           int rowOfA = Comparison.rowMask(a.length);
           int rowOfB = Comparison.rowMask(b.length);
           double[] result = new double[Math.max(a.length, b.length)];
@@ -39,24 +47,35 @@ enum Arithmetic {
 
   Whole of(Whole left, Whole right) {
     return new Whole(
-        alerts -> {
-          long[] a = left.values().apply(alerts);
-          long[] b = right.values().apply(alerts);
+        form(left, right),
+        batch -> {
+          long[] a = left.values().apply(batch);
+          long[] b = right.values().apply(batch);
           int rowOfA = Comparison.rowMask(a.length);
           int rowOfB = Comparison.rowMask(b.length);
           long[] result = new long[Math.max(a.length, b.length)];
           for (int row = 0; row < result.length; row++) {
             long x = a[row & rowOfA];
             long y = b[row & rowOfB];
-            result[row] = x == Term.NULL || y == Term.NULL ? Term.NULL : apply(x, y);
+            result[row] = x == Term.NULL || y == Term.NULL ? withNull(x, y) : apply(x, y);
           }
           return result;
         },
         this == BIT_AND);
   }
 
+  private Form form(Numeric left, Numeric right) {
+    return Form.costing(this == POWER ? POWER_STEPS : 1, name(), left.form(), right.form());
+  }
+
+  /** The three that choose an operand pass over a null, which is below every number. */
+  private long withNull(long x, long y) {
+    return this == LEAST || this == GREATEST || this == COALESCE ? Math.max(x, y) : Term.NULL;
+  }
+
   static Real abs(Real real) {
     return new Real(
+        Form.of("abs", real.form()),
         real.values()
             .andThen(
                 values -> {
@@ -70,16 +89,19 @@ enum Arithmetic {
 
   /** The absolute value of a null is null. */
   static Whole abs(Whole whole) {
-    return map(whole, Math::abs);
+    return map("abs", whole, Math::abs);
   }
 
   /** Whether the value is in the set: 1, 0, or null for a null. */
   static Whole isIn(Whole whole, LongSet set) {
-    return map(whole, value -> value == Term.NULL ? value : set.contains(value) ? 1 : 0);
+    return map(set, whole, value -> value == Term.NULL ? value : set.contains(value) ? 1 : 0);
   }
 
-  private static Whole map(Whole whole, LongUnaryOperator function) {
-    return new Whole(whole.values().andThen(v -> Arrays.stream(v).map(function).toArray()), false);
+  private static Whole map(Object operator, Whole whole, LongUnaryOperator function) {
+    return new Whole(
+        Form.of(operator, whole.form()),
+        whole.values().andThen(v -> Arrays.stream(v).map(function).toArray()),
+        false);
   }
 
   private double apply(double x, double y) {
@@ -89,6 +111,10 @@ enum Arithmetic {
       case MULTIPLY -> x * y;
       case DIVIDE -> x / y;
       case REMAINDER -> x % y;
+      case POWER -> Double.isNaN(x) ? x : StrictMath.pow(x, y); // or null to the 0 would be 1
+      case LEAST -> Double.isNaN(x) || y < x ? y : x;
+      case GREATEST -> Double.isNaN(x) || y > x ? y : x;
+      case COALESCE -> Double.isNaN(x) ? y : x;
       case BIT_AND, BIT_OR, SHIFT_LEFT, SHIFT_RIGHT ->
           throw new IllegalStateException(this + " is for whole numbers");
     };
@@ -100,7 +126,10 @@ enum Arithmetic {
       case ADD -> ((x ^ (x + y)) & (y ^ (x + y))) < 0 ? Term.NULL : x + y;
       case SUBTRACT -> ADD.apply(x, -y);
       case MULTIPLY -> Math.multiplyHigh(x, y) == (x * y) >> 63 ? x * y : Term.NULL;
-      case DIVIDE -> throw new IllegalStateException("division is real");
+      case DIVIDE, POWER -> throw new IllegalStateException(this + " is for real numbers");
+      case LEAST -> Math.min(x, y);
+      case GREATEST -> Math.max(x, y);
+      case COALESCE -> x;
       case REMAINDER -> y == 0 ? Term.NULL : x % y;
       case BIT_AND -> x & y;
       case BIT_OR -> x | y;

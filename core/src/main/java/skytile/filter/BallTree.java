@@ -3,6 +3,7 @@ package skytile.filter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ObjDoubleConsumer;
 import skytile.sky.Vector;
@@ -23,11 +24,10 @@ record BallTree(double[] nodes) {
   /** Favours splitting the balls over splitting the points, which leaves fewer pairs to test. */
   private static final int BIAS = 4;
 
-  static BallTree of(double[] raDeg, double[] decDeg, IntToDoubleFunction chordOfRow) {
-    int size = raDeg.length;
+  static BallTree of(int size, IntFunction<Vector> centreOfRow, IntToDoubleFunction chordOfRow) {
     Builder builder = new Builder(size);
     for (int row = 0; row < size; row++) {
-      Vector centre = Vector.of(raDeg[row], decDeg[row]);
+      Vector centre = centreOfRow.apply(row);
       builder.columns[0][row] = centre.x();
       builder.columns[1][row] = centre.y();
       builder.columns[2][row] = centre.z();
@@ -46,6 +46,37 @@ record BallTree(double[] nodes) {
       new Meeting(points, held).meet(0, 0);
     }
     return held;
+  }
+
+  /** Whether any ball holds a point, by the same test. */
+  boolean holds(double x, double y, double z) {
+    return nodes.length > 0 && holds(0, x, y, z);
+  }
+
+  private boolean holds(int top, double x, double y, double z) {
+    for (int node = top;
+        centre(node).chordSquared(x, y, z) <= radius(node) * radius(node);
+        node = link(node)) {
+      if (isLeaf(node) || holds(node + STRIDE, x, y, z)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** How many balls it was made of. */
+  int size() {
+    return (nodes.length / STRIDE + 1) / 2;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof BallTree that && Arrays.equals(nodes, that.nodes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(nodes);
   }
 
   /** Takes a ball's row and its centre. */

@@ -1,7 +1,9 @@
 package skytile.filter;
 
 import java.util.BitSet;
+import java.util.function.Function;
 import skytile.filter.Term.Condition;
+import skytile.filter.Term.Numeric;
 import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
 
@@ -50,14 +52,16 @@ enum Comparison {
   }
 
   Condition of(Real left, Real right) {
-    return new Condition(
-        alerts -> {
-          double[] a = left.values().apply(alerts);
-          double[] b = right.values().apply(alerts);
+    return condition(
+        left,
+        right,
+        batch -> {
+          double[] a = left.values().apply(batch);
+          double[] b = right.values().apply(batch);
           int rowOfA = rowMask(a.length);
           int rowOfB = rowMask(b.length);
           return collect(
-              alerts.size(),
+              batch.size(),
               (from, to) -> {
                 long orders = 0;
                 for (int row = to - 1; row >= from; row--) {
@@ -69,14 +73,16 @@ enum Comparison {
   }
 
   Condition of(Whole left, Whole right) {
-    return new Condition(
-        alerts -> {
-          long[] a = left.values().apply(alerts);
-          long[] b = right.values().apply(alerts);
+    return condition(
+        left,
+        right,
+        batch -> {
+          long[] a = left.values().apply(batch);
+          long[] b = right.values().apply(batch);
           int rowOfA = rowMask(a.length);
           int rowOfB = rowMask(b.length);
           return collect(
-              alerts.size(),
+              batch.size(),
               (from, to) -> {
                 long orders = 0;
                 for (int row = to - 1; row >= from; row--) {
@@ -88,14 +94,16 @@ enum Comparison {
   }
 
   Condition of(Whole left, Real right) {
-    return new Condition(
-        alerts -> {
-          long[] a = left.values().apply(alerts);
-          double[] b = right.values().apply(alerts);
+    return condition(
+        left,
+        right,
+        batch -> {
+          long[] a = left.values().apply(batch);
+          double[] b = right.values().apply(batch);
           int rowOfA = rowMask(a.length);
           int rowOfB = rowMask(b.length);
           return collect(
-              alerts.size(),
+              batch.size(),
               (from, to) -> {
                 long orders = 0;
                 for (int row = to - 1; row >= from; row--) {
@@ -104,6 +112,14 @@ enum Comparison {
                 return orders;
               });
         });
+  }
+
+  private Condition condition(Numeric left, Numeric right, Function<Batch, Truth> truth) {
+    return new Condition(
+        Form.of(name(), left.form(), right.form()),
+        truth,
+        Scope.ANYWHERE,
+        new Shape.Compared(left, this, right));
   }
 
   /** The comparison that holds with its sides exchanged. */

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,7 +28,6 @@ import net.sf.jsqlparser.expression.operators.relational.InExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsBooleanExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
 import net.sf.jsqlparser.schema.Column;
-import skytile.alert.AlertColumns;
 import skytile.filter.Term.Condition;
 import skytile.filter.Term.Literal;
 import skytile.filter.Term.Real;
@@ -45,13 +45,6 @@ final class Compiler {
 
   private static final int USUAL_STEPS = 64;
 
-  /** An arcsine for each alert costs about as much as this many sums. */
-  private static final int ALTITUDE_STEPS = 16;
-
-  /** An arccosine and an arctangent. */
-  private static final int HOURS_VISIBLE_STEPS = 2 * ALTITUDE_STEPS;
-
-  private static final AlertColumns NO_FIELDS = AlertColumns.of(Map.of(), Map.of(), 1);
   private static final Map<String, Arithmetic> ARITHMETIC =
       Map.of(
           "+", Arithmetic.ADD,
@@ -89,6 +82,10 @@ final class Compiler {
   /** Of what was compiled. One remainder of real numbers can cost as much as a thousand sums. */
   boolean isCostly() {
     return steps > USUAL_STEPS || hasRealRemainder;
+  }
+
+  int steps() {
+    return steps;
   }
 
   private Condition condition(Expression node) {
@@ -231,7 +228,7 @@ final class Compiler {
     Compiled known = Objects.requireNonNull(compiled.get(node));
     return known.fieldsRead() == 0
             && !(known.term() instanceof Text || known.term() instanceof Condition)
-        ? Typing.real(known.term()).values().apply(NO_FIELDS)[0]
+        ? Typing.real(known.term()).constant()
         : Double.NaN;
   }
 
@@ -259,11 +256,10 @@ final class Compiler {
     for (Expression member : members) {
       steps--;
       if (Typing.facing(term(member), term) instanceof Whole one) {
-        set.add(one.values().apply(NO_FIELDS)[0]);
+        set.add(one.constant());
       }
     }
-    Condition isIn = Comparison.EQUAL.of(Arithmetic.isIn(whole, set), Whole.of(1));
-    return areObjects ? new Condition(isIn.truth(), nearAnchors(set)) : isIn;
+    return Condition.isIn(whole, set, areObjects ? nearAnchors(set) : Scope.ANYWHERE);
   }
 
   private static boolean isField(Expression node, String name) {
@@ -290,33 +286,62 @@ final class Compiler {
 
   private Term call(Function call) {
     List<? extends Expression> arguments = call.getParameters();
-    if (call.getName().equalsIgnoreCase("abs") && arguments.size() == 1) {
-      return Typing.abs(term(arguments.getFirst()));
-    }
-    if (call.getName().equalsIgnoreCase("cone") && arguments.size() == 3) {
-      double[] values = arguments.stream().mapToDouble(this::constant).toArray();
-      Watchlist cone = Watchlist.cone(values[0], values[1], values[2]);
-      return Condition.known(cone::passing, cone::reaches);
-    }
-    if (call.getName().equalsIgnoreCase("altitude") && arguments.size() == 2) {
-      Observer observer = new Observer(constant(arguments.get(0)), constant(arguments.get(1)));
-      fieldsRead++;
-      steps += ALTITUDE_STEPS;
-      return new Real(alerts -> Derived.altitude(alerts, observer));
-    }
-    if (call.getName().equalsIgnoreCase("hoursVisible") && arguments.size() == 3) {
-      double[] values = arguments.stream().mapToDouble(this::constant).toArray();
-      Observer observer = new Observer(values[0], values[1]);
-      BadInput.require(
-          Math.abs(values[2]) <= 90,
-          "minAltitude is " + values[2] + ", but must be from -90 to 90 degrees");
-      fieldsRead++;
-      steps += HOURS_VISIBLE_STEPS;
-      return new Real(alerts -> Derived.hoursVisible(alerts, observer, values[2]));
-    }
-    throw new BadInput(
-        "the functions are abs(value), altitude(lon, lat), cone(ra, dec, arcsec)"
-            + " and hoursVisible(lon, lat, minAltitude)");
+    int count = arguments.size();
+    return switch (call.getName().toLowerCase(Locale.ROOT)) {
+      case "abs" -> Typing.abs(only(arguments, "abs(value)"));
+      case "sqrt" -> Functions.sqrt(only(arguments, "sqrt(value)"));
+      case "log10" -> {
+        spend(Functions.LOG_STEPS);
+        yield Functions.log10(only(arguments, "log10(value)"));
+      }
+      case "power" -> {
+        requireUsage(count == 2, "power(base, exponent)");
+        spend(Arithmetic.POWER_STEPS);
+        yield Typing.arithmetic(Arithmetic.POWER, term(arguments.get(0)), term(arguments.get(1)));
+      }
+      case "least" -> Functions.fold(Arithmetic.LEAST, several(arguments, "least"));
+      case "greatest" -> Functions.fold(Arithmetic.GREATEST, several(arguments, "greatest"));
+      case "coalesce" -> Functions.coalesce(several(arguments, "coalesce"));
+      case "cone" -> {
+        double[] values = constants(arguments, 3, "cone(ra, dec, arcsec)");
+        yield Watchlist.cone(values[0], values[1], values[2]).condition;
+      }
+      case "altitude" -> {
+        double[] values = constants(arguments, 2, "altitude(lon, lat)");
+        steps += Derived.ALTITUDE_STEPS;
+        yield Derived.altitude(new Observer(values[0], values[1]));
+      }
+      case "hoursvisible" -> {
+        double[] values = constants(arguments, 3, "hoursVisible(lon, lat, minAltitude)");
+        Observer observer = new Observer(values[0], values[1]);
+        BadInput.require(
+            Math.abs(values[2]) <= 90,
+            "minAltitude is " + values[2] + ", but must be from -90 to 90 degrees");
+        steps += Derived.HOURS_VISIBLE_STEPS;
+        yield Derived.hoursVisible(observer, values[2]);
+      }
+      default -> throw new BadInput("the functions are " + String.join(", ", Names.FUNCTIONS));
+    };
+  }
+
+  private Term only(List<? extends Expression> arguments, String usage) {
+    requireUsage(arguments.size() == 1, usage);
+    return term(arguments.getFirst());
+  }
+
+  private List<Term> several(List<? extends Expression> arguments, String name) {
+    requireUsage(arguments.size() >= 2, name + "(value, value, ...)");
+    spend(arguments.size() - 2);
+    return arguments.stream().map(this::term).toList();
+  }
+
+  private double[] constants(List<? extends Expression> arguments, int count, String usage) {
+    requireUsage(arguments.size() == count, usage);
+    return arguments.stream().mapToDouble(this::constant).toArray();
+  }
+
+  private static void requireUsage(boolean fits, String usage) {
+    BadInput.require(fits, "this function is written " + usage);
   }
 
   private double constant(Expression node) {
@@ -325,7 +350,7 @@ final class Compiler {
     if (fieldsRead > before) {
       throw new BadInput("this function takes the numbers of a fixed place, not fields");
     }
-    return Typing.real(term).values().apply(NO_FIELDS)[0];
+    return Typing.real(term).constant();
   }
 
   private static Condition notIf(boolean negated, Condition condition) {

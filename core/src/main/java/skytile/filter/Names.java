@@ -15,17 +15,28 @@ import skytile.filter.Term.Whole;
 
 /** The names that a {@code where} expression may use, in any letter case. */
 final class Names {
-  static final List<String> FUNCTIONS = List.of("abs", "altitude", "cone", "hoursVisible");
+  static final List<String> FUNCTIONS =
+      List.of(
+          "abs",
+          "altitude",
+          "coalesce",
+          "cone",
+          "greatest",
+          "hoursVisible",
+          "least",
+          "log10",
+          "power",
+          "sqrt");
   static final List<String> KEYWORDS = List.of("AND", "OR", "NOT", "IN", "IS", "BETWEEN");
 
   private static final Map<String, Term> FIELDS = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   static {
     AlertField.ALL.forEach(field -> FIELDS.put(field.fieldName(), termOf(field)));
-    FIELDS.put("snr", new Real(Derived::snr));
-    FIELDS.put("mag", new Real(Derived::mag));
-    FIELDS.put("brighteningMag", new Real(Derived::brighteningMag));
-    FIELDS.put("galLat", new Real(Derived::galLat));
+    FIELDS.put("snr", Derived.SNR);
+    FIELDS.put("mag", Derived.MAG);
+    FIELDS.put("brighteningMag", Derived.BRIGHTENING_MAG);
+    FIELDS.put("galLat", Derived.GAL_LAT);
   }
 
   private Names() {}
@@ -56,8 +67,9 @@ final class Names {
   }
 
   private static Term termOf(AlertField field) {
-    Whole whole = new Whole(alerts -> alerts.longs(field), false);
-    Real real = new Real(alerts -> alerts.doubles(field));
+    Whole whole =
+        new Whole(Form.field(field), batch -> batch.partOf(batch.alerts().longs(field)), false);
+    Real real = new Real(Form.field(field), batch -> batch.partOf(batch.alerts().doubles(field)));
     return switch (field.type()) {
       case ID, INT, FLAGS -> whole;
       case BOOLEAN -> Comparison.EQUAL.of(whole, Whole.of(1));

@@ -1,20 +1,35 @@
 package skytile.filter;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
-import java.util.function.IntToLongFunction;
-import skytile.alert.AlertColumns;
-import skytile.sky.Cone;
+import skytile.filter.Term.Condition;
+import skytile.filter.Term.Whole;
+import skytile.sky.Healpix;
 import skytile.sky.Ranges;
 import skytile.table.MocReader;
 
 /** Passes alerts whose detection lies in a multi-order coverage map (IVOA MOC) of the sky. */
-public final class SkyRegion implements Filter {
+public final class SkyRegion extends Filter {
   public static final int MAX_CELLS = 2_000_000;
 
-  private final long[] ranges;
+  /** An index files a region by the finest cells of which no more than this many cover it. */
+  private static final int MAX_KEYS = 1024;
+
+  /** Cells of 50 arcsec. Each order in use costs every row a look-up, so only even ones are. */
+  private static final int FINEST_KEY_ORDER = 12;
+
+  private static final int SEARCH_STEPS = 8;
 
   private SkyRegion(long[] ranges) {
-    this.ranges = ranges;
+    Keys keys = keysOf(ranges, FINEST_KEY_ORDER);
+    super(
+        Condition.known(
+            Form.ofPlace(SEARCH_STEPS, LongArrayList.wrap(ranges)),
+            batch -> holding(ranges, Derived.cells(batch, Healpix.MAX_ORDER)),
+            field -> field.nears(ranges),
+            keys),
+        false,
+        (long) Long.BYTES * ranges.length + keys.memoryBytes());
   }
 
   /** Reads a MOC in FITS, ASCII or JSON. */
@@ -36,33 +51,36 @@ public final class SkyRegion implements Filter {
     return new SkyRegion(cells.union());
   }
 
-  @Override
-  public BitSet passing(AlertColumns alerts) {
-    IntToLongFunction cells = Derived.cells(alerts);
-    BitSet passing = new BitSet(alerts.size());
+  private static Keys keysOf(long[] ranges, int order) {
+    LongArrayList cells = new LongArrayList();
+    long cell = 0;
+    for (int at = 0; at < ranges.length; at += 2) {
+      long last = Healpix.parent(ranges[at + 1] - 1, order);
+      for (cell = Math.max(cell, Healpix.parent(ranges[at], order)); cell <= last; cell++) {
+        if (cells.size() == MAX_KEYS) {
+          return keysOf(ranges, order - 2);
+        }
+        cells.add(cell);
+      }
+    }
+    Whole probe =
+        new Whole(Form.ofPlace(1, "cell " + order), batch -> Derived.cells(batch, order), false);
+    return Keys.of(probe, cells.longStream());
+  }
+
+  private static BitSet holding(long[] ranges, long[] cells) {
+    BitSet held = new BitSet(cells.length);
     // Rows are nearly in sky order, so long runs of them fall between the same two bounds.
-    for (int row = 0; row < alerts.size(); ) {
-      int bounds = Ranges.boundsUpTo(ranges, cells.applyAsLong(row));
+    for (int row = 0; row < cells.length; ) {
+      int bounds = Ranges.boundsUpTo(ranges, cells[row]);
       long start = bounds == 0 ? 0 : ranges[bounds - 1];
       long end = bounds == ranges.length ? Long.MAX_VALUE : ranges[bounds];
       int first = row;
-      while (row < alerts.size()
-          && cells.applyAsLong(row) >= start
-          && cells.applyAsLong(row) < end) {
+      while (row < cells.length && cells[row] >= start && cells[row] < end) {
         row++;
       }
-      passing.set(first, row, bounds % 2 == 1);
+      held.set(first, row, bounds % 2 == 1);
     }
-    return passing;
-  }
-
-  @Override
-  public boolean reaches(Cone field) {
-    return field.nears(ranges);
-  }
-
-  @Override
-  public long memoryBytes() {
-    return (long) Long.BYTES * ranges.length;
+    return held;
   }
 }

@@ -1,33 +1,57 @@
 package skytile.filter;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import skytile.alert.AlertColumns;
 import skytile.sky.Cone;
 
 /**
- * A part of a {@code where} expression, typed and ready to run on a whole batch. Numbers come as an
- * array with one for each row, or with just one if all rows have the same.
+ * A part of a filter, typed and ready to run on a whole batch. Numbers come as an array with one
+ * for each row, or with just one if all rows have the same.
  */
 sealed interface Term {
   /** What stands for null among whole numbers, as NaN does among real ones. */
   long NULL = Long.MIN_VALUE;
 
-  record Real(Function<AlertColumns, double[]> values) implements Term {}
+  /** A number of either kind. */
+  sealed interface Numeric extends Term {
+    Form form();
 
-  /** A mask is the result of {@code &}. As a condition, it is true where any bit is set. */
-  record Whole(Function<AlertColumns, long[]> values, boolean isMask) implements Term {
-    static Whole of(long value) {
-      long[] one = {value};
-      return new Whole(_ -> one, false);
+    Real toReal();
+  }
+
+  record Real(Form form, Function<Batch, double[]> values) implements Numeric {
+    static Real of(double value) {
+      double[] one = {value};
+      return new Real(Form.costing(0, value), _ -> one);
     }
 
-    Real toReal() {
+    @Override
+    public Real toReal() {
+      return this;
+    }
+
+    /** Of a term that reads no field. */
+    double constant() {
+      return values.apply(Batch.NO_FIELDS)[0];
+    }
+  }
+
+  /** A mask is the result of {@code &}. As a condition, it is true where any bit is set. */
+  record Whole(Form form, Function<Batch, long[]> values, boolean isMask) implements Numeric {
+    static Whole of(long value) {
+      long[] one = {value};
+      return new Whole(Form.costing(0, value), _ -> one, false);
+    }
+
+    @Override
+    public Real toReal() {
       return new Real(
+          Form.of("real", form),
           values.andThen(
               wholes -> {
                 double[] reals = new double[wholes.length];
@@ -36,6 +60,11 @@ sealed interface Term {
                 }
                 return reals;
               }));
+    }
+
+    /** Of a term that reads no field. */
+    long constant() {
+      return values.apply(Batch.NO_FIELDS)[0];
     }
   }
 
@@ -49,8 +78,7 @@ sealed interface Term {
     }
 
     Real toReal() {
-      double[] one = {value.doubleValue()};
-      return new Real(_ -> one);
+      return Real.of(value.doubleValue());
     }
   }
 
@@ -60,23 +88,28 @@ sealed interface Term {
   /** A band, whose code is a whole number, or a real one where it may be null. */
   record BandOfAlert(Term code) implements Term {}
 
-  record Condition(Function<AlertColumns, Truth> truth, Scope scope) implements Term {
-    Condition(Function<AlertColumns, Truth> truth) {
-      this(truth, Scope.ANYWHERE);
-    }
-
+  record Condition(Form form, Function<Batch, Truth> truth, Scope scope, Shape shape)
+      implements Term {
     Condition not() {
-      return new Condition(truth.andThen(Truth::not), scope.not());
+      return shape instanceof Shape.Not(Condition opposite)
+          ? opposite
+          : new Condition(
+              Form.costing(0, "not", form),
+              truth.andThen(Truth::not),
+              scope.not(),
+              new Shape.Not(this));
     }
 
     Condition and(Condition other) {
       return new Condition(
-          alerts -> {
-            Truth first = truth.apply(alerts);
-            boolean decided = first.no().nextClearBit(0) >= alerts.size();
-            return decided ? first : first.and(other.truth.apply(alerts));
+          Form.costing(0, "and", form, other.form),
+          batch -> {
+            Truth first = truth.apply(batch);
+            boolean decided = first.no().nextClearBit(0) >= batch.size();
+            return decided ? first : first.and(other.truth.apply(batch));
           },
-          scope.and(other.scope));
+          scope.and(other.scope),
+          new Shape.Both(this, other));
     }
 
     Condition or(Condition other) {
@@ -86,22 +119,31 @@ sealed interface Term {
     /** IS TRUE, which is never unknown. */
     Condition isTrue() {
       return new Condition(
-          alerts -> Truth.known(truth.apply(alerts).yes(), alerts.size()),
-          new Scope(scope.mayHold(), Scope.Reach.ALL));
+          Form.costing(0, "isTrue", form),
+          batch -> Truth.known(truth.apply(batch).yes(), batch.size()),
+          new Scope(scope.mayHold(), Scope.Reach.ALL),
+          new Shape.IsTrue(this));
     }
 
     /** True in some rows, which all lie in these fields, and false in the others. */
-    static Condition known(Function<AlertColumns, BitSet> yes, Predicate<Cone> fields) {
+    static Condition known(
+        Form form, Function<Batch, BitSet> yes, Predicate<Cone> fields, Shape shape) {
       return new Condition(
-          alerts -> Truth.known(yes.apply(alerts), alerts.size()), Scope.within(fields));
+          form, batch -> Truth.known(yes.apply(batch), batch.size()), Scope.within(fields), shape);
+    }
+
+    static Condition isIn(Whole whole, LongSet set, Scope scope) {
+      Condition isIn = Comparison.EQUAL.of(Arithmetic.isIn(whole, set), Whole.of(1));
+      return new Condition(isIn.form, isIn.truth, scope, Keys.of(whole, set.longStream()));
     }
 
     /** 1, 0 or null. */
     Whole toWhole() {
       return new Whole(
-          alerts -> {
-            Truth value = truth.apply(alerts);
-            long[] wholes = new long[alerts.size()];
+          Form.of("whole", form),
+          batch -> {
+            Truth value = truth.apply(batch);
+            long[] wholes = new long[batch.size()];
             Arrays.setAll(wholes, row -> value.yes().get(row) ? 1 : value.no().get(row) ? 0 : NULL);
             return wholes;
           },

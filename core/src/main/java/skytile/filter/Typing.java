@@ -26,6 +26,7 @@ final class Typing {
 
   static Term arithmetic(Arithmetic operator, Term left, Term right) {
     if (operator != Arithmetic.DIVIDE
+        && operator != Arithmetic.POWER
         && number(left) instanceof Whole a
         && number(right) instanceof Whole b) {
       return operator.of(a, b);

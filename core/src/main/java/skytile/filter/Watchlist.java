@@ -2,37 +2,71 @@ package skytile.filter;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import skytile.alert.AlertColumns;
 import skytile.alert.MatchedAlert.Match;
+import skytile.filter.Term.Condition;
 import skytile.sky.CoarseCover;
-import skytile.sky.Cone;
 import skytile.sky.Position;
 import skytile.sky.Vector;
 import skytile.table.WatchlistReader;
 import skytile.world.BadInput;
 
-/** Passes alerts whose detection lies within any of some cones. It holds 80 bytes for each. */
-public final class Watchlist implements Filter {
+/** Passes alerts whose detection lies within any of some cones. */
+public final class Watchlist extends Filter {
   public static final int MAX_POSITIONS = 1_000_000;
 
   /** Matching slows with the number of rims that pass close to a detection. This bounds it. */
   static final int MAX_SKIES = 100;
 
-  private final int size;
+  /** A longer list has no keys, which would nearly double its memory, and so is costly. */
+  static final int MAX_INDEXED = 250_000;
+
+  private static final int SEARCH_STEPS = 16;
+
+  /** With no more cones than this, a tree of the alerts costs more than it saves. */
+  private static final int FEW = 8;
+
   private final BallTree cones;
   private final Optional<ConeNames> names;
 
   private Watchlist(double[] ra, double[] dec, double[] radius, Optional<ConeNames> names) {
+    BallTree tree =
+        BallTree.of(
+            ra.length,
+            row -> Vector.of(Position.wrapRa(ra[row]), dec[row]),
+            row -> Vector.chordOf(radius[row]));
+    Optional<Keys> keys = ra.length <= MAX_INDEXED ? Cubes.around(tree) : Optional.empty();
+    super(
+        Condition.known(
+            Form.ofPlace(SEARCH_STEPS, tree),
+            batch -> holding(tree, batch),
+            field -> tree.touches(field.centre(), field.chord()),
+            keys.isPresent() ? keys.get() : new Shape.Opaque()),
+        keys.isEmpty(),
+        (long) Double.BYTES * tree.nodes().length
+            + keys.map(Keys::memoryBytes).orElse(0L)
+            + names.map(ConeNames::memoryBytes).orElse(0L));
     this.names = names;
-    size = ra.length;
-    Arrays.setAll(ra, row -> Position.wrapRa(ra[row]));
-    cones = BallTree.of(ra, dec, row -> Vector.chordOf(radius[row]));
+    cones = tree;
+  }
+
+  private static BitSet holding(BallTree cones, Batch batch) {
+    if (batch.hasAllAlerts() && cones.size() > FEW) {
+      return cones.holding(Derived.positions(batch.alerts()));
+    }
+    double[] xyz = Derived.directions(batch.alerts());
+    BitSet held = new BitSet(batch.size());
+    for (int row = 0; row < batch.size(); row++) {
+      int at = 3 * batch.alertRow(row);
+      if (cones.holds(xyz[at], xyz[at + 1], xyz[at + 2])) {
+        held.set(row);
+      }
+    }
+    return held;
   }
 
   /** Reads a table whose every row has its radius. */
@@ -112,7 +146,7 @@ public final class Watchlist implements Filter {
 
   /** How many rows. */
   public int size() {
-    return size;
+    return cones.size();
   }
 
   /** The cones that hold a direction, by row. */
@@ -140,27 +174,5 @@ public final class Watchlist implements Filter {
   @Override
   public Optional<Watchlist> toMatch() {
     return names.map(_ -> this);
-  }
-
-  /** Listing matches takes as long as the cones overlap deeply, and a million may coincide. */
-  @Override
-  public boolean isCostly() {
-    return names.isPresent();
-  }
-
-  @Override
-  public BitSet passing(AlertColumns alerts) {
-    return cones.holding(Derived.positions(alerts));
-  }
-
-  @Override
-  public boolean reaches(Cone field) {
-    return cones.touches(field.centre(), field.chord());
-  }
-
-  @Override
-  public long memoryBytes() {
-    return (long) Double.BYTES * cones.nodes().length
-        + names.map(ConeNames::memoryBytes).orElse(0L);
   }
 }

@@ -145,6 +145,26 @@ class RecipeTest {
   }
 
   @Test
+  void eachColumnIsTheSameWhenDecodedAlone() {
+    List<Seen> curve = randomCurve(new Random(7));
+    withdrawn = someOf(curve, new Random(7));
+    Alerts alerts = build(curve, curve, true);
+    byte[] heads = alerts.heads();
+    byte[] shifted = new byte[3 + heads.length];
+    System.arraycopy(heads, 0, shifted, 3, heads.length);
+    AlertColumns all = AlertColumns.decode(recipe.schema(), heads, alerts.size());
+    for (AlertField field : AlertField.ALL) {
+      AlertColumns one =
+          AlertColumns.decode(recipe.schema(), shifted, 3, alerts.size(), Set.of(field));
+      if (field.mayBeNull()) {
+        assertThat(one.doubles(field)).isEqualTo(all.doubles(field));
+      } else {
+        assertThat(one.longs(field)).isEqualTo(all.longs(field));
+      }
+    }
+  }
+
+  @Test
   void columnsAndJsonAgreeWithStockAvro() throws IOException {
     List<Seen> curve = randomCurve(new Random(7));
     withdrawn = someOf(curve, new Random(7));

@@ -5,9 +5,11 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.sky.Vector;
@@ -53,8 +55,14 @@ record PlainWhere(AlertColumns alerts, RandomGenerator random) {
     };
   }
 
+  /** Compares two fields or constants. */
+  Sample<Boolean> threshold() {
+    return compare(number(0), pick("=", "<>", "<", "<=", ">", ">="), number(0));
+  }
+
   private Sample<Number> number(int depth) {
-    return switch (random.nextInt(depth == 0 ? 2 : 5)) {
+    return switch (random.nextInt(depth == 0 ? 2 : 6)) {
+      case 5 -> function(number(depth - 1), number(0));
       case 0 -> wholeNumber(depth);
       case 1 -> real();
       case 2 -> {
@@ -71,6 +79,30 @@ record PlainWhere(AlertColumns alerts, RandomGenerator random) {
         yield join(number(depth - 1), op, binding, number(depth - 1), (a, b) -> apply(a, op, b));
       }
     };
+  }
+
+  private Sample<Number> function(Sample<Number> a, Sample<Number> b) {
+    String name = pick("log10", "sqrt", "power", "least", "greatest", "coalesce");
+    boolean isUnary = name.equals("log10") || name.equals("sqrt");
+    // A null does not tell its kind here, so the second argument is made real.
+    String text = name + "(" + a.text + (isUnary ? "" : ", " + b.text + " / 1") + ")";
+    return atom(
+        text,
+        row -> {
+          Stream<Number> given = isUnary ? Stream.of(a.at(row)) : Stream.of(a.at(row), b.at(row));
+          List<Double> x = given.filter(Objects::nonNull).map(Number::doubleValue).toList();
+          if (x.size() < (name.equals("power") ? 2 : 1)) {
+            return Double.NaN;
+          }
+          return switch (name) {
+            case "log10" -> StrictMath.log10(x.getFirst());
+            case "sqrt" -> Math.sqrt(x.getFirst());
+            case "power" -> StrictMath.pow(x.getFirst(), x.getLast());
+            case "least" -> x.getLast() < x.getFirst() ? x.getLast() : x.getFirst();
+            case "greatest" -> x.getLast() > x.getFirst() ? x.getLast() : x.getFirst();
+            default -> x.getFirst();
+          };
+        });
   }
 
   private Sample<Number> wholeNumber(int depth) {
@@ -129,7 +161,9 @@ record PlainWhere(AlertColumns alerts, RandomGenerator random) {
 
   private Sample<Boolean> between(Sample<Number> a, Sample<Number> low, Sample<Number> high) {
     // Fixed bounds in the wrong order are refused.
-    if ((low.text + high.text).replace("abs", "").matches("[^a-df-zA-DF-Z]*")
+    if ((low.text + high.text)
+            .replaceAll("abs|log10|sqrt|power|least|greatest|coalesce", "")
+            .matches("[^a-df-zA-DF-Z]*")
         && Boolean.TRUE.equals(holds(low.at(0), ">", high.at(0)))) {
       return between(a, high, low);
     }

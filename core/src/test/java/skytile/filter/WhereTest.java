@@ -58,6 +58,26 @@ class WhereTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          least(objectId, 1234567890123456769) = objectId ~ objectId <= 1234567890123456769
+          greatest(nHistory % 0, nHistory, 3) = 3         ~ nHistory <= 3
+          least(nHistory % 0, nHistory) = 3               ~ nHistory = 3
+          coalesce(7 % nHistory, 1 % 0, 9) = 9            ~ nHistory = 0
+          coalesce(lastLimitBand, 'r') = 'r'              ~ lastLimitBand IS NULL OR lastLimitBand = 'r'
+          coalesce((rise30 > 1), TRUE)                    ~ rise30 IS NULL OR rise30 > 1
+          POWER(rise30, 0) = 1                            ~ rise30 IS NOT NULL
+          """)
+  void functionsKeepTheKindOfTheirArguments(String text, String meaning) {
+    assertThat(Where.parse(text).passing(ALERTS).stream().toArray())
+        .hasSizeBetween(1, 199)
+        .isEqualTo(Where.parse(meaning).passing(ALERTS).stream().toArray());
+  }
+
   @Test
   void snrIsNullUnlessTheErrorIsAboveZero() {
     assertThat(Where.parse("flux <> 0 AND fluxErr = 0").passing(ALERTS).isEmpty()).isFalse();

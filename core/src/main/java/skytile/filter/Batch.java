@@ -1,0 +1,65 @@
+package skytile.filter;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import skytile.alert.AlertColumns;
+
+/**
+ * The rows that a term is worked out for, numbered from 0.
+ *
+ * @param rows their rows among the alerts, or null if they lie side by side from {@code first} on
+ */
+record Batch(AlertColumns alerts, int first, int @Nullable [] rows, int size) {
+  /** For terms that read no field. */
+  static final Batch NO_FIELDS = of(AlertColumns.of(Map.of(), Map.of(), 1));
+
+  static Batch of(AlertColumns alerts) {
+    return new Batch(alerts, 0, null, alerts.size());
+  }
+
+  boolean hasAllAlerts() {
+    return size == alerts.size();
+  }
+
+  int alertRow(int row) {
+    return rows == null ? first + row : rows[row];
+  }
+
+  Batch select(BitSet chosen) {
+    int count = chosen.cardinality();
+    if (count == size) {
+      return this;
+    }
+    int[] some = new int[count];
+    for (int each = 0, row = -1; each < count; each++) {
+      row = chosen.nextSetBit(row + 1);
+      some[each] = alertRow(row);
+    }
+    return new Batch(alerts, 0, some, count);
+  }
+
+  /** Its part of a column of all the alerts. */
+  double[] partOf(double[] column) {
+    if (rows == null) {
+      return hasAllAlerts() ? column : Arrays.copyOfRange(column, first, first + size);
+    }
+    double[] part = new double[size];
+    for (int row = 0; row < size; row++) {
+      part[row] = column[rows[row]];
+    }
+    return part;
+  }
+
+  long[] partOf(long[] column) {
+    if (rows == null) {
+      return hasAllAlerts() ? column : Arrays.copyOfRange(column, first, first + size);
+    }
+    long[] part = new long[size];
+    for (int row = 0; row < size; row++) {
+      part[row] = column[rows[row]];
+    }
+    return part;
+  }
+}

@@ -1,0 +1,252 @@
+package skytile.filter;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import skytile.alert.AlertColumns;
+import skytile.alert.AlertField;
+import skytile.filter.FilterIndex.Entry;
+import skytile.filter.FilterIndex.Member;
+import skytile.filter.Gate.Check;
+import skytile.filter.Term.Whole;
+
+/**
+ * Runs the filters that a {@link FilterIndex} had at one moment, with the results of {@link
+ * Filter#passing}. A filter that passes nothing of a block of rows usually costs it a few
+ * nanoseconds. Immutable, and safe on any thread.
+ */
+public final class Sieve {
+  /** Bounds the sets of rows, of which each check may have one. */
+  static final int BLOCK_ROWS = 2048;
+
+  /** Starting a test costs as much as this many rows of it. */
+  private static final int START_ROWS = 48;
+
+  private final long version;
+  private final @Nullable Member[] members;
+  private final int slots;
+  private final BitSet keyedSlots;
+  private final Map<Ladder.Side, Ladder> ladders;
+  private final List<Whole> probes;
+  private final KeyTable table;
+  private final long fields;
+
+  /** The entries' required slots end to end, so that an idle entry is not even touched. */
+  private final int[] required;
+
+  private final int[] requiredFrom;
+
+  Sieve(
+      long version,
+      @Nullable Member[] members,
+      int slots,
+      BitSet keyedSlots,
+      Map<Ladder.Side, Ladder> ladders,
+      List<Whole> probes,
+      KeyTable table) {
+    this.version = version;
+    this.members = members;
+    this.slots = slots;
+    this.keyedSlots = keyedSlots;
+    this.ladders = ladders;
+    this.probes = probes;
+    this.table = table;
+    IntArrayList all = new IntArrayList(2 * members.length);
+    requiredFrom = new int[members.length + 1];
+    long named = 0;
+    for (int number = 0; number < members.length; number++) {
+      if (members[number] instanceof Member member) {
+        all.addElements(all.size(), member.required());
+        named |= member.fields();
+      }
+      requiredFrom[number + 1] = all.size();
+    }
+    required = all.elements();
+    fields = named;
+  }
+
+  public boolean holds(Entry entry) {
+    return entry.isIn(version);
+  }
+
+  /** A new set of the columns that it reads. */
+  public Set<AlertField> fields() {
+    return Form.fieldsIn(fields);
+  }
+
+  /** Takes rows in any order, and is quickest if neighbours on the sky are side by side. */
+  public Sifted sift(AlertColumns alerts) {
+    return sift(alerts, Integer.MAX_VALUE);
+  }
+
+  /** The same, but it gives up on each entry that passes more rows than this. */
+  public Sifted sift(AlertColumns alerts, int maxRows) {
+    Hits hits = new Hits(maxRows);
+    for (int first = 0; first < alerts.size(); first += BLOCK_ROWS) {
+      int size = Math.min(BLOCK_ROWS, alerts.size() - first);
+      new Block(new Batch(alerts, first, null, size)).sift(hits);
+    }
+    return hits.sifted();
+  }
+
+  /** The rows that each entry has passed so far. */
+  private final class Hits {
+    private final @Nullable IntArrayList[] byNumber = new IntArrayList[members.length];
+    private final int maxRows;
+    final BitSet broad = new BitSet();
+
+    Hits(int maxRows) {
+      this.maxRows = maxRows;
+    }
+
+    void add(int number, int first, BitSet rows) {
+      IntArrayList all = byNumber[number];
+      int more = rows.cardinality();
+      if (more > maxRows - (all == null ? 0 : all.size())) {
+        broad.set(number);
+        byNumber[number] = null;
+      } else if (more > 0) {
+        all = byNumber[number] = all == null ? new IntArrayList(more) : all;
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+          all.add(first + row);
+        }
+      }
+    }
+
+    Sifted sifted() {
+      Map<Entry, int[]> rows = new LinkedHashMap<>();
+      for (int number = 0; number < members.length; number++) {
+        if (byNumber[number] instanceof IntArrayList some) {
+          rows.put(Objects.requireNonNull(members[number]).entry(), some.toIntArray());
+        }
+      }
+      return new Sifted(version, rows, broad);
+    }
+  }
+
+  /** What is known so far of the checks in some rows. */
+  private final class Block implements Gate.Judge {
+    private final Batch batch;
+    private final BitSet none = new BitSet();
+
+    /** The checks that are known to be true in no row. */
+    private final BitSet idle = new BitSet(slots);
+
+    /** For the others, as {@link #atMost}. */
+    private final @Nullable BitSet[] most = new BitSet[slots];
+
+    /** The checks that are true in all of those rows. */
+    private final BitSet settled = new BitSet(slots);
+
+    /** The rows that each check was tested on, or for its lowest rung, all of a ladder's checks. */
+    private final short[] spent = new short[slots];
+
+    Block(Batch batch) {
+      this.batch = batch;
+      idle.or(keyedSlots);
+      // A probe of a filter that was being added or removed may read a column that is not there.
+      probes.stream().filter(it -> (it.form().fields & ~fields) == 0).forEach(this::lookUp);
+    }
+
+    void sift(Hits hits) {
+      BitSet rows = new BitSet(batch.size());
+      for (int number = 0; number < members.length; number++) {
+        if (!isIdle(number)
+            && !hits.broad.get(number)
+            && members[number] instanceof Member member
+            && member.gate().mayPass(this)) {
+          rows.set(0, batch.size());
+          member.gate().narrow(rows, this);
+          hits.add(number, batch.first(), rows);
+        }
+      }
+    }
+
+    private boolean isIdle(int number) {
+      for (int at = requiredFrom[number]; at < requiredFrom[number + 1]; at++) {
+        if (idle.get(required[at])) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** A run of rows with one value is looked up once, so wide cones and regions cost little. */
+    private void lookUp(Whole probe) {
+      long[] values = probe.values().apply(batch);
+      int rowMask = Comparison.rowMask(values.length);
+      for (int from = 0, to = 0; from < batch.size(); from = to) {
+        long value = values[from & rowMask];
+        while (to < batch.size() && values[to & rowMask] == value) {
+          to++;
+        }
+        for (int link = table.first(Keys.hash(probe, value)); link != 0; link = table.next(link)) {
+          int slot = table.slot(link);
+          if (keyedSlots.get(slot)) {
+            BitSet rows = most[slot];
+            if (rows == null) {
+              rows = most[slot] = new BitSet(batch.size());
+              idle.clear(slot);
+            }
+            rows.set(from, to);
+          }
+        }
+      }
+    }
+
+    @Override
+    public @Nullable BitSet atMost(Check check) {
+      return idle.get(check.slot()) ? none : most[check.slot()];
+    }
+
+    /**
+     * Each filter tests only its own rows, until those add up to the block. Then the check, or its
+     * whole ladder, is settled for all. That never costs much over twice the better way.
+     */
+    @Override
+    public void narrow(Check check, BitSet rows) {
+      if (atMost(check) instanceof BitSet known) {
+        rows.and(known);
+      }
+      if (settled.get(check.slot()) || rows.isEmpty()) {
+        return;
+      }
+      Ladder ladder = check.rung() instanceof Ladder.Rung rung ? ladders.get(rung.side()) : null;
+      int account = ladder == null ? check.slot() : ladder.slots()[0];
+      spent[account] += (short) (START_ROWS + rows.cardinality());
+      if (spent[account] < batch.size()) {
+        check.test(batch, rows);
+        return;
+      }
+      if (ladder == null) {
+        settle(check);
+      } else {
+        ladder.climb(batch, none, this::settle);
+      }
+      rows.and(Objects.requireNonNull(most[check.slot()]));
+    }
+
+    private void settle(Check check) {
+      BitSet rows = most[check.slot()];
+      if (rows == null) {
+        rows = new BitSet(batch.size());
+        rows.set(0, batch.size());
+      }
+      check.test(batch, rows);
+      settle(rows, check.slot());
+    }
+
+    private void settle(BitSet rows, int slot) {
+      most[slot] = rows;
+      settled.set(slot);
+      if (rows.isEmpty()) {
+        idle.set(slot);
+      }
+    }
+  }
+}
