@@ -61,11 +61,18 @@ public final class DetectionCodec {
     DOUBLE.set(out, at + 9, ra);
     DOUBLE.set(out, at + 17, dec);
     LONG.set(out, at + 25, (long) fluxErrBits << Integer.SIZE | Integer.toUnsignedLong(fluxBits));
-    if (flags >>> 6 != 0) {
-      return at + 33 + BinaryData.encodeInt(flags, out, at + 33);
+    return writeFlags(flags, out, at + 33);
+  }
+
+  /** Writes a record's last field, and returns the offset after it. */
+  public static int writeFlags(int flags, byte[] out, int offset) {
+    int at = offset;
+    int zigzag = flags << 1 ^ flags >> 31;
+    for (; zigzag >>> 7 != 0; zigzag >>>= 7) {
+      out[at++] = (byte) (zigzag | 0x80);
     }
-    out[at + 33] = (byte) (flags << 1);
-    return at + 34;
+    out[at] = (byte) zigzag;
+    return at + 1;
   }
 
   /** An id of up to eight bytes is written as one word, whose excess the next field overwrites. */

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import skytile.exposure.DetectionCodec;
@@ -33,7 +34,7 @@ final class CurveBlock {
    */
   record Column(String tag, int bytes, boolean needed) {}
 
-  static final List<Column> COLUMNS =
+  private static final List<Column> IN_BLOCKS =
       List.of(
           new Column("time", 2, true),
           new Column("chip", 1, true),
@@ -47,12 +48,18 @@ final class CurveBlock {
           new Column("eastShift", 4, true),
           new Column("northShift", 4, true));
 
+  /** Marks a run whose leaves say where their time tables are. Those of formats 2 to 4 lack it. */
+  static final Column SHARED_TIMES = new Column("sharedTimes", 0, true);
+
+  static final List<Column> COLUMNS =
+      Stream.concat(IN_BLOCKS.stream(), Stream.of(SHARED_TIMES)).toList();
+
   /** Those of a run with extras, which lie in {@link Side}s and not in the blocks. */
   static final List<Column> WITH_EXTRAS =
       Stream.concat(COLUMNS.stream(), Stream.of(new Column("extras", 0, true))).toList();
 
-  private static final int[] BYTES = COLUMNS.stream().mapToInt(Column::bytes).toArray();
-  private static final int MASK_BYTES = Math.ceilDiv(BYTES.length, Byte.SIZE);
+  static final int[] BYTES = IN_BLOCKS.stream().mapToInt(Column::bytes).toArray();
+  static final int MASK_BYTES = Math.ceilDiv(BYTES.length, Byte.SIZE);
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final int TIME = 0;
@@ -72,7 +79,7 @@ final class CurveBlock {
 
   /** Refuses a run with any unknown column, since a merge or a copy of it would lose that. */
   static void checkKnown(List<Column> stored, String file) {
-    if (!stored.equals(COLUMNS) && !stored.equals(WITH_EXTRAS)) {
+    if (Collections.indexOfSubList(stored, IN_BLOCKS) != 0 || !WITH_EXTRAS.containsAll(stored)) {
       // Not CorruptData, which would have good data replaced.
       throw new IllegalStateException(
           "%s has the columns %s, which this release cannot read: run a newer release"
@@ -230,43 +237,5 @@ final class CurveBlock {
       at += (width * detections + 7) >>> 3;
     }
     return at;
-  }
-
-  long[] column(int column) {
-    return columns[column];
-  }
-
-  long id(int row, byte[] times, int timesOffset) {
-    return Ids.alertId(
-        TimeTable.exposureId(times, timesOffset, (int) columns[TIME][row]),
-        Ids.key((int) columns[CHIP][row], (int) columns[SOURCE][row]));
-  }
-
-  /** Writes a row as its Avro record, and returns the offset after it. */
-  int writeRecord(int row, long id, byte[] times, int timesOffset, byte[] out, int offset) {
-    int time = (int) columns[TIME][row];
-    return DetectionCodec.write(
-        id,
-        TimeTable.mjd(times, timesOffset, time),
-        TimeTable.bandCode(times, timesOffset, time),
-        Double.longBitsToDouble(columns[RA][row]),
-        Double.longBitsToDouble(columns[DEC][row]),
-        (int) columns[FLUX][row],
-        (int) columns[FLUX_ERR][row],
-        (int) columns[FLAGS][row],
-        out,
-        offset);
-  }
-
-  byte confidence(int row) {
-    return (byte) columns[CONFIDENCE][row];
-  }
-
-  int eastShift(int row) {
-    return (int) columns[EAST][row];
-  }
-
-  int northShift(int row) {
-    return (int) columns[NORTH][row];
   }
 }

@@ -19,7 +19,7 @@ final class CurveBuffer {
   private final byte[] bytes;
   private final byte[] confidences;
   private final long throughId;
-  private final CurveBlock block = new CurveBlock();
+  private final BlockView block = new BlockView();
   private final ExtrasWanted wanted;
   private final ExtrasBuffer extras = new ExtrasBuffer();
   private @Nullable SideDecoder sides;
@@ -75,39 +75,29 @@ final class CurveBuffer {
     }
   }
 
-  void addBlock(PackedRun.StoredBlock stored) {
-    byte[] packed = stored.bytes();
-    int timesOffset = stored.timesOffset();
-    int detections = stored.detections();
-    block.unpack(packed, stored.offset(), detections);
+  void addBlock(StoredBlock stored) {
+    block.open(stored);
+    int from = block.rowsUpTo(afterId);
+    int to = Math.max(from, block.rowsUpTo(throughId));
     if (stored.extras() != null) {
-      addExtras(stored.extras(), packed, timesOffset);
+      addExtras(stored.extras(), from, to);
     }
-    int at = end;
-    int row = rows;
-    for (int i = 0; i < detections; i++) {
-      long id = block.id(i, packed, timesOffset);
-      if (id > afterId && id <= throughId) {
-        at = block.writeRecord(i, id, packed, timesOffset, bytes, at);
-        confidences[row] = block.confidence(i);
-        setShift(row++, block.eastShift(i), block.northShift(i));
-      }
+    end = block.writeRecords(from, to, bytes, end);
+    for (int row = from; row < to; row++) {
+      confidences[rows] = (byte) block.get(CurveBlock.CONFIDENCE, row);
+      setShift(
+          rows++, (int) block.get(CurveBlock.EAST, row), (int) block.get(CurveBlock.NORTH, row));
     }
-    end = at;
-    rows = row;
   }
 
   /** For the rows that the block at hand is about to add. */
-  private void addExtras(SideReads.Asked asked, byte[] packed, int timesOffset) {
+  private void addExtras(SideReads.Asked asked, int from, int to) {
     if (sides == null) {
       sides = new SideDecoder();
     }
     sides.unpack(asked, block.size(), wanted);
-    for (int i = 0, row = rows; i < block.size(); i++) {
-      long id = block.id(i, packed, timesOffset);
-      if (id > afterId && id <= throughId) {
-        sides.copy(i, Ids.exposureOf(id), extras, row++);
-      }
+    for (int row = from; row < to; row++) {
+      sides.copy(row, block.exposureId(row), extras, rows + row - from);
     }
   }
 

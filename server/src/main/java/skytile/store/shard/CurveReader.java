@@ -1,18 +1,10 @@
 package skytile.store.shard;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.LongFunction;
-import skytile.exposure.Curve;
-import skytile.exposure.CurveSource;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
-import skytile.exposure.PagedCurve;
 
 /**
  * One read of light curves, by rising object id. It first finds their pieces in the indices, so
@@ -22,10 +14,10 @@ final class CurveReader {
   /** What {@link #take} gives for a curve that it took to its end. No detection has this id. */
   static final long WHOLE = 0;
 
-  private record Taken(long objectId, long afterId, int piecesEnd, boolean isWhole) {}
+  private record Taken(long objectId, long afterId, int piecesEnd) {}
 
-  private final Region[] regions;
-  private final Layer.Cursor[] cursors;
+  private final PlaceCursor places;
+  private final Fetch fetch = new Fetch();
   private final long floorId;
   private final long throughId;
   private final long maxBytes;
@@ -46,15 +38,7 @@ final class CurveReader {
       SeekHints wanted,
       ExtrasWanted extras,
       long maxBytes) {
-    // A stream makes a reader for every tile, and pipelines here were a twentieth of its cost.
-    List<Layer> some = new ArrayList<>(layers);
-    some.removeIf(it -> !it.meets(region));
-    regions = new Region[some.size()];
-    cursors = new Layer.Cursor[some.size()];
-    for (int layer = 0; layer < cursors.length; layer++) {
-      regions[layer] = some.get(layer).region();
-      cursors[layer] = some.get(layer).objects(wanted);
-    }
+    places = new PlaceCursor(layers, region, wanted);
     floorId = region.after() == 0 ? 0 : Ids.lastOf(region.after());
     throughId = Ids.lastOf(region.through());
     this.extras = extras;
@@ -63,22 +47,15 @@ final class CurveReader {
 
   /** The first object at or past this id, or {@link Region#END}. */
   long nextObject(long from) {
-    long next = Region.END;
-    for (Layer.Cursor cursor : cursors) {
-      if (cursor.seek(from)) {
-        next = Math.min(next, cursor.key());
-      }
-    }
-    return next;
+    return places.nextObject(from);
   }
 
   /** The length of the pieces that {@link #take} would read. */
   long measure(long objectId) {
     long length = 0;
-    for (int layer = 0; layer < cursors.length; layer++) {
-      for (boolean found = find(layer, objectId); found; found = hasMore(cursors[layer])) {
-        length += cursors[layer].recordBytes();
-      }
+    places.start(objectId, floorId);
+    for (Layer.Place place = places.next(); place != null; place = places.next()) {
+      length += place.recordBytes();
     }
     return length;
   }
@@ -99,7 +76,7 @@ final class CurveReader {
   private long take(long objectId, long after, boolean countsExtras) {
     long afterId = Math.max(after, floorId);
     long resumeAfter = takePieces(objectId, afterId, countsExtras);
-    taken.add(new Taken(objectId, afterId, pieces.size(), resumeAfter == WHOLE));
+    taken.add(new Taken(objectId, afterId, pieces.size()));
     return resumeAfter;
   }
 
@@ -108,38 +85,21 @@ final class CurveReader {
     // Until a piece is known to end past the id, the next one may start before it.
     boolean isPast = afterId == 0;
     long wantedBytes = 0;
-    for (int layer = 0; layer < cursors.length; layer++) {
-      Layer.Cursor cursor = cursors[layer];
-      for (boolean found = find(layer, objectId); found; ) {
-        if (wantedBytes >= maxBytes && lastId < throughId) {
-          return lastId;
-        }
-        long itsLastId = cursor.lastId();
-        if (itsLastId > afterId) {
-          int length = cursor.recordBytes();
-          Layer.Piece piece = cursor.piece(extras);
-          int itsExtras = piece.extraBytes();
-          lastId = itsLastId;
-          extraBytes += itsExtras;
-          bytes += length;
-          wantedBytes += isPast ? length + (countsExtras ? itsExtras : 0) : 0;
-          isPast |= lastId != Layer.UNKNOWN_ID;
-          pieces.add(piece);
-        }
-        found = itsLastId < throughId && (isPast ? cursor.nextPiece() : cursor.skipTo(afterId));
+    places.start(objectId, afterId);
+    for (Layer.Place place = places.next(); place != null; place = places.next()) {
+      if (wantedBytes >= maxBytes && lastId < throughId) {
+        return lastId;
       }
+      Layer.Piece piece = place.ask(fetch, extras);
+      int itsExtras = piece.extraBytes();
+      lastId = place.lastId();
+      extraBytes += itsExtras;
+      bytes += place.recordBytes();
+      wantedBytes += isPast ? place.recordBytes() + (countsExtras ? itsExtras : 0) : 0;
+      isPast |= lastId != Layer.UNKNOWN_ID;
+      pieces.add(piece);
     }
     return WHOLE;
-  }
-
-  private boolean find(int layer, long objectId) {
-    return regions[layer].holds(objectId)
-        && cursors[layer].seek(objectId)
-        && cursors[layer].key() == objectId;
-  }
-
-  private boolean hasMore(Layer.Cursor cursor) {
-    return cursor.lastId() < throughId && cursor.nextPiece();
   }
 
   boolean isFull() {
@@ -148,65 +108,8 @@ final class CurveReader {
 
   /** Reads and checks the pieces that were taken, and gives their length unpacked. */
   long fetch() {
-    batches().forEach(ReadBatch::read);
+    fetch.read(new byte[0]);
     return bytes + extraBytes;
-  }
-
-  void fetchUncached() {
-    batches().stream().filter(batch -> !batch.isCached()).forEach(ReadBatch::read);
-  }
-
-  /** Whether the run that has most of the pieces' bytes has them in the page cache. */
-  boolean isCached() {
-    List<ReadBatch> batches = batches();
-    return batches.isEmpty()
-        || Collections.max(batches, Comparator.comparingInt(ReadBatch::length)).isCached();
-  }
-
-  private List<ReadBatch> batches() {
-    List<ReadBatch> batches = new ArrayList<>(cursors.length);
-    for (Layer.Cursor cursor : cursors) {
-      batches.addAll(cursor.batches());
-    }
-    return batches;
-  }
-
-  /**
-   * Fetches the pieces, and lends them to a function that unpacks them an object at a time.
-   *
-   * @param inPages for an object whose curve was cut short
-   */
-  <T> T lend(LongFunction<PagedCurve> inPages, Function<CurveSource, T> use) {
-    try (Scratch scratch = Scratch.take()) {
-      int used = 0;
-      for (ReadBatch batch : batches()) {
-        used = batch.read(scratch.bytes, used);
-      }
-      return use.apply(source(inPages, scratch.decoder));
-    }
-  }
-
-  private CurveSource source(LongFunction<PagedCurve> inPages, BlockDecoder decoder) {
-    int recordBytes = Math.toIntExact(bytes);
-    return new CurveSource() {
-      @Override
-      public int recordBytes() {
-        return recordBytes;
-      }
-
-      @Override
-      public Optional<PagedCurve> read(int object, Curve into) {
-        Taken curve = taken.get(object);
-        if (!curve.isWhole()) {
-          return Optional.of(inPages.apply(curve.objectId()));
-        }
-        int first = object == 0 ? 0 : taken.get(object - 1).piecesEnd();
-        for (int piece = first; piece < curve.piecesEnd(); piece++) {
-          pieces.get(piece).appendTo(into, decoder);
-        }
-        return Optional.empty();
-      }
-    };
   }
 
   /** Fetches the pieces, and puts them together. */

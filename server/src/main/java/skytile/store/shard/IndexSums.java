@@ -24,8 +24,7 @@ final class IndexSums {
             leaf.get(Field.EAST_SUM, entry),
             leaf.get(Field.NORTH_SUM, entry));
       }
-      long last = keys[keys.length - 1];
-      from = area.firstFrom(leaf.get(Field.CONTINUES, keys.length - 1) == 0 ? last + 1 : last);
+      from = area.firstFrom(leaf.nextKey());
       found = from < end && sums.objects() <= limit && index.leaveLeaf(from);
     }
     return sums.finish();

@@ -1,10 +1,10 @@
 package skytile.store.shard;
 
-import java.util.List;
 import java.util.function.Predicate;
 import skytile.exposure.Curve;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Visit;
+import skytile.wire.ByteSink;
 
 /**
  * One {@link Region} of a shard, in memory or on disk. A light curve is its pieces in all the
@@ -50,19 +50,30 @@ sealed interface Layer permits MemoryLayer, Run {
       return nextPiece();
     }
 
+    Place place();
+  }
+
+  /**
+   * Where a piece of a light curve lies, and what the index says of it. Any thread may use it while
+   * its layer is held. Here and below, {@code after} and {@code through} are exposures.
+   */
+  interface Place {
     /** The length of the piece as Avro records. */
     int recordBytes();
 
     /** No id in the piece is higher, and all in later pieces are. Or else {@link #UNKNOWN_ID}. */
     long lastId();
 
-    /** Asks for the piece, which can be used once the {@link #batches} are read. */
-    Piece piece(ExtrasWanted extras);
+    /** What it takes on the disk. */
+    int storedBytes();
 
-    /** The reads that the pieces need, once the last has been asked for. None in memory. */
-    default List<ReadBatch> batches() {
-      return List.of();
-    }
+    boolean isCached();
+
+    /** Counts its detections of some exposures if that needs no read, and says whether it did. */
+    boolean count(long after, long through, Tally into);
+
+    /** Asks for the piece, which can be used once the fetch is read. */
+    Piece ask(Fetch fetch, ExtrasWanted extras);
   }
 
   interface Piece {
@@ -73,7 +84,9 @@ sealed interface Layer permits MemoryLayer, Run {
 
     void appendTo(CurveBuffer buffer);
 
-    /** Adds all of the piece. */
-    void appendTo(Curve curve, BlockDecoder decoder);
+    void appendTo(Curve curve, long after, BlockDecoder decoder);
+
+    /** Writes its detections of some exposures, as whole Avro records. */
+    void write(long after, long through, BlockDecoder decoder, ByteSink out);
   }
 }

@@ -22,8 +22,6 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   /** What a read that works through many light curves holds of them at a time. */
   static final int PAGE_BYTES = 4 << 20;
 
-  private static final int READ_AHEAD_OBJECTS = 2048;
-
   /** So many blocks of light curves are about a page at most. */
   private static final int FIRST_PIECES = 256;
 
@@ -151,10 +149,8 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   }
 
   private CurveReader reader(long[] ids, long through, ExtrasWanted extras, long maxBytes) {
-    long from = ids.length == 0 ? 0 : ids[0];
-    long to = ids.length == 0 ? 0 : ids[ids.length - 1] + 1;
-    return new CurveReader(
-        layers, new Region(from, to, 0, through), SeekHints.keys(ids), extras, maxBytes);
+    Region region = Region.ofExposures(0, through).around(ids);
+    return new CurveReader(layers, region, SeekHints.keys(ids), extras, maxBytes);
   }
 
   int[] lightCurveBytes(long[] objectIds, long through) {
@@ -166,7 +162,13 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   }
 
   LightCurves lightCurves(long[] objectIds, long through) {
-    return find(objectIds, through, ExtrasWanted.ALL, Long.MAX_VALUE).read(true);
+    CurveReader reader = reader(objectIds, through, ExtrasWanted.ALL, Long.MAX_VALUE);
+    for (int object = 0; object < objectIds.length; object++) {
+      Invariants.check(
+          object == 0 || objectIds[object - 1] < objectIds[object], "object ids rise strictly");
+      reader.take(objectIds[object], 0);
+    }
+    return reader.read(true);
   }
 
   LightCurves detections(
@@ -177,27 +179,16 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     return reader.read(true).firstRows(count);
   }
 
-  /** Finds the pieces of light curves, and cuts each short once it has about so many bytes. */
-  CurveReader find(long[] objectIds, long through, ExtrasWanted extras, long curveBytes) {
-    CurveReader reader = reader(objectIds, through, extras, curveBytes);
-    for (int object = 0; object < objectIds.length; object++) {
-      Invariants.check(
-          object == 0 || objectIds[object - 1] < objectIds[object], "object ids rise strictly");
-      reader.take(objectIds[object], 0);
-    }
-    return reader;
-  }
-
-  /** Of a curve that fills a page by itself, only the start is read. */
+  /** The oldest run is the largest, so it mostly sets how far the others go. */
   long readAhead(long[] ranges, long fromObjectId) {
-    long[] ids = anchors(Ranges.from(ranges, fromObjectId), Long.MAX_VALUE, READ_AHEAD_OBJECTS);
-    CurveReader reader = reader(ids, Long.MAX_VALUE, ExtrasWanted.OF_HISTORIES, PAGE_BYTES);
-    int taken = 0;
-    while (taken < ids.length && !reader.isFull()) {
-      reader.take(ids[taken++], 0);
+    long[] left = Ranges.from(ranges, fromObjectId);
+    long end = Region.END;
+    for (Layer layer : within(left, Long.MAX_VALUE)) {
+      if (layer instanceof PackedRun run) {
+        end = new Warming(run).read(SearchArea.of(left), end);
+      }
     }
-    reader.fetchUncached();
-    return taken == 0 ? Region.END : ids[taken - 1] + 1;
+    return end;
   }
 
   /** Finds a page of a region's light curves. It ends where any run does, to open no others. */

@@ -4,14 +4,17 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import skytile.wire.BitPacking;
 
 /**
  * The lowest node of a packed run's index. It has an entry for each block of a light curve, or each
- * visit. Those values lie end to end in the file, followed by their {@link TimeTable}.
+ * visit. Those values lie end to end in the file. In a run without {@link CurveBlock#SHARED_TIMES}
+ * their {@link TimeTable} follows them, and the leaf lacks its position.
  *
  * <pre>
- * position of the first value 8, entries 4, the time table's length 4 and CRC-32C 4 (little-endian)
+ * position of the first value 8, entries 4                                      (little-endian)
+ * the time table's length 4, CRC-32C 4 and position 8
  * a {@link BitPacking} block for each {@link Field}
  * only if it has extras, for each {@link Side}: its {@link SideIndex}'s position 8, length 4, CRC-32C 4
  * </pre>
@@ -33,12 +36,15 @@ final class Leaf implements SortedKeys {
   }
 
   private static final int FIELDS = Field.values().length;
-  private static final int HEADER_BYTES = 20;
+  private static final int HEADER_BYTES = 28;
+  private static final int TIMES_AT = 12;
 
   private final long position;
   private final int size;
   private final int timesLength;
   private final int timesChecksum;
+  private final long timesPosition;
+  private volatile @Nullable Times times;
   private final BitPacking.View[] fields = new BitPacking.View[FIELDS];
 
   /** What follows the fields. */
@@ -47,16 +53,18 @@ final class Leaf implements SortedKeys {
   /** Unpacked, since seeks look at most of them, and padded by a stride. */
   private final long[] keys;
 
-  Leaf(byte[] bytes) {
+  Leaf(byte[] bytes, boolean sharesTimes) {
     ByteBuffer header = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     position = header.getLong();
     size = header.getInt();
     timesLength = header.getInt();
     timesChecksum = header.getInt();
-    for (int field = 0, at = HEADER_BYTES; field < FIELDS; at = fields[field++].end(size)) {
+    long shared = sharesTimes ? header.getLong() : 0;
+    for (int field = 0, at = header.position(); field < FIELDS; at = fields[field++].end(size)) {
       fields[field] = BitPacking.View.at(bytes, at);
     }
     sides = header.position(fields[FIELDS - 1].end(size));
+    timesPosition = sharesTimes ? shared : position(size);
     keys = column(Field.KEY, size + STRIDE);
     Arrays.fill(keys, size, size + STRIDE, Long.MAX_VALUE);
   }
@@ -103,7 +111,12 @@ final class Leaf implements SortedKeys {
     return entry;
   }
 
-  /** That of the entry after the last is the time table's. */
+  /** The least key that the next leaf may begin with. */
+  long nextKey() {
+    return keys[size - 1] + 1 - get(Field.CONTINUES, size - 1);
+  }
+
+  /** That of the entry after the last is where the values end. */
   long position(int entry) {
     return position + (entry == 0 ? 0 : get(Field.END, entry - 1));
   }
@@ -114,6 +127,20 @@ final class Leaf implements SortedKeys {
 
   int checksum(int entry) {
     return (int) get(Field.CHECKSUM, entry);
+  }
+
+  /** Read at its first use. Two threads may both do so, and get the same. */
+  Times times(RunFile file) {
+    Times known = times;
+    if (known == null) {
+      known = file.times(timesPosition, timesLength, timesChecksum);
+      times = known;
+    }
+    return known;
+  }
+
+  long timesPosition() {
+    return timesPosition;
   }
 
   int timesLength() {
@@ -147,6 +174,16 @@ final class Leaf implements SortedKeys {
     return out.putLong(0, from + out.getLong(0)).array();
   }
 
+  /** Tells a leaf that is being written where its time table went. */
+  static void setTimes(byte[] leaf, long position, int length, int checksum) {
+    ByteBuffer.wrap(leaf)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .position(TIMES_AT)
+        .putInt(length)
+        .putInt(checksum)
+        .putLong(position);
+  }
+
   static final class Builder {
     private final long[][] fields;
     private int size;
@@ -177,14 +214,12 @@ final class Leaf implements SortedKeys {
     }
 
     /** Makes the leaf, whose values end at the given position, and starts afresh. */
-    byte[] take(long endOfValues, int timesLength, int timesChecksum) {
+    byte[] take(long endOfValues) {
       byte[] bytes = new byte[HEADER_BYTES + FIELDS * BitPacking.maxBytes(size)];
       ByteBuffer.wrap(bytes)
           .order(ByteOrder.LITTLE_ENDIAN)
           .putLong(endOfValues - valueBytes)
-          .putInt(size)
-          .putInt(timesLength)
-          .putInt(timesChecksum);
+          .putInt(size);
       int at = HEADER_BYTES;
       for (long[] field : fields) {
         at = BitPacking.pack(field, size, bytes, at);

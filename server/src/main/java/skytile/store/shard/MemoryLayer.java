@@ -1,8 +1,11 @@
 package skytile.store.shard;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.Curve;
@@ -10,6 +13,7 @@ import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
+import skytile.wire.ByteSink;
 import skytile.world.Bisection;
 import skytile.world.Invariants;
 
@@ -21,8 +25,11 @@ final class MemoryLayer implements Layer {
   /** Larger layers are not joined, so that an append never does much. */
   private static final int MAX_JOINED_ROWS = 2048;
 
-  /** Its columns and its {@link HeldSlice.Places}. */
-  private static final int BYTES_A_DETECTION = 65;
+  /** So many rows of an object are read from their slices. */
+  private static final int FEW_ENTRIES = 2;
+
+  /** Its columns, its length and its {@link HeldSlice.Places}. */
+  private static final int BYTES_A_DETECTION = 69;
 
   private static final int BYTES_AN_INDEX_ENTRY = 16;
   private static final int BYTES_A_SLICE = 400;
@@ -37,7 +44,22 @@ final class MemoryLayer implements Layer {
   /** Each entry's place in {@link #slices} and its row there, in the high and the low half. */
   private final long[] rows;
 
-  private MemoryLayer(List<HeldSlice> slices, long[] ids, long[] rows) {
+  /** Where each entry's Avro record would begin if all lay end to end, and then their end. */
+  private final int[] recordStarts;
+
+  /** Each slice's. */
+  private final long[] exposureIds;
+
+  /**
+   * Those records, once a history has been read. An object's rows lie in six arrays of each slice,
+   * and a stare would otherwise gather them again for every exposure.
+   */
+  private volatile byte @Nullable [] records;
+
+  private MemoryLayer(List<HeldSlice> slices, long[] ids, long[] rows, int[] recordStarts) {
+    this.recordStarts = recordStarts;
+    exposureIds = new long[slices.size()];
+    Arrays.setAll(exposureIds, slice -> slices.get(slice).slice.visit().exposureId());
     this.slices = slices;
     this.ids = ids;
     this.rows = rows;
@@ -47,27 +69,32 @@ final class MemoryLayer implements Layer {
 
   static MemoryLayer of(Slice slice) {
     long[] ids = slice.visit().objectIds();
+    int[] starts = new int[ids.length + 1];
     for (int row = 0; row < ids.length; row++) {
       Invariants.check(ids[row] >= (row == 0 ? 0 : ids[row - 1]), "a slice's objects rise");
+      starts[row + 1] = starts[row] + slice.recordBytes(row);
     }
-    return new MemoryLayer(List.of(new HeldSlice(slice)), ids, new long[0]);
+    return new MemoryLayer(List.of(new HeldSlice(slice)), ids, new long[0], starts);
   }
 
   MemoryLayer join(MemoryLayer later) {
     long[] allIds = new long[ids.length + later.ids.length];
     long[] allRows = new long[allIds.length];
+    int[] starts = new int[allIds.length + 1];
     long past = (long) slices.size() << Integer.SIZE;
     for (int at = 0, own = 0, other = 0; at < allIds.length; at++) {
       if (other == later.ids.length || (own < ids.length && ids[own] <= later.ids[other])) {
         allIds[at] = ids[own];
+        starts[at + 1] = starts[at] + recordBytes(own, own + 1);
         allRows[at] = place(own++);
       } else {
         allIds[at] = later.ids[other];
+        starts[at + 1] = starts[at] + later.recordBytes(other, other + 1);
         allRows[at] = past + later.place(other++);
       }
     }
     return new MemoryLayer(
-        Stream.concat(slices.stream(), later.slices.stream()).toList(), allIds, allRows);
+        Stream.concat(slices.stream(), later.slices.stream()).toList(), allIds, allRows, starts);
   }
 
   /**
@@ -102,11 +129,38 @@ final class MemoryLayer implements Layer {
     return slices.get(slice).slice.visit();
   }
 
+  private long exposureId(int entry) {
+    return exposureIds[(int) (place(entry) >>> Integer.SIZE)];
+  }
+
+  private int recordBytes(int fromEntry, int toEntry) {
+    return recordStarts[toEntry] - recordStarts[fromEntry];
+  }
+
+  /** Two threads may both write them, and get the same. */
+  private byte[] records() {
+    byte[] known = records;
+    if (known == null) {
+      known = new byte[recordStarts[ids.length]];
+      for (int entry = 0; entry < ids.length; entry++) {
+        held(entry).slice.writeRecord(row(entry), known, recordStarts[entry]);
+      }
+      records = known;
+    }
+    return known;
+  }
+
+  Optional<Slice> slice(long exposureId) {
+    int at = Arrays.binarySearch(exposureIds, exposureId);
+    return at < 0 ? Optional.empty() : Optional.of(slices.get(at).slice);
+  }
+
   /** About what it holds of the heap. */
   long memoryBytes() {
     return (long) BYTES_A_DETECTION * ids.length
         + (long) BYTES_AN_INDEX_ENTRY * rows.length
         + (long) BYTES_A_SLICE * slices.size()
+        + (records == null ? 0 : recordStarts[ids.length])
         + extraBytes;
   }
 
@@ -149,14 +203,6 @@ final class MemoryLayer implements Layer {
     return low;
   }
 
-  private int endOfObject(int first) {
-    int end = first + 1;
-    while (end < ids.length && ids[end] == ids[first]) {
-      end++;
-    }
-    return end;
-  }
-
   @Override
   public Cursor objects(SeekHints wanted) {
     return new Cursor() {
@@ -174,63 +220,115 @@ final class MemoryLayer implements Layer {
       }
 
       @Override
-      public int recordBytes() {
-        int bytes = 0;
-        for (int entry = at, end = endOfObject(at); entry < end; entry++) {
-          bytes += held(entry).slice.recordBytes(row(entry));
-        }
-        return bytes;
-      }
-
-      @Override
-      public long lastId() {
-        return Ids.lastOf(region.through());
-      }
-
-      @Override
-      public Piece piece(ExtrasWanted extras) {
-        return new Entries(at);
+      public Place place() {
+        return new Entries(at, ceiling(ids[at] + 1, at + 1));
       }
     };
   }
 
   /** One object's entries. */
-  private final class Entries implements Piece {
+  private final class Entries implements Place, Piece {
     private final int first;
+    private final int end;
 
-    Entries(int first) {
+    Entries(int first, int end) {
       this.first = first;
+      this.end = end;
+    }
+
+    /** Where those up to an exposure end, which is mostly at the start or near the end. */
+    private int endOf(long exposureId) {
+      int entry = exposureId <= region.after() ? first : end;
+      while (entry > first && exposureId(entry - 1) > exposureId) {
+        entry--;
+      }
+      return entry;
+    }
+
+    /** Only small layers are joined, so their records are never many. */
+    private boolean isWorthRecords(int entries) {
+      return entries > FEW_ENTRIES && slices.size() > 1;
+    }
+
+    @Override
+    public int recordBytes() {
+      return MemoryLayer.this.recordBytes(first, end);
+    }
+
+    @Override
+    public long lastId() {
+      return Ids.lastOf(region.through());
+    }
+
+    @Override
+    public int storedBytes() {
+      return 0;
+    }
+
+    @Override
+    public boolean isCached() {
+      return true;
+    }
+
+    @Override
+    public boolean count(long after, long through, Tally into) {
+      int from = endOf(after);
+      int to = Math.max(from, endOf(through));
+      into.add(to - from, MemoryLayer.this.recordBytes(from, to));
+      return true;
+    }
+
+    @Override
+    public Piece ask(Fetch fetch, ExtrasWanted extras) {
+      return this;
     }
 
     @Override
     public int extraBytes() {
       int bytes = 0;
-      if (extraBytes > 0) {
-        for (int entry = first, end = endOfObject(first); entry < end; entry++) {
-          bytes += held(entry).slice.extras().length(row(entry));
-        }
+      for (int entry = first; extraBytes > 0 && entry < end; entry++) {
+        bytes += held(entry).slice.extras().length(row(entry));
       }
       return bytes;
     }
 
     @Override
     public void appendTo(CurveBuffer buffer) {
-      for (int entry = first, end = endOfObject(first); entry < end; entry++) {
+      for (int entry = first; entry < end; entry++) {
         buffer.addRow(held(entry), row(entry));
       }
     }
 
     @Override
-    public void appendTo(Curve curve, BlockDecoder decoder) {
-      boolean goesOn = true;
-      for (int entry = first, end = endOfObject(first); goesOn && entry < end; entry++) {
+    public void appendTo(Curve curve, long after, BlockDecoder decoder) {
+      int entry = endOf(after);
+      int past = endOf(curve.firstAlertExposure() - 1);
+      if (extraBytes == 0 && isWorthRecords(past - entry)) {
+        curve.addRecords(records(), recordStarts[entry], recordStarts[past]);
+        entry = past;
+      }
+      for (boolean goesOn = true; goesOn && entry < end; entry++) {
         Slice slice = held(entry).slice;
-        curve.reserve(1, slice.recordBytes(row(entry)));
+        curve.reserve(1, MemoryLayer.this.recordBytes(entry, entry + 1));
         slice.writeRecord(row(entry), curve.records, curve.recordsEnd);
         goesOn = curve.addWritten(slice.confidences()[row(entry)]);
         if (goesOn) {
           curve.addExtras(curve.size - 1, slice.extras(), row(entry));
         }
+      }
+    }
+
+    @Override
+    public void write(long after, long through, BlockDecoder decoder, ByteSink out) {
+      int from = endOf(after);
+      int to = endOf(through);
+      if (isWorthRecords(to - from)) {
+        out.append(records(), recordStarts[from], recordStarts[to]);
+        return;
+      }
+      for (int entry = from; entry < to; entry++) {
+        out.append(
+            decoder.records, 0, held(entry).slice.writeRecord(row(entry), decoder.records, 0));
       }
     }
   }

@@ -25,8 +25,8 @@ final class PackedInput implements MergeInput {
   private final ReadWindow window;
   private final List<SideInput> sides;
 
-  /** That of the present leaf, once it has been read. */
-  private TimeTable.@Nullable Stored times;
+  private TimeTable.Stored times = new TimeTable.Stored(new byte[0]);
+  private long timesPosition;
 
   PackedInput(PackedRun run) {
     this.run = run;
@@ -53,9 +53,8 @@ final class PackedInput implements MergeInput {
       writer.addVisit(
           key - Region.VISITS, Arrays.copyOfRange(window.bytes(), offset, offset + length));
     } else {
-      if (times == null) {
-        times = readTimes(leaf, position);
-        sides.forEach(side -> side.enter(leaf));
+      if (entry == 0) {
+        enter(leaf);
       }
       int offset = checked(position, length, leaf.checksum(entry));
       writer.addBlock(
@@ -76,18 +75,18 @@ final class PackedInput implements MergeInput {
     if (entry + 1 < leaf.size()) {
       index.next();
     } else {
-      times = null;
-      hasEntry = index.leaveLeaf(leaf.get(Field.CONTINUES, entry) == 0 ? key + 1 : key);
+      hasEntry = index.leaveLeaf(leaf.nextKey());
     }
   }
 
-  /** The table follows its leaf's blocks, so those from this position on are read with it. */
-  private TimeTable.Stored readTimes(Leaf leaf, long from) {
-    long position = leaf.position(leaf.size());
-    window.load(from, position + leaf.timesLength(), run.bytes());
-    int offset = checked(position, leaf.timesLength(), leaf.timesChecksum());
-    return new TimeTable.Stored(
-        Arrays.copyOfRange(window.bytes(), offset, offset + leaf.timesLength()));
+  private void enter(Leaf leaf) {
+    if (leaf.timesPosition() != timesPosition) {
+      times =
+          new TimeTable.Stored(
+              run.file.readChecked(leaf.timesPosition(), leaf.timesLength(), leaf.timesChecksum()));
+      timesPosition = leaf.timesPosition();
+    }
+    sides.forEach(side -> side.enter(leaf));
   }
 
   /** Gives the offset of a value in the window. */

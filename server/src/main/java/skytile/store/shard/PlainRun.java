@@ -5,8 +5,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import skytile.exposure.Curve;
+import skytile.exposure.DetectionCodec;
 import skytile.exposure.ExtrasWanted;
+import skytile.exposure.Ids;
 import skytile.exposure.Visit;
+import skytile.wire.ByteSink;
 
 /**
  * A run of format 1, which is only read. It has two tables, light curves by object and visits by
@@ -16,6 +19,40 @@ final class PlainRun extends Run {
   static final int FORMAT = 1;
   static final int FOOTER_BYTES = Block.bytesFor(2);
 
+  private record Value(RunFile file, PlainPiece piece) implements Place {
+    @Override
+    public int recordBytes() {
+      return piece.length();
+    }
+
+    @Override
+    public long lastId() {
+      return piece.lastId();
+    }
+
+    @Override
+    public int storedBytes() {
+      return piece.length();
+    }
+
+    @Override
+    public boolean isCached() {
+      return file.isCached(piece.position(), piece.length());
+    }
+
+    @Override
+    public boolean count(long after, long through, Tally into) {
+      return false;
+    }
+
+    @Override
+    public Piece ask(Fetch fetch, ExtrasWanted extras) {
+      ReadBatch batch = fetch.of(file).values;
+      int start = batch.add(piece.position(), piece.length(), piece.checksum());
+      return new Records(batch, start, start + piece.length());
+    }
+  }
+
   private record Records(ReadBatch batch, int from, int to) implements Piece {
     @Override
     public void appendTo(CurveBuffer buffer) {
@@ -23,8 +60,23 @@ final class PlainRun extends Run {
     }
 
     @Override
-    public void appendTo(Curve curve, BlockDecoder decoder) {
-      curve.addRecords(batch.bytes(), batch.start() + from, batch.start() + to);
+    public void appendTo(Curve curve, long after, BlockDecoder decoder) {
+      curve.addRecords(batch.bytes(), endOf(after), batch.start() + to);
+    }
+
+    @Override
+    public void write(long after, long through, BlockDecoder decoder, ByteSink out) {
+      out.append(batch.bytes(), endOf(after), endOf(Math.max(after, through)));
+    }
+
+    /** Where the records up to an exposure end. */
+    private int endOf(long exposureId) {
+      int end = batch.start() + from;
+      var record = new DetectionCodec.Reader(batch.bytes(), end, batch.start() + to);
+      while (record.next() && Ids.exposureOf(record.id()) <= exposureId) {
+        end = record.end();
+      }
+      return end;
     }
   }
 
@@ -41,7 +93,7 @@ final class PlainRun extends Run {
   @Override
   public Cursor objects(SeekHints wanted) {
     TableCursor<Block> table = new TableCursor<>(file, curves, wanted, Block::new);
-    ReadBatch batch = new ReadBatch(file);
+
     return new Cursor() {
       private int part;
 
@@ -75,25 +127,8 @@ final class PlainRun extends Run {
       }
 
       @Override
-      public int recordBytes() {
-        return parts().get(part).length();
-      }
-
-      @Override
-      public long lastId() {
-        return parts().get(part).lastId();
-      }
-
-      @Override
-      public Piece piece(ExtrasWanted extras) {
-        PlainPiece piece = parts().get(part);
-        int start = batch.add(piece.position(), piece.length(), piece.checksum());
-        return new Records(batch, start, start + piece.length());
-      }
-
-      @Override
-      public List<ReadBatch> batches() {
-        return List.of(batch);
+      public Place place() {
+        return new Value(file, parts().get(part));
       }
     };
   }

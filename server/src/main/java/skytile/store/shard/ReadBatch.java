@@ -27,23 +27,6 @@ final class ReadBatch {
     return total - length;
   }
 
-  int length() {
-    return total;
-  }
-
-  /** Goes by the middle value. */
-  boolean isCached() {
-    int middle = positions.size() / 2;
-    return positions.isEmpty()
-        || file.isCached(
-            positions.getLong(middle),
-            ends.getInt(middle) - (middle == 0 ? 0 : ends.getInt(middle - 1)));
-  }
-
-  void read() {
-    read(new byte[0], 0);
-  }
-
   /** Reads into an array from an offset on, if there is room, and gives the first unused offset. */
   int read(byte[] room, int from) {
     if (positions.isEmpty()) {

@@ -20,6 +20,11 @@ public record Region(long fromKey, long toKey, long after, long through) {
     return new Region(from, to, after, through);
   }
 
+  /** With the keys from the first to the last of these, which rise. */
+  Region around(long[] keys) {
+    return keys.length == 0 ? withKeys(0, 0) : withKeys(keys[0], keys[keys.length - 1] + 1);
+  }
+
   /** Where its objects' ids end. */
   public long toObjectId() {
     return Math.min(toKey, VISITS);

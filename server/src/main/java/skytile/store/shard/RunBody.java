@@ -6,9 +6,9 @@ import java.util.List;
 import skytile.wire.Checksum;
 
 /**
- * Lays out what a run's leaves refer to. Without extras, each value and time table is written as it
- * comes. Once there are extras, the side that no history needs is written as it comes, and the rest
- * is held back for some leaves: then their core columns lie together, and after them their sides of
+ * Lays out what a run's leaves refer to. Without extras, each value is written as it comes. Once
+ * there are extras, the side that no history needs is written as it comes, and the rest is held
+ * back for some leaves: then their core columns lie together, and after them their sides of
  * histories. So however many other columns there are, a history is read in as few stretches.
  */
 final class RunBody {
@@ -48,10 +48,6 @@ final class RunBody {
     return (long) core.size() + history.size();
   }
 
-  int waitingLeaves() {
-    return waiting.size();
-  }
-
   /** Whether the present leaf should end, to bound what is held. */
   boolean isLeafFull() {
     return heldBytes() - leafStart >= heldLimit;
@@ -73,10 +69,9 @@ final class RunBody {
     othersIndex.add(others);
   }
 
-  void endLeaf(long lastKey, Leaf.Builder leaf, byte[] times) {
+  void endLeaf(long lastKey, Leaf.Builder leaf) {
     long endOfValues = holds ? core.size() : output.position();
-    byte[] node = leaf.take(endOfValues, times.length, Checksum.of(times, 0, times.length));
-    addValue(times, times.length);
+    byte[] node = leaf.take(endOfValues);
     if (!holds) {
       placed.accept(lastKey, node);
       return;

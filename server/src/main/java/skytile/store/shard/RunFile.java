@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.wire.Checksum;
+import skytile.world.BoundedCache;
 import skytile.world.Disk;
 import skytile.world.Extents;
 
@@ -18,6 +19,11 @@ import skytile.world.Extents;
 final class RunFile {
   private record Directory(long position, Block block) {}
 
+  /** Names a time table among those of all runs. A run takes a new token to forget its own. */
+  record TimesKey(Object token, long position) {}
+
+  private final BoundedCache<TimesKey, Times> knownTimes;
+  private volatile Object token = new Object();
   private final Supplier<Optional<Disk.Input>> opener;
   private final String name;
   private final Disk.Input input;
@@ -28,7 +34,12 @@ final class RunFile {
   private volatile @Nullable Directory lastDirectory;
 
   /** Notes any damage in the flag, which two openings of one run share. */
-  RunFile(String name, Supplier<Optional<Disk.Input>> opener, AtomicBoolean damaged) {
+  RunFile(
+      String name,
+      Supplier<Optional<Disk.Input>> opener,
+      AtomicBoolean damaged,
+      BoundedCache<TimesKey, Times> knownTimes) {
+    this.knownTimes = knownTimes;
     this.name = name;
     this.opener = opener;
     this.damaged = damaged;
@@ -36,7 +47,7 @@ final class RunFile {
   }
 
   RunFile reopened(Supplier<Optional<Disk.Input>> anew) {
-    return new RunFile(name, anew, damaged);
+    return new RunFile(name, anew, damaged, knownTimes);
   }
 
   String name() {
@@ -92,9 +103,20 @@ final class RunFile {
     return known.block();
   }
 
+  Times times(long position, int length, int checksum) {
+    TimesKey key = new TimesKey(token, position);
+    Times times = knownTimes.get(key);
+    if (times == null) {
+      times = new Times(readChecked(position, length, checksum));
+      knownTimes.put(key, times, times.memoryBytes());
+    }
+    return times;
+  }
+
   /** Has every byte that is asked for from now on read anew. */
   void forget() {
     lastDirectory = null;
+    token = new Object();
   }
 
   void check(byte[] bytes, int offset, int length, int checksum, long position) {

@@ -1,5 +1,6 @@
 package skytile.store.shard;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -35,6 +36,11 @@ final class RunWriter implements AutoCloseable {
   private final ExtrasCodec codec = new ExtrasCodec();
   private boolean hasExtras;
   private TimeTable times = new TimeTable();
+
+  /** The table of each of the present directory's leaves. */
+  private final List<TimeTable> timesOfLeaves = new ArrayList<>();
+
+  private int heldTimes;
   private final Leaf.Builder leaf;
   private final Tier leaves = new Tier();
   private final Tier directories = new Tier();
@@ -163,6 +169,7 @@ final class RunWriter implements AutoCloseable {
     endBlock(false);
     if (key < Region.VISITS && next >= Region.VISITS) {
       endLeaf();
+      times = new TimeTable();
       body.hold(false);
     }
     key = next;
@@ -229,9 +236,13 @@ final class RunWriter implements AutoCloseable {
     if (leaf.size() == 0) {
       return;
     }
-    body.endLeaf(lastKeyOfLeaf, leaf, times.bytes());
-    times = new TimeTable();
-    if (leaves.blocks.size() + body.waitingLeaves() == tuning.directoryEntries()) {
+    body.endLeaf(lastKeyOfLeaf, leaf);
+    timesOfLeaves.add(times);
+    if (!times.endLeaf()) {
+      heldTimes += times.size();
+      times = new TimeTable();
+    }
+    if (timesOfLeaves.size() == tuning.directoryEntries() || heldTimes >= TimeTable.MAX_SIZE) {
       endDirectory();
     }
   }
@@ -239,8 +250,25 @@ final class RunWriter implements AutoCloseable {
   private void endDirectory() {
     body.release();
     if (!leaves.blocks.isEmpty()) {
+      writeTimes();
       directories.add(lastKeyOfLeaf, leaves.writeOut());
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void writeTimes() {
+    for (int at = 0; at < timesOfLeaves.size(); ) {
+      TimeTable table = timesOfLeaves.get(at);
+      byte[] bytes = table.bytes();
+      int checksum = Checksum.of(bytes, 0, bytes.length);
+      for (; at < timesOfLeaves.size() && timesOfLeaves.get(at) == table; at++) {
+        Leaf.setTimes(leaves.blocks.get(at), output.position(), bytes.length, checksum);
+      }
+      output.write(bytes);
+    }
+    timesOfLeaves.clear();
+    heldTimes = 0;
+    times = new TimeTable();
   }
 
   /** Syncs the file, whose name is not durable yet. */
@@ -272,16 +300,22 @@ final class RunWriter implements AutoCloseable {
   /** Index nodes that wait to be written side by side, and the block that will be their parent. */
   private final class Tier {
     final List<byte[]> blocks = new ArrayList<>();
-    private final Block.Builder parent = new Block.Builder();
+    private final LongArrayList lastKeys = new LongArrayList();
 
     void add(long lastKey, byte[] node) {
       blocks.add(node);
-      parent.add(lastKey, node.length, Checksum.of(node, 0, node.length));
+      lastKeys.add(lastKey);
     }
 
     byte[] writeOut() {
-      blocks.forEach(output::write);
+      Block.Builder parent = new Block.Builder();
+      for (int at = 0; at < blocks.size(); at++) {
+        byte[] node = blocks.get(at);
+        parent.add(lastKeys.getLong(at), node.length, Checksum.of(node, 0, node.length));
+        output.write(node);
+      }
       blocks.clear();
+      lastKeys.clear();
       return parent.take(output.position());
     }
   }

@@ -5,16 +5,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
-import skytile.exposure.CurveSource;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
+import skytile.world.Bisection;
 import skytile.world.BoundedCache;
 import skytile.world.Invariants;
 import skytile.world.Unavailable;
@@ -335,17 +334,22 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public <T> Optional<T> readCurves(
-      long[] objectIds,
-      long through,
-      ExtrasWanted extras,
-      boolean onlyIfCached,
-      Function<CurveSource, T> use) {
-    try (Layers layers = snapshot()) {
-      return Optional.of(layers.find(objectIds, through, extras, HELD_CURVE_BYTES))
-          .filter(reader -> !onlyIfCached || reader.isCached())
-          .map(reader -> reader.lend(id -> new LongCurve(layers, id, extras, summaries), use));
+  public FoundCurves find(long[] objectIds, long after, long through) {
+    Layers layers = snapshot();
+    try {
+      return new FoundCurves(layers, objectIds, after, through, summaries);
+    } catch (RuntimeException e) {
+      layers.close();
+      throw e;
     }
+  }
+
+  @Override
+  public synchronized Optional<Slice> slice(long exposureId) {
+    checkOpen();
+    int at =
+        Bisection.first(batches.size(), it -> batches.get(it).region().through() >= exposureId);
+    return at == batches.size() ? Optional.empty() : batches.get(at).slice(exposureId);
   }
 
   @Override

@@ -11,8 +11,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
+import skytile.limit.MemoryShare;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
+import skytile.world.BoundedCache;
 import skytile.world.Disk;
 
 /** Shards as immutable, checksummed runs and a manifest each, in one folder. */
@@ -23,6 +25,8 @@ public final class SegmentStore implements Store {
   private final UpkeepSpace room;
   private final Manifests manifests;
   private final Sections sections;
+  private final BoundedCache<RunFile.TimesKey, Times> times =
+      new BoundedCache<>(MemoryShare.TIME_TABLES.bytes());
   private final Map<Integer, ShardFiles> shards = new ConcurrentHashMap<>();
 
   public SegmentStore(Disk disk) {
@@ -206,6 +210,6 @@ public final class SegmentStore implements Store {
 
   private ShardFiles files(int shard) {
     return shards.computeIfAbsent(
-        shard, _ -> new ShardFiles(disk, shard, tuning, room, manifests, sections));
+        shard, _ -> new ShardFiles(disk, shard, tuning, room, manifests, sections, times));
   }
 }

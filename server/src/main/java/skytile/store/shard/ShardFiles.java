@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import skytile.save.ledger.Lineage;
+import skytile.world.BoundedCache;
 import skytile.world.Disk;
 
 /**
@@ -32,6 +33,7 @@ final class ShardFiles {
   private final UpkeepSpace room;
   private final Manifests manifests;
   private final Sections sections;
+  private final BoundedCache<RunFile.TimesKey, Times> times;
   private final String manifestName;
   private final String progressName;
 
@@ -53,7 +55,9 @@ final class ShardFiles {
       Tuning tuning,
       UpkeepSpace room,
       Manifests manifests,
-      Sections sections) {
+      Sections sections,
+      BoundedCache<RunFile.TimesKey, Times> times) {
+    this.times = times;
     this.manifests = manifests;
     this.sections = sections;
     this.room = room;
@@ -312,7 +316,7 @@ final class ShardFiles {
         label.isSection()
             ? "the section of shard " + shard + " in " + FlushFile.name(label.number())
             : runName(label.number());
-    return Run.open(new RunFile(name, opener(label, sections), new AtomicBoolean()), label);
+    return Run.open(new RunFile(name, opener(label, sections), new AtomicBoolean(), times), label);
   }
 
   /** Opens a run a second time, since what is held open would hide damage until the next start. */

@@ -136,17 +136,34 @@ public interface ShardStore extends AutoCloseable {
   }
 
   /**
+   * Finds light curves in one pass over the index, and reads none of them. Ids rise strictly.
+   *
+   * @param after the last exposure to leave out. Levels that end by then are not looked at
+   */
+  FoundCurves find(long[] objectIds, long after, long through);
+
+  /** An exposure's slice, for as long as it is in memory. */
+  Optional<Slice> slice(long exposureId);
+
+  /**
    * Lends light curves to a function, which unpacks them one by one, and long ones in pages.
    *
    * @param extras at least what each {@code Curve} that they are added to will want
    * @param onlyIfCached to give nothing if they would have to come from the disk, going by a sample
    */
-  <T> Optional<T> readCurves(
+  default <T> Optional<T> readCurves(
       long[] objectIds,
       long through,
       ExtrasWanted extras,
       boolean onlyIfCached,
-      Function<CurveSource, T> use);
+      Function<CurveSource, T> use) {
+    try (FoundCurves found = find(objectIds, 0, through);
+        OpenCurves open = found.open(extras)) {
+      return onlyIfCached && !found.isCached()
+          ? Optional.empty()
+          : Optional.ofNullable(use.apply(open));
+    }
+  }
 
   /**
    * Brings a few megabytes of the light curves in the ranges into the page cache, from an id on.

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import skytile.world.Invariants;
 
 /**
- * The exposures that the blocks of one leaf refer to, in order of first use. Each is its id (8
- * bytes), its mjd (8) and its band's code (1), little-endian.
+ * The exposures that the blocks of some neighbouring leaves refer to, in order of first use. Each
+ * is its id (8 bytes), its mjd (8) and its band's code (1), little-endian.
  */
 final class TimeTable {
   static final int MAX_SIZE = 1 << 16;
@@ -22,20 +22,31 @@ final class TimeTable {
   private final Long2IntOpenHashMap indices = new Long2IntOpenHashMap();
   private byte[] bytes = new byte[ENTRY_BYTES];
 
+  /** For each exposure, the last leaf that used it, counted from 1. */
+  private int[] usedBy = new int[1];
+
+  private int leaf = 1;
+  private int usedByLeaf;
+  private int mostUsed;
+
   TimeTable() {
     indices.defaultReturnValue(-1);
   }
 
-  static long exposureId(byte[] in, int offset, int index) {
-    return (long) LONG.get(in, offset + ENTRY_BYTES * index);
+  static int sizeOf(byte[] in) {
+    return in.length / ENTRY_BYTES;
   }
 
-  static double mjd(byte[] in, int offset, int index) {
-    return Double.longBitsToDouble((long) LONG.get(in, offset + ENTRY_BYTES * index + 8));
+  static long exposureId(byte[] in, int index) {
+    return (long) LONG.get(in, ENTRY_BYTES * index);
   }
 
-  static int bandCode(byte[] in, int offset, int index) {
-    return in[offset + ENTRY_BYTES * index + 16];
+  static double mjd(byte[] in, int index) {
+    return Double.longBitsToDouble((long) LONG.get(in, ENTRY_BYTES * index + 8));
+  }
+
+  static int bandCode(byte[] in, int index) {
+    return in[ENTRY_BYTES * index + 16];
   }
 
   int size() {
@@ -52,16 +63,34 @@ final class TimeTable {
       indices.put(exposureId, index);
       if (bytes.length == ENTRY_BYTES * index) {
         bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+        usedBy = Arrays.copyOf(usedBy, 2 * index);
       }
       LONG.set(bytes, ENTRY_BYTES * index, exposureId);
       LONG.set(bytes, ENTRY_BYTES * index + 8, mjd);
       bytes[ENTRY_BYTES * index + 16] = (byte) bandCode;
     }
     Invariants.check(
-        Double.doubleToRawLongBits(mjd(bytes, 0, index)) == mjd
-            && bandCode(bytes, 0, index) == bandCode,
+        Double.doubleToRawLongBits(mjd(bytes, index)) == mjd && bandCode(bytes, index) == bandCode,
         "an exposure has one time and one band");
+    return use(index);
+  }
+
+  /** Notes that the present leaf refers to an exposure, and gives its index back. */
+  int use(int index) {
+    usedByLeaf += usedBy[index] == leaf ? 0 : 1;
+    usedBy[index] = leaf;
     return index;
+  }
+
+  /**
+   * Ends a leaf, and says whether the next should share the table. A field's leaves have the same
+   * exposures, so one copy serves them all. But a read of one field should not pay for many others.
+   */
+  boolean endLeaf() {
+    mostUsed = Math.max(mostUsed, usedByLeaf);
+    usedByLeaf = 0;
+    leaf++;
+    return size() <= 2 * mostUsed && size() <= MAX_SIZE / 2;
   }
 
   /** The stored form. */
@@ -80,7 +109,7 @@ final class TimeTable {
 
     Stored(byte[] in) {
       this.in = in;
-      moved = new int[in.length / ENTRY_BYTES];
+      moved = new int[sizeOf(in)];
     }
 
     /** Turns indices of this table into those of another, which gains the entries that it lacks. */
@@ -93,9 +122,9 @@ final class TimeTable {
       for (int row = 0; row < count; row++) {
         int at = (int) indices[row];
         if (moved[at] < 0) {
-          moved[at] = table.indexOf(exposureId(in, 0, at), mjd(in, 0, at), bandCode(in, 0, at));
+          moved[at] = table.indexOf(exposureId(in, at), mjd(in, at), bandCode(in, at));
         }
-        indices[row] = moved[at];
+        indices[row] = table.use(moved[at]);
       }
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -50,6 +51,7 @@ import skytile.save.ledger.Lineage;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.sky.Vector;
+import skytile.wire.ByteSink;
 import skytile.wire.Checksum;
 
 /** What a shard should hold, kept the plain way, with slices made up for it. */
@@ -241,6 +243,7 @@ final class ModelShard {
     assertThat(store.applied()).isEqualTo(position);
     checkCurves(store, allIds(), position);
     checkAlerts(store, 0, position, 1);
+    checkFound(store, allIds(), 0, position);
     checkSums(store, new long[] {0, Long.MAX_VALUE}, position);
     checkAnchors(store, new long[] {0, Long.MAX_VALUE}, Integer.MAX_VALUE);
     checkVisits(store, 0, Long.MAX_VALUE, Integer.MAX_VALUE);
@@ -263,6 +266,11 @@ final class ModelShard {
     long to = random.nextBoolean() ? Region.END : from + random.nextLong(objects) * ID_STEP;
     checkPages(store, new Region(from, to, random.nextLong(through + 1), through));
     checkAlerts(store, random.nextLong(through + 1), through, oneIn);
+    checkFound(
+        store,
+        Arrays.stream(allIds()).filter(id -> id / ID_STEP % oneIn == 0).toArray(),
+        from / ID_STEP % 2 * through / 3,
+        through);
     long first = random.nextLong(position + 2);
     checkVisits(store, first, first + random.nextLong(position + 1), 1 + random.nextInt(200));
   }
@@ -281,6 +289,63 @@ final class ModelShard {
       int exact = expected.ends()[object] - expected.start(object);
       assertThat(lengths[object]).isBetween(exact, through == position ? exact : Integer.MAX_VALUE);
     }
+  }
+
+  /** Sizes, written histories and tails are those of the model's Avro records. */
+  private void checkFound(ShardStore store, long[] ids, long after, long through) {
+    SplittableRandom luck = new SplittableRandom(ids.length + after + through);
+    long upTo = luck.nextBoolean() ? through : luck.nextLong(through + 1);
+    long tailsAfter = luck.nextLong(through + 1);
+    LightCurves whole = lightCurves(ids, after, upTo);
+    LightCurves tails = lightCurves(ids, Math.max(after, tailsAfter), upTo);
+    int[] some = IntStream.range(0, ids.length).filter(_ -> luck.nextInt(4) > 0).toArray();
+    long[] afters = luck.longs(some.length, 0, 2).map(it -> it * tailsAfter).toArray();
+    try (FoundCurves found = store.find(ids, after, through);
+        OpenCurves open = found.open(some, afters, ExtrasWanted.ALL)) {
+      FoundCurves.Sizes sizes = found.sizes(upTo);
+      Arrays.parallelPrefix(sizes.counts(), Integer::sum);
+      Arrays.parallelPrefix(sizes.bytes(), Long::sum);
+      assertThat(sizes.counts()).isEqualTo(whole.rowEnds());
+      assertThat(sizes.bytes()).isEqualTo(Arrays.stream(whole.ends()).asLongStream().toArray());
+      for (int step = 0; step < some.length; step++) {
+        int at = luck.nextInt(8) == 0 ? luck.nextInt(some.length) : step;
+        LightCurves expected = afters[at] == 0 ? whole : tails;
+        int start = expected.start(some[at]);
+        ByteBuffer written = ByteBuffer.allocate((int) open.bytes(at, upTo));
+        open.write(at, upTo, ByteSink.into(written));
+        assertThat(written.clear())
+            .isEqualTo(ByteBuffer.wrap(expected.bytes(), start, expected.ends()[some[at]] - start));
+        long firstAlert = luck.nextLong(upTo + 1);
+        Curve read = new Curve(luck.nextBoolean(), 0);
+        Curve plain = new Curve(read.keepsRecords, 0);
+        read.startObject(firstAlert, upTo);
+        plain.startObject(firstAlert, upTo);
+        plain.add(expected, some[at]);
+        if (open.read(at, read).isEmpty()) {
+          assertThat(columns(read)).isDeepEqualTo(columns(plain));
+          assertThat(read.extras.build()).isEqualTo(plain.extras.build());
+        }
+      }
+    }
+  }
+
+  private static long[][] columns(Curve curve) {
+    long[][] rows = new long[curve.size][];
+    Arrays.setAll(
+        rows,
+        row ->
+            new long[] {
+              curve.exposureId[row],
+              Double.doubleToRawLongBits(curve.mjd[row]),
+              curve.band[row],
+              Float.floatToIntBits(curve.flux[row]),
+              Float.floatToIntBits(curve.fluxErr[row]),
+              curve.flaggedBefore[row],
+              curve.exposureId[row] < curve.firstAlertExposure()
+                  ? 0
+                  : curve.id(row) + curve.confidence(row)
+            });
+    return rows;
   }
 
   /** Alerts from the store's blocks are those that the model's Avro records give. */

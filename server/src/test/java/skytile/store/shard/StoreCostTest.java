@@ -136,7 +136,9 @@ class StoreCostTest {
       visit(store, own, ++id, field);
       assertThat(own.merge(Pace.LIVE)).isFalse();
     }
-    assertThat(readsOf(() -> own.lightCurves(new long[] {7L << 50}))).isEqualTo(3);
+    // One run's directory and time table, which are then kept, its leaf and its block.
+    assertThat(readsOf(() -> own.lightCurves(new long[] {7L << 50}))).isEqualTo(4);
+    assertThat(readsOf(() -> own.lightCurves(new long[] {7L << 50}))).isEqualTo(2);
 
     for (int visit = 1; visit <= Tuning.DEFAULT.maxDepth(); visit++) {
       assertThat(own.merge(Pace.LIVE)).isFalse();

@@ -1,0 +1,98 @@
+package skytile.store.shard;
+
+import java.util.List;
+import skytile.association.SearchArea;
+
+/**
+ * Brings a run's light curves of an area into the page cache. It finds whole stretches of the file,
+ * a leaf at a time, and reads only those that the kernel lacks. It checks nothing, since it serves
+ * nothing.
+ */
+final class Warming {
+  /** It bounds one call's work where the curves are short. */
+  private static final int MOST_LEAVES = 256;
+
+  /** Reading through this much costs a disk about as much as a seek. */
+  private static final int GAP_BYTES = 64 << 10;
+
+  private final PackedRun run;
+  private final Stretch blocks = new Stretch();
+  private final Stretch times = new Stretch();
+  private final Stretch sides = new Stretch();
+  private long bytes;
+
+  Warming(PackedRun run) {
+    this.run = run;
+  }
+
+  /**
+   * Reads a few megabytes of the objects before an id, and gives the id to go on from. Of a curve
+   * that is longer than that, only the start is read.
+   */
+  long read(SearchArea area, long before) {
+    TableCursor<Leaf> index = run.index(SeekHints.ranges(area.ranges()));
+    long end = Math.min(before, run.region().toObjectId());
+    long from = area.firstFrom(run.region().fromKey());
+    long next = before;
+    boolean found = from < end && index.seek(from);
+    for (int leaves = 1; found && index.key() < end; leaves++) {
+      Leaf leaf = index.leaf();
+      long last = add(leaf, area, end);
+      if (bytes >= Layers.PAGE_BYTES || leaves == MOST_LEAVES) {
+        next = Math.min(before, last + 1);
+        break;
+      }
+      from = area.firstFrom(leaf.nextKey());
+      found = from < end && index.leaveLeaf(from);
+    }
+    List.of(blocks, times, sides).forEach(Stretch::read);
+    return next;
+  }
+
+  /** Gives the last object that it has dealt with. */
+  private long add(Leaf leaf, SearchArea area, long end) {
+    long[] keys = leaf.column(Leaf.Field.KEY);
+    int[] entries = area.find(keys);
+    SideIndex.Place place = leaf.side(Side.HISTORY);
+    SideIndex side =
+        place.isEmpty() || entries.length == 0 ? null : new SideIndex(run.file, place, leaf.size());
+    for (int at = 0; at < entries.length && keys[entries[at]] < end; at++) {
+      int entry = entries[at];
+      if (at == 0) {
+        times.add(leaf.timesPosition(), leaf.timesPosition() + leaf.timesLength());
+      }
+      blocks.add(leaf.position(entry), leaf.position(entry + 1));
+      if (side != null) {
+        sides.add(side.position(entry), side.position(entry + 1));
+      }
+      if (bytes >= Layers.PAGE_BYTES) {
+        return keys[entry];
+      }
+    }
+    return keys[keys.length - 1];
+  }
+
+  /** Bytes that are wanted, and lie close together. */
+  private final class Stretch {
+    private long start;
+    private long end;
+
+    /** Positions never fall. */
+    void add(long from, long to) {
+      if (start == end || from > end + GAP_BYTES) {
+        read();
+        start = from;
+        end = from;
+      }
+      bytes += to - end;
+      end = to;
+    }
+
+    void read() {
+      int length = Math.toIntExact(end - start);
+      if (length > 0 && !run.file.isCached(start, length)) {
+        run.file.read(start, length);
+      }
+    }
+  }
+}
