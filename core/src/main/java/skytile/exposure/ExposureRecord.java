@@ -92,6 +92,7 @@ public record ExposureRecord(
         Optional.of(fixed));
   }
 
+  /** One that has premises keeps its own recipe. */
   public ExposureRecord decided(int fixedRecipe, DecisionHash decided, OptionalInt founded) {
     return new ExposureRecord(
         id,
@@ -100,7 +101,7 @@ public record ExposureRecord(
         detections,
         hash,
         footprint,
-        fixedRecipe,
+        premises.isPresent() ? recipe : fixedRecipe,
         Optional.of(decided),
         waitSeconds,
         covered,

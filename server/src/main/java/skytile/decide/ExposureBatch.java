@@ -50,6 +50,11 @@ public final class ExposureBatch {
     return exposures.stream().mapToLong(one -> one.exposure().size()).sum();
   }
 
+  /** Those that are within reach of some detection. */
+  KnownObjects within(KnownObjects objects) {
+    return area.select(objects);
+  }
+
   /** As {@link Association#thinned}. */
   KnownObjects thinned(KnownObjects piece) {
     return Association.thinned(piece, exposures);
@@ -62,7 +67,7 @@ public final class ExposureBatch {
 
   /** The same from the sum of older proposals, given what the exposures in between have added. */
   public List<Decision> decide(KnownObjects proposed, KnownObjects addedSince) {
-    KnownObjects known = proposed.plus(area.select(addedSince));
+    KnownObjects known = proposed.plus(addedSince);
     List<Decision> decisions = new ArrayList<>();
     for (Association next : exposures) {
       decisions.add(next.decide(known));

@@ -3,7 +3,6 @@ package skytile.decide;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Timeouts;
 import skytile.exposure.ExposureFile;
 import skytile.save.files.FileName;
@@ -22,14 +21,13 @@ import skytile.world.World;
 public final class LostDecisions {
   private final World world;
   private final LedgerStateMachine stateMachine;
-  private final Proposals proposals;
+  private final Matcher matcher;
   private long triedNanos;
 
-  public LostDecisions(
-      World world, LedgerStateMachine stateMachine, ReplicaCalls replicas, int memoryMib) {
+  public LostDecisions(World world, LedgerStateMachine stateMachine, Matcher matcher) {
     this.world = world;
     this.stateMachine = stateMachine;
-    this.proposals = new Proposals(world, replicas, memoryMib);
+    this.matcher = matcher;
     this.triedNanos = world.loop().nanoTime();
   }
 
@@ -50,10 +48,11 @@ public final class LostDecisions {
     int before = held.indexOf(batch.getFirst());
     long after =
         before == 0 ? ledger.register().start().exposureId() : held.get(before - 1).exposure().id();
+    Past past = new Past(ledger.register().lineage(after), List.of());
     CompletableFuture<byte[]> redone =
         Futures.all(batch.stream().map(stateMachine.payloads()::exposure).toList())
             .thenComposeAsync(
-                rows -> proposals.decide(ledger.map().orElseThrow().charter(), after, rows),
+                rows -> matcher.decide(ledger.map().orElseThrow().charter(), past, rows),
                 world.loop())
             .thenApplyAsync(
                 decisions -> {

@@ -1,26 +1,23 @@
 package skytile.decide;
 
-import java.nio.ByteBuffer;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.cluster.Charter;
-import skytile.cluster.ReplicaCalls;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Timeouts;
-import skytile.decide.Proposals.Ruling;
-import skytile.exposure.Decision;
-import skytile.exposure.DecisionHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.limit.MemoryShare;
 import skytile.save.files.FileName;
-import skytile.save.ledger.Command;
-import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
@@ -31,49 +28,24 @@ import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
- * Decides which object each detection belongs to. It runs beside the leader: tiles propose, it
- * applies the rule, and the log records.
+ * Has each detection given its object. It runs beside the leader, as a pipeline of {@link Batch}es:
+ * the {@link Matcher} rules, a majority of the voters stores the ruling, and the log records it.
+ * Only the rulings wait for each other. Rows that are still being saved are matched too, and count
+ * if the ledger then saves those very rows next.
  *
- * <p>A decision counts only if the last decided exposure is still the one that it follows, so a
- * change of leader cannot found an object twice.
- *
- * <p>In a backlog it works one batch ahead: that batch gets the tiles' objects as of the last
- * decided exposure, and what the batch before it adds to them. It is recorded only once the ledger
- * holds exactly the decisions that it was built on.
+ * <p>An entry names the digest of the history that it was worked out on, and is void after any
+ * other. So entries may be appended before their predecessors commit, and a change of leader cannot
+ * found an object twice. Whatever fails or turns out void takes all later batches with it. The
+ * control thread owns this.
  */
 public final class Resolver {
-  /** One exposure's decision, as the log records it. */
-  private record Packed(byte[] file, DecisionHash hash, int newObjects) {
-    static List<Packed> of(Ruling ruling) {
-      return IntStream.range(0, ruling.exposures().size())
-          .mapToObj(i -> of(ruling.exposures().get(i), ruling.decisions().get(i)))
-          .toList();
-    }
-
-    static Packed of(Exposure exposure, Decision decision) {
-      return new Packed(
-          ExposureFile.encode(decision),
-          DecisionHash.of(exposure, decision),
-          decision.newObjects().orElseThrow());
+  /** Rows that are being saved. */
+  private record Offer(FileName name, byte[] bytes) {
+    /** A guess, until the file is decoded: a row takes about 18 bytes of it. */
+    long bulk() {
+      return bytes.length / 16;
     }
   }
-
-  /**
-   * The decisions of the exposures past {@code after}, as they are worked out.
-   *
-   * @param queued completes once it has asked for memory. The batch after it must ask later, since
-   *     that one holds its memory while it waits for this one.
-   */
-  private record Batch(
-      long after,
-      long through,
-      int cuts,
-      CompletableFuture<Void> queued,
-      CompletableFuture<Ruling> ruling,
-      CompletableFuture<List<Packed>> packed) {}
-
-  /** Good only if these very rows are the next to be saved after its exposure. */
-  private record Early(Batch batch, FileName rows, CompletableFuture<Command.Decide> decide) {}
 
   /** Why this node cannot decide what follows that exposure. */
   private record Shortage(long after, int cuts, String why) {}
@@ -82,55 +54,66 @@ public final class Resolver {
   private static final int MAX_EXPOSURES = 256;
   private static final int MAX_DETECTIONS = 100_000;
 
-  /** Two batches together take less memory than the largest exposure. */
-  private static final int MAX_DETECTIONS_OF_TWO =
-      MemoryShare.maxDetections(MemoryShare.PROCESS_MIB) / 2;
+  /**
+   * One is ruled on while the next ones are read and prepared. Later exposures gather meanwhile.
+   */
+  private static final int MAX_BATCHES_MATCHING = 3;
+
+  /** Of all batches together, unless there is only one. A row takes 80 bytes until its commit. */
+  private static final int MAX_BULK = MemoryShare.maxDetections(MemoryShare.PROCESS_MIB);
 
   private static final Duration PAUSE_AFTER_FAILURE = Timeouts.RETRY.multipliedBy(2);
 
   private final World world;
   private final LedgerStateMachine stateMachine;
-  private final Proposals proposals;
-  private final FieldIndex index;
+  private final Matcher matcher;
   private final PayloadWrites writes;
-  private Optional<Early> early = Optional.empty();
-  private Optional<Batch> current = Optional.empty();
-  private Optional<Batch> ahead = Optional.empty();
+
+  /** Consecutive, from the last decided exposure on. Those that are saved come first. */
+  private final List<Batch> pipeline = new ArrayList<>();
+
+  private final NavigableMap<Long, Offer> offers = new TreeMap<>();
+
+  // The pipeline was begun under these.
+  private long term;
+  private int cuts;
+
+  /** After a failure nothing is begun, until the pipeline has drained and the tiles answer. */
+  private boolean isPaused;
+
+  private long turnNanos;
   private Optional<Shortage> shortage = Optional.empty();
   private volatile double lastSeconds = Double.NaN;
 
   public Resolver(
-      World world,
-      LedgerStateMachine stateMachine,
-      ReplicaCalls replicas,
-      FieldIndex index,
-      PayloadWrites writes,
-      int memoryMib) {
+      World world, LedgerStateMachine stateMachine, Matcher matcher, PayloadWrites writes) {
     this.world = world;
     this.stateMachine = stateMachine;
-    this.proposals = new Proposals(world, replicas, memoryMib);
-    this.index = index;
+    this.matcher = matcher;
     this.writes = writes;
     stateMachine.onChange(this::advance);
   }
 
-  /** Works out and stores a decision while its rows are being saved, if nothing else is waiting. */
+  /**
+   * Works out and stores a decision while its rows are being saved, if nothing else is waiting.
+   * Behind another batch, rows whose decision needs no file had better gather.
+   */
   public void foresee(FileName name, byte[] bytes) {
-    Ledger ledger = stateMachine.ledger();
-    long after = ledger.lastDecided();
     if (stateMachine.leads()
-        && current.isEmpty()
         && name.kind() == FileName.Kind.ROWS
-        && name.exposureId() > after
-        && early
-            .filter(
-                one -> one.batch().after() == after && one.rows().exposureId() <= name.exposureId())
-            .isEmpty()) {
-      var rows =
-          CompletableFuture.supplyAsync(
-              () -> List.of(ExposureFile.decodeRows(bytes)), world.workers());
-      Batch batch = resolve(after, name.exposureId(), rows, Optional.empty());
-      early = Optional.of(new Early(batch, name, store(batch)));
+        && name.exposureId() > stateMachine.ledger().lastSaved()) {
+      pipeline.stream()
+          .filter(batch -> batch.after < name.exposureId() && name.exposureId() < batch.through)
+          .findFirst()
+          .ifPresent(this::dropFrom);
+      if (pipeline.isEmpty() || !writes.fitsInline(bytes)) {
+        offers.put(name.exposureId(), new Offer(name, bytes));
+      }
+      advance();
+      while (offers.size() > MAX_EXPOSURES
+          || offers.values().stream().mapToLong(Offer::bulk).sum() > MAX_BULK) {
+        offers.pollLastEntry();
+      }
     }
   }
 
@@ -151,65 +134,50 @@ public final class Resolver {
   }
 
   private void advance() {
-    if (current.isEmpty()) {
-      begin();
-    }
-    if (ahead.isEmpty()) {
-      ahead = current.flatMap(this::workAhead);
-    }
-  }
-
-  private void begin() {
-    long after = stateMachine.ledger().lastDecided();
-    Optional<Batch> worked = ahead.filter(this::comesNext);
-    ahead = Optional.empty();
-    List<HeldExposure> held = waitingAfter(after);
-    if (held.isEmpty()) {
-      return;
-    }
-    Optional<Early> foreseen =
-        early.filter(one -> comesNext(one.batch()) && hasRows(held.getFirst(), one.rows()));
-    early = Optional.empty();
-    Batch batch =
-        foreseen
-            .map(Early::batch)
-            .or(() -> worked)
-            .orElseGet(() -> resolve(after, held, Optional.empty()));
-    current = Optional.of(batch);
-    record(batch, foreseen.map(Early::decide).orElseGet(() -> store(batch)));
-  }
-
-  private Optional<Batch> workAhead(Batch batch) {
-    if (!comesNext(batch) || batch.ruling().isCompletedExceptionally()) {
-      return Optional.empty();
-    }
-    List<HeldExposure> held = waitingAfter(batch.through());
-    long detections =
-        Stream.concat(heldOf(batch).stream(), held.stream())
-            .mapToLong(one -> one.exposure().bulk())
-            .sum();
-    return held.isEmpty() || detections > MAX_DETECTIONS_OF_TWO
-        ? Optional.empty()
-        : Optional.of(resolve(batch.through(), held, Optional.of(batch)));
-  }
-
-  private boolean comesNext(Batch batch) {
     Ledger ledger = stateMachine.ledger();
-    return batch.after() == ledger.lastDecided() && batch.cuts() == ledger.cuts();
+    if (term != stateMachine.term() || cuts != ledger.cuts()) {
+      term = stateMachine.term();
+      cuts = ledger.cuts();
+      pipeline.clear();
+      offers.clear();
+    }
+    if (stateMachine.leads()) {
+      retire(ledger);
+      confirm(ledger);
+      append(ledger);
+      fill(ledger);
+    }
   }
 
-  /** The next batch's exposures, if this node may decide them. */
-  private List<HeldExposure> waitingAfter(long after) {
-    Ledger ledger = stateMachine.ledger();
-    return stateMachine.leads() && after < ledger.lastSaved() && ledger.holdsAllAfter(after)
-        ? ledger.held(after, Long.MAX_VALUE, MAX_EXPOSURES, MAX_DETECTIONS)
-        : List.of();
+  /** Drops the batches that are committed, or all if the ledger has gone another way. */
+  private void retire(Ledger ledger) {
+    while (!pipeline.isEmpty() && pipeline.getFirst().after != ledger.lastDecided()) {
+      Batch first = pipeline.removeFirst();
+      if (first.isAppended
+          && ledger
+              .register()
+              .digestAsOf(first.through)
+              .equals(Optional.of(first.end.resultNow()))) {
+        lastSeconds = (world.loop().nanoTime() - turnNanos) / 1e9;
+        turnNanos = world.loop().nanoTime();
+      } else {
+        pipeline.clear();
+      }
+    }
   }
 
-  private List<HeldExposure> heldOf(Batch batch) {
-    return stateMachine
-        .ledger()
-        .held(batch.after(), batch.through(), MAX_EXPOSURES, Integer.MAX_VALUE);
+  /** Holds the rows that were foreseen against those that the ledger has saved since. */
+  private void confirm(Ledger ledger) {
+    for (Batch batch : pipeline) {
+      if (!batch.saved.isDone() && batch.after < ledger.lastSaved()) {
+        List<HeldExposure> next = ledger.held(batch.after, Long.MAX_VALUE, 1, 0);
+        if (next.stream().noneMatch(held -> hasRows(held, batch.foreseen.orElseThrow()))) {
+          dropFrom(batch);
+          return;
+        }
+        saved(batch, next);
+      }
+    }
   }
 
   private static boolean hasRows(HeldExposure held, FileName name) {
@@ -221,112 +189,165 @@ public final class Resolver {
     };
   }
 
-  private void record(Batch batch, CompletableFuture<Command.Decide> decide) {
-    long startNanos = world.loop().nanoTime();
+  private void saved(Batch batch, List<HeldExposure> held) {
+    if (batch.equals(pipeline.getFirst())) {
+      turnNanos = world.loop().nanoTime();
+    }
+    batch.saved.complete(held.stream().map(HeldExposure::exposure).toList());
+  }
+
+  /** In order. A voter of release 3 would not check the digest, so with one it is one at a time. */
+  private void append(Ledger ledger) {
+    pipeline.stream()
+        .limit(ledger.has(FeatureLevel.EDITIONS) ? pipeline.size() : 1)
+        .takeWhile(batch -> batch.entry.state() == Future.State.SUCCESS)
+        .filter(batch -> !batch.isAppended)
+        .forEachOrdered(
+            batch -> {
+              batch.isAppended = true;
+              Futures.listen(
+                  world.loop(),
+                  stateMachine.record(batch.entry.resultNow()),
+                  _ -> {
+                    dropFrom(batch); // if it is still here, it was void
+                    advance();
+                  },
+                  failure -> failed(batch, failure));
+            });
+  }
+
+  private void fill(Ledger ledger) {
+    offers.headMap(ledger.lastSaved(), true).clear();
+    boolean goesOn = !isPaused;
+    while (goesOn
+        && pipeline.stream().filter(it -> !it.ruling.isDone()).count() < MAX_BATCHES_MATCHING) {
+      long after = pipeline.isEmpty() ? ledger.lastDecided() : pipeline.getLast().through;
+      goesOn = after < ledger.lastSaved() ? beginSaved(ledger, after) : beginOffered(after);
+    }
+  }
+
+  private boolean beginSaved(Ledger ledger, long after) {
+    List<HeldExposure> held = ledger.held(after, Long.MAX_VALUE, MAX_EXPOSURES, MAX_DETECTIONS);
+    long bulk = held.stream().mapToLong(one -> one.exposure().bulk()).sum();
+    if (!ledger.holdsAllAfter(after) || !hasRoomFor(bulk)) {
+      return false;
+    }
+    var rows = Futures.all(held.stream().map(stateMachine.payloads()::exposure).toList());
+    saved(begin(after, held.getLast().exposure().id(), bulk, Optional.empty(), rows), held);
+    return true;
+  }
+
+  /** Files overtake each other, so behind another batch only the very next id is a fair guess. */
+  private boolean beginOffered(long after) {
+    var next = offers.higherEntry(after);
+    if (next == null
+        || (!pipeline.isEmpty() && next.getKey() != after + 1)
+        || !hasRoomFor(next.getValue().bulk())) {
+      return false;
+    }
+    Offer offer = next.getValue();
+    offers.remove(next.getKey());
+    var rows =
+        CompletableFuture.supplyAsync(
+            () -> List.of(ExposureFile.decodeRows(offer.bytes())), world.workers());
+    begin(after, next.getKey(), offer.bulk(), Optional.of(offer.name()), rows);
+    return true;
+  }
+
+  private boolean hasRoomFor(long bulk) {
+    return pipeline.isEmpty()
+        || pipeline.stream().mapToLong(batch -> batch.bulk).sum() + bulk <= MAX_BULK;
+  }
+
+  private Batch begin(
+      long after,
+      long through,
+      long bulk,
+      Optional<FileName> foreseen,
+      CompletableFuture<List<Exposure>> rows) {
+    var follows =
+        pipeline.isEmpty()
+            ? completedFuture(stateMachine.ledger().register().digestAsOf(after).orElseThrow())
+            : pipeline.getLast().end;
+    // A batch holds its memory while it waits for the one before, which must so get its own first.
+    var inTurn = pipeline.isEmpty() ? rows : pipeline.getLast().asked.thenCompose(_ -> rows);
+    Batch batch = new Batch(after, through, bulk, foreseen, follows, cuts, world.loop(), writes);
+    pipeline.add(batch);
+    Futures.listen(world.loop(), inTurn, read -> match(batch, read), why -> failed(batch, why));
+    Futures.listen(world.loop(), batch.ruling, _ -> advance(), _ -> {});
+    Futures.listen(world.loop(), batch.entry, _ -> advance(), why -> failed(batch, why));
+    return batch;
+  }
+
+  private void match(Batch batch, List<Exposure> exposures) {
+    int place = pipeline.indexOf(batch);
+    if (place < 0) {
+      return;
+    }
+    batch.bulk = Math.max(batch.bulk, exposures.stream().mapToLong(Exposure::size).sum());
+    Ledger ledger = stateMachine.ledger();
+    Past past =
+        new Past(
+            ledger.register().lineage(ledger.lastDecided()),
+            pipeline.subList(0, place).stream().map(Batch::pending).toList());
     Futures.listen(
-        world.loop(),
-        decide.thenComposeAsync(stateMachine::record, world.loop()),
-        _ -> {
-          lastSeconds = (world.loop().nanoTime() - startNanos) / 1e9;
-          resume(isRecorded(batch));
-        },
-        failure -> failed(batch, failure));
+        Futures.attempt(() -> matcher.decide(ledger.map().orElseThrow().charter(), past, exposures))
+            .thenApplyAsync(decisions -> new Ruling(exposures, decisions), world.workers()),
+        batch.ruling::complete,
+        batch.ruling::completeExceptionally);
+    batch.asked.complete(null);
+  }
+
+  private void dropFrom(Batch batch) {
+    int place = pipeline.indexOf(batch);
+    if (place >= 0) {
+      pipeline.subList(place, pipeline.size()).clear();
+    }
   }
 
   private void failed(Batch batch, Throwable failure) {
-    if (failure instanceof NearbyObjects.TooDense) {
-      shortage =
-          Optional.of(
-              new Shortage(batch.after(), batch.cuts(), String.valueOf(failure.getMessage())));
+    if (!pipeline.contains(batch)) {
+      return;
     }
+    dropFrom(batch);
+    // Rows that were only foreseen get their try once they are saved.
+    if (batch.saved.isDone()) {
+      if (failure instanceof NearbyObjects.TooDense) {
+        shortage =
+            Optional.of(new Shortage(batch.after, cuts, String.valueOf(failure.getMessage())));
+      }
+      report(batch.after, failure);
+      if (!isPaused) {
+        isPaused = true;
+        world.loop().schedule(PAUSE_AFTER_FAILURE, this::resumeOnceTilesAnswer);
+      }
+    }
+  }
+
+  private static void report(long after, Throwable failure) {
     if (failure instanceof Unavailable) {
-      LOG.warn("exposures past {} wait: {}", batch.after(), failure.getMessage());
+      LOG.warn("exposures past {} wait: {}", after, failure.getMessage());
     } else {
-      LOG.error("resolving past exposure {} failed", batch.after(), failure);
-    }
-    world.loop().schedule(PAUSE_AFTER_FAILURE, () -> resumeOnceTilesAnswer(batch));
-  }
-
-  private void resumeOnceTilesAnswer(Batch batch) {
-    if (stateMachine.leads() && comesNext(batch)) {
-      Futures.listen(
-          world.loop(),
-          proposals.probe(batch.after()),
-          _ -> resume(false),
-          failure -> failed(batch, failure));
-    } else {
-      resume(false);
+      LOG.error("resolving past exposure {} failed", after, failure);
     }
   }
 
-  /** The command may have been void, and another leader's decisions, by another recipe, logged. */
-  private boolean isRecorded(Batch batch) {
-    return heldOf(batch).stream()
-        .map(one -> one.exposure().decision())
-        .toList()
-        .equals(batch.packed().resultNow().stream().map(one -> Optional.of(one.hash())).toList());
-  }
-
-  private void resume(boolean isRecorded) {
-    current = Optional.empty();
-    ahead = ahead.filter(_ -> isRecorded);
-    advance();
-  }
-
-  private Batch resolve(long after, List<HeldExposure> held, Optional<Batch> before) {
-    return resolve(
-        after,
-        held.getLast().exposure().id(),
-        Futures.all(held.stream().map(stateMachine.payloads()::exposure).toList()),
-        before);
-  }
-
-  private Batch resolve(
-      long after,
-      long through,
-      CompletableFuture<List<Exposure>> exposures,
-      Optional<Batch> before) {
-    Charter charter = stateMachine.ledger().map().orElseThrow().charter();
-    long asOf = before.map(Batch::after).orElse(after);
-    CompletableFuture<Ruling> between =
-        before.map(Batch::ruling).orElse(CompletableFuture.completedFuture(Ruling.NONE));
-    Optional<ReadyField> ready = index.after(after);
-    CompletableFuture<Void> queued = new CompletableFuture<>();
-    CompletableFuture<Ruling> ruling =
-        before
-            .map(one -> one.queued().thenCompose(_ -> exposures))
-            .orElse(exposures)
-            .thenCompose(
-                rows -> {
-                  var started = proposals.decide(charter, asOf, between, ready, rows);
-                  queued.complete(null);
-                  return started;
-                });
-    Futures.whenDone(ruling, () -> queued.complete(null)); // its rows may not have been read
-    return new Batch(
-        after, through, stateMachine.ledger().cuts(), queued, ruling, ruling.thenApply(Packed::of));
-  }
-
-  private CompletableFuture<Command.Decide> store(Batch batch) {
-    return batch.packed().thenCompose(decisions -> store(batch, decisions));
-  }
-
-  private CompletableFuture<Command.Decide> store(Batch batch, List<Packed> decisions) {
-    int[] sizes = decisions.stream().mapToInt(one -> one.file().length).toArray();
-    ByteBuffer joined = ByteBuffer.allocate(IntStream.of(sizes).sum());
-    decisions.forEach(one -> joined.put(one.file()));
-    List<DecisionHash> hashes = decisions.stream().map(Packed::hash).toList();
-    return Futures.on(world.loop(), () -> writes.decisions(batch.through(), joined.array()))
-        .thenApply(
-            stored ->
-                new Command.Decide(
-                    batch.after(),
-                    batch.through(),
-                    batch.cuts(),
-                    EarlierRelease.LAST_RECIPE,
-                    Optional.of(stored),
-                    sizes,
-                    hashes,
-                    decisions.stream().mapToInt(Packed::newObjects).toArray()));
+  private void resumeOnceTilesAnswer() {
+    if (!pipeline.isEmpty()) {
+      world.loop().schedule(PAUSE_AFTER_FAILURE, this::resumeOnceTilesAnswer);
+      return;
+    }
+    long after = stateMachine.ledger().lastDecided();
+    Futures.listen(
+        world.loop(),
+        stateMachine.leads() ? matcher.probe(after) : completedFuture(null),
+        _ -> {
+          isPaused = false;
+          advance();
+        },
+        failure -> {
+          report(after, failure);
+          world.loop().schedule(PAUSE_AFTER_FAILURE, this::resumeOnceTilesAnswer);
+        });
   }
 }

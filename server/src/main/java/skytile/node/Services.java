@@ -14,6 +14,8 @@ import skytile.control.Controller;
 import skytile.control.Membership;
 import skytile.decide.FieldIndex;
 import skytile.decide.LostDecisions;
+import skytile.decide.Matcher;
+import skytile.decide.Proposals;
 import skytile.decide.Resolver;
 import skytile.follow.SurveyFollower;
 import skytile.publish.feed.Feed;
@@ -132,8 +134,8 @@ public final class Services {
         new PayloadWrites(
             world, stateMachine, files, writes, peers.duties(), config.files().inlineBytes());
     FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
-    resolver =
-        new Resolver(world, stateMachine, replicas, fieldIndex, payloads, config.memoryMib());
+    Matcher matcher = new Proposals(world, replicas, fieldIndex, config.memoryMib());
+    resolver = new Resolver(world, stateMachine, matcher, payloads);
     files.onArrival(resolver::foresee);
     OutlookService outlook = new OutlookService(world.loop(), stateMachine, peers, log);
     new SaveRequests(
@@ -173,7 +175,7 @@ public final class Services {
             stateMachine,
             files,
             reads,
-            new LostDecisions(world, stateMachine, replicas, config.memoryMib())::redo,
+            new LostDecisions(world, stateMachine, matcher)::redo,
             follower.tiles());
     controller =
         new Controller(

@@ -87,13 +87,12 @@ class LateReplicasTest {
     subscribeTo(2, 3, Streams::openToStay);
     subscribeTo(2, 3);
     rest(1);
-    follower.life.slowDisk(15 * Timeline.SECOND);
+    follower.life.stallDisk(15 * Timeline.SECOND);
     save(Telescope.oneMebibyte(2));
     rest(14);
     assertThat(ends).singleElement().asString().contains("fallen behind");
 
     ends.clear();
-    follower.life.slowDisk(0);
     save(3);
     site.timeline.runUntil(() -> !ends.isEmpty(), Duration.ofMinutes(5));
     assertThat(ends).containsExactly(true);

@@ -16,6 +16,7 @@ final class Life implements Scheduler {
   private long clockOffset;
   private long wallOffsetMillis;
   private long extraDiskNanos;
+  private long stalledUntilNanos;
   private long extraUpkeepNanos;
   private boolean areReadsStuck;
   private boolean areFilesStuck;
@@ -62,6 +63,11 @@ final class Life implements Scheduler {
 
   void slowDisk(long extraNanos) {
     extraDiskNanos = extraNanos;
+  }
+
+  /** No task of a pool that is begun within this time ends before it is over. */
+  void stallDisk(long nanos) {
+    stalledUntilNanos = timeline.now() + nanos;
   }
 
   /** Slows flushes and merges, and leaves appends and reads as fast as before. */
@@ -141,7 +147,11 @@ final class Life implements Scheduler {
 
   /** Tasks in a pool overtake each other. */
   private Executor pool(long delayNanos) {
-    return task -> timeline.after(timeline.delay(delayNanos + extraDiskNanos), () -> execute(task));
+    return task ->
+        timeline.after(
+            Math.max(0, stalledUntilNanos - timeline.now())
+                + timeline.delay(delayNanos + extraDiskNanos),
+            () -> execute(task));
   }
 
   private void drainSoon() {

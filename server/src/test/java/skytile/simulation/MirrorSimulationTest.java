@@ -481,8 +481,7 @@ class MirrorSimulationTest {
   private static DecidedExposure withNextRecipe(DecidedExposure decided) {
     ExposureRecord row = decided.exposure();
     return new DecidedExposure(
-        row.decided(Recipe.NEWEST + 1, row.decision().orElseThrow(), row.newObjects()),
-        decided.digest());
+        row.under(Recipe.NEWEST + 1, row.premises().orElseThrow()), decided.digest());
   }
 
   private static List<SimulatedMirror> chain(Site site) {

@@ -23,7 +23,8 @@ import skytile.world.Unavailable;
  * told late, its open appends may or may not commit, and voters are given entries late.
  */
 final class ModelLog {
-  private record Proposal(Voter from, Consumer<Boolean> outcome, Optional<byte[]> entry) {}
+  private record Proposal(
+      Voter from, Consumer<Boolean> outcome, Optional<byte[]> entry, long dueNanos) {}
 
   /** What one node's log folder holds: a snapshot, and the entries after it. */
   private static final class Folder {
@@ -49,6 +50,9 @@ final class ModelLog {
 
   /** As when a needed follower answers heartbeats while its disk is busy: only reads go on. */
   boolean stallsEntries;
+
+  /** How long an entry takes at least, as when the other voters are far away. */
+  long commitNanos;
 
   /** As when a new voter is slow to catch up. */
   boolean refusesNewVoters;
@@ -225,7 +229,7 @@ final class ModelLog {
               .filter(it -> !stallsEntries || it.entry().isEmpty())
               .findFirst()
               .orElse(null);
-      if (proposal == null) {
+      if (proposal == null || proposal.dueNanos() > timeline.now()) {
         break;
       }
       proposals.remove(proposal);
@@ -313,8 +317,9 @@ final class ModelLog {
                         ? result.complete(null)
                         : result.completeExceptionally(new Unavailable("deposed"));
               },
-              entry));
-      timeline.after(timeline.delay(30 * MILLI), ModelLog.this::commit);
+              entry,
+              timeline.now() + commitNanos));
+      timeline.after(commitNanos + timeline.delay(30 * MILLI), ModelLog.this::commit);
       return result;
     }
 

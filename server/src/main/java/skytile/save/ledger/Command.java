@@ -6,6 +6,7 @@ import skytile.cluster.ClusterClock.Timestamp;
 import skytile.cluster.ClusterMap;
 import skytile.exposure.DecisionHash;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.exposure.Jumps;
 import skytile.exposure.Rider;
@@ -147,6 +148,8 @@ public sealed interface Command {
    * @param sizes the bytes of each exposure's decision
    * @param hashes of each exposure's decision, which the digest chains
    * @param newObjects how many objects each exposure founds. Empty before release 3
+   * @param follows the digest as of {@code after} that they were worked out on. Empty before
+   *     release 4
    */
   record Decide(
       long after,
@@ -156,7 +159,8 @@ public sealed interface Command {
       Optional<Stored> decisions,
       int[] sizes,
       List<DecisionHash> hashes,
-      int[] newObjects)
+      int[] newObjects,
+      Optional<HistoryDigest> follows)
       implements Command {}
 
   /**

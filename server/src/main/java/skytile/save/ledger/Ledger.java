@@ -337,6 +337,7 @@ public final class Ledger {
   void decide(Command.Decide decide, Stored stored) {
     if (decide.after() != lastDecided()
         || decide.cuts() != cuts
+        || followsAnotherHistory(decide)
         || !custody.log(stored, map.orElseThrow().voters())) {
       return;
     }
@@ -350,9 +351,8 @@ public final class Ledger {
           decide.newObjects().length == 0
               ? OptionalInt.empty()
               : OptionalInt.of(decide.newObjects()[count]);
-      int recipe = saved.premises().isPresent() ? saved.recipe() : decide.recipe();
       ExposureRecord exposure =
-          isPacked ? saved.decided(recipe, decide.hashes().get(count), newObjects) : saved;
+          isPacked ? saved.decided(decide.recipe(), decide.hashes().get(count), newObjects) : saved;
       int length = isPacked ? decide.sizes()[count++] : exposure.detections() * Long.BYTES;
       var decision = Optional.of(new HeldExposure.Part(decisions, offset, length));
       register.put(exposure);
@@ -364,6 +364,13 @@ public final class Ledger {
     Invariants.check(
         lastDecided() == decide.through() && offset == decisions.bytes(),
         "a decision covers its exposures exactly");
+  }
+
+  /** Release 3 skips the digest, and all voters must apply an entry alike. */
+  private boolean followsAnotherHistory(Command.Decide decide) {
+    return has(FeatureLevel.EDITIONS)
+        && decide.follows().isPresent()
+        && !decide.follows().equals(register.digestAsOf(decide.after()));
   }
 
   void publish(Command.Publish publish) {

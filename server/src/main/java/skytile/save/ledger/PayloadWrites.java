@@ -47,9 +47,13 @@ public final class PayloadWrites {
         && !stateMachine.commitsAloneAmongVoters();
   }
 
+  public boolean fitsInline(byte[] bytes) {
+    return bytes.length <= inlineBytes;
+  }
+
   /** Stores the decisions of the exposures up to this one. */
   public CompletableFuture<Stored> decisions(long through, byte[] bytes) {
-    if (bytes.length <= inlineBytes && takesInline()) {
+    if (fitsInline(bytes) && takesInline()) {
       return completedFuture(Stored.inline(bytes));
     }
     return CompletableFuture.supplyAsync(

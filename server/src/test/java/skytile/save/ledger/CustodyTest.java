@@ -221,7 +221,8 @@ class CustodyTest {
             Optional.of(file),
             new int[] {10},
             List.of(new DecisionHash(1, 2)),
-            new int[] {1}),
+            new int[] {1},
+            Optional.empty()),
         file);
     return ledger.lastDecided() == id;
   }

@@ -215,7 +215,15 @@ class EditionsTest {
     List<DecisionHash> hashes = List.of(new DecisionHash(id, 0));
     ledger.decide(
         new Command.Decide(
-            id - 1, id, 0, 2, Optional.of(BYTES), new int[] {Long.BYTES}, hashes, new int[] {1}),
+            id - 1,
+            id,
+            0,
+            2,
+            Optional.of(BYTES),
+            new int[] {Long.BYTES},
+            hashes,
+            new int[] {1},
+            Optional.empty()),
         BYTES);
   }
 

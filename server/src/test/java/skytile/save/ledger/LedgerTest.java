@@ -58,7 +58,8 @@ class LedgerTest {
         Optional.empty(),
         new int[] {Long.BYTES},
         List.of(DECIDED),
-        new int[] {1});
+        new int[] {1},
+        Optional.empty());
   }
 
   private Admission apply(Command.Save save) {
@@ -119,11 +120,20 @@ class LedgerTest {
     apply(save(2, 1, 61_000, false));
 
     ledger.decide(
-        new Command.Decide(0, 1, 0, 0, Optional.empty(), new int[0], List.of(), new int[0]),
+        new Command.Decide(
+            0, 1, 0, 0, Optional.empty(), new int[0], List.of(), new int[0], Optional.empty()),
         new Stored(new Payload.InLog(new long[] {1}, Long.BYTES), List.of()));
     ledger.decide(
         new Command.Decide(
-            1, 2, 0, 7, Optional.empty(), new int[] {Long.BYTES}, List.of(DECIDED), new int[0]),
+            1,
+            2,
+            0,
+            7,
+            Optional.empty(),
+            new int[] {Long.BYTES},
+            List.of(DECIDED),
+            new int[0],
+            Optional.empty()),
         ONE_OBJECT);
 
     List<ExposureRecord> rows = ledger.register().between(0, 2, 9);

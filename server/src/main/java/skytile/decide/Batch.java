@@ -1,0 +1,115 @@
+package skytile.decide;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import skytile.exposure.ExposureFile;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
+import skytile.save.files.FileName;
+import skytile.save.ledger.Command;
+import skytile.save.ledger.EarlierRelease;
+import skytile.save.ledger.Lineage;
+import skytile.save.ledger.PayloadWrites;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/**
+ * The exposures past {@code after}, up to {@code through}, on their way into one entry of the log.
+ * Once they have a ruling it is stored. Once they are saved too, the entry is ready.
+ */
+final class Batch {
+  final long after;
+  final long through;
+
+  /** As {@link ExposureRecord#bulk}. */
+  long bulk;
+
+  /** The rows that it was begun on, if those were still being saved. */
+  final Optional<FileName> foreseen;
+
+  /** Completes once the matcher has been asked. */
+  final CompletableFuture<Void> asked = new CompletableFuture<>();
+
+  final CompletableFuture<Ruling> ruling = new CompletableFuture<>();
+  final CompletableFuture<List<ExposureRecord>> saved = new CompletableFuture<>();
+
+  /** The digest that the ledger will have after it. */
+  final CompletableFuture<HistoryDigest> end;
+
+  final CompletableFuture<Command.Decide> entry;
+  boolean isAppended;
+
+  Batch(
+      long after,
+      long through,
+      long bulk,
+      Optional<FileName> foreseen,
+      CompletableFuture<HistoryDigest> follows,
+      int cuts,
+      Scheduler loop,
+      PayloadWrites writes) {
+    this.after = after;
+    this.through = through;
+    this.bulk = bulk;
+    this.foreseen = foreseen;
+    end =
+        ruling.thenCompose(
+            made -> follows.thenCombine(saved, (digest, records) -> chain(digest, records, made)));
+    entry =
+        ruling
+            .thenCompose(made -> store(made, follows, cuts, loop, writes))
+            .thenCompose(decide -> end.thenApply(_ -> decide));
+  }
+
+  Past.Pending pending() {
+    return new Past.Pending(through, ruling, end.thenApply(digest -> Lineage.of(through, digest)));
+  }
+
+  private static HistoryDigest chain(
+      HistoryDigest before, List<ExposureRecord> records, Ruling made) {
+    HistoryDigest digest = before;
+    for (int i = 0; i < records.size(); i++) {
+      ExposureRecord decided =
+          records
+              .get(i)
+              .decided(
+                  EarlierRelease.LAST_RECIPE,
+                  made.hashes().get(i),
+                  made.decisions().get(i).newObjects());
+      digest = digest.then(decided);
+    }
+    return digest;
+  }
+
+  private CompletableFuture<Command.Decide> store(
+      Ruling made,
+      CompletableFuture<HistoryDigest> follows,
+      int cuts,
+      Scheduler loop,
+      PayloadWrites writes) {
+    List<byte[]> files = made.decisions().stream().map(ExposureFile::encode).toList();
+    int[] sizes = files.stream().mapToInt(file -> file.length).toArray();
+    ByteBuffer joined = ByteBuffer.allocate(IntStream.of(sizes).sum());
+    files.forEach(joined::put);
+    int[] newObjects =
+        made.decisions().stream().mapToInt(one -> one.newObjects().orElseThrow()).toArray();
+    return Futures.on(loop, () -> writes.decisions(through, joined.array()))
+        .thenCompose(
+            stored ->
+                follows.thenApply(
+                    digest ->
+                        new Command.Decide(
+                            after,
+                            through,
+                            cuts,
+                            EarlierRelease.LAST_RECIPE,
+                            Optional.of(stored),
+                            sizes,
+                            made.hashes(),
+                            newObjects,
+                            Optional.of(digest))));
+  }
+}
