@@ -140,13 +140,30 @@ public final class CoverageIndex {
         long[] detectedIn,
         int detections,
         Withdrawals withdrawals) {
+      return at(anchor).before(anchor, exposureId, mjd, detectedIn, detections, withdrawals);
+    }
+
+    @Override
+    public @Nullable LimitMark after(
+        LimitMark last,
+        Vector anchor,
+        long exposureId,
+        double mjd,
+        long[] detectedSince,
+        int detections,
+        Withdrawals withdrawals) {
+      return at(anchor)
+          .after(last, anchor, exposureId, mjd, detectedSince, detections, withdrawals);
+    }
+
+    private LimitSearch at(Vector anchor) {
       Square square = Square.of(anchor);
       LimitSearch search = bySquare.get(square);
       if (search == null) {
         search = new LimitSearch(square, visits(square), chips);
         bySquare.put(square, search);
       }
-      return search.before(anchor, exposureId, mjd, detectedIn, detections, withdrawals);
+      return search;
     }
   }
 }

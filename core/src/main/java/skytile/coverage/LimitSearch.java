@@ -41,6 +41,9 @@ final class LimitSearch {
   private int detections;
   private Withdrawals withdrawals = Withdrawals.NONE;
 
+  /** If it is set, only the detections after it are known. */
+  private @Nullable LimitMark mark;
+
   /** The last detection that is not after the visit at hand, or -1. */
   private int detection;
 
@@ -53,6 +56,37 @@ final class LimitSearch {
 
   /** As {@link LastLimits#before}. */
   @Nullable UpperLimit before(
+      Vector anchor,
+      long exposureId,
+      double mjd,
+      long[] detectedIn,
+      int detections,
+      Withdrawals withdrawals) {
+    mark = null;
+    return search(anchor, exposureId, mjd, detectedIn, detections, withdrawals);
+  }
+
+  /** As {@link LastLimits#after}. */
+  @Nullable LimitMark after(
+      LimitMark last,
+      Vector anchor,
+      long exposureId,
+      double mjd,
+      long[] detectedSince,
+      int detections,
+      Withdrawals withdrawals) {
+    if (!last.holdsFor(exposureId, mjd, withdrawals)) {
+      return null;
+    }
+    mark = last;
+    UpperLimit found = search(anchor, exposureId, mjd, detectedSince, detections, withdrawals);
+    // A visit that came before the mark, but has a later time, may have detected the object.
+    return found != null && found.exposureId() < last.exposureId()
+        ? null
+        : new LimitMark(exposureId, mjd, last.latestWith(found));
+  }
+
+  private @Nullable UpperLimit search(
       Vector anchor,
       long exposureId,
       double mjd,
@@ -90,7 +124,7 @@ final class LimitSearch {
     Walk latest = null;
     for (int each = 0; each < count; each++) {
       Walk walk = near[each];
-      if (walk.end > 0
+      if (walk.end > walk.floor
           && (latest == null || walk.visits.isAfter(walk.end - 1, latest.visits, latest.end - 1))) {
         latest = walk;
       }
@@ -123,6 +157,12 @@ final class LimitSearch {
     /** The visits before this place are still to be looked at. */
     int end;
 
+    /** The mark settles all visits before this place. */
+    int floor;
+
+    /** What the floor was found for. Neighbours were mostly last seen in the same exposure. */
+    private long floorId;
+
     /** The visits from {@link #end} to this place are no limits, for any exposure's alert. */
     private int top;
 
@@ -137,6 +177,10 @@ final class LimitSearch {
     }
 
     void begin() {
+      if (mark == null || mark.exposureId() != floorId) {
+        floor = mark == null ? 0 : visits.countWithin(mark.exposureId(), mark.mjd());
+        floorId = mark == null ? 0 : mark.exposureId();
+      }
       end = start;
       top = start;
       misses = 0;
@@ -157,9 +201,9 @@ final class LimitSearch {
         return null;
       }
       int latest = end - 1;
-      for (int first = latest & -BLOCK; end > first; end--) {
+      for (int first = Math.max(floor, latest & -BLOCK); end > first; end--) {
         int at = end - 1;
-        if (visits.ids[at] >= exposureId) {
+        if (visits.ids[at] >= exposureId || isSettled(at)) {
           top = at;
         } else if (!visits.mayCover(at, anchor)) {
           misses++;
@@ -172,6 +216,11 @@ final class LimitSearch {
         }
       }
       return null;
+    }
+
+    /** The mark's own exposure is among them, since it detected the object. */
+    private boolean isSettled(int at) {
+      return mark != null && visits.ids[at] <= mark.exposureId() && !visits.isAfter(at, mark.mjd());
     }
 
     private @Nullable UpperLimit test(int at, Vector anchor, long exposureId, Coverages pages) {

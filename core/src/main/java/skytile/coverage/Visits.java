@@ -6,12 +6,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Band;
 import skytile.sky.Vector;
+import skytile.world.Bisection;
 
 /**
  * Exposures whose chips may touch a square, by rising time and then id. A longer list shares its
  * arrays with this one, and writes only past this one's size. Any thread may read it.
  */
 final class Visits {
+  private static final int STRETCH = 16;
+
   /** Of two lists of a square with one name, the longer has all visits of the other. */
   final long name;
 
@@ -20,6 +23,11 @@ final class Visits {
   private final double[] mjds;
   private final long[] balls;
   private final byte[] bands;
+
+  /** For each stretch of visits, the highest id of all before it. */
+  private final long[] highestBefore;
+
+  private long highestId;
 
   /** A ball that holds all of their balls. */
   private Vector centre = new Vector(0, 0, 0);
@@ -48,6 +56,7 @@ final class Visits {
     mjds = shared == null ? new double[room] : shared.mjds;
     balls = shared == null ? new long[room] : shared.balls;
     bands = shared == null ? new byte[room] : shared.bands;
+    highestBefore = shared == null ? new long[Math.ceilDiv(room, STRETCH)] : shared.highestBefore;
     maps = shared == null ? (WeakReference<ChipSummary>[]) new WeakReference<?>[room] : shared.maps;
     costs = shared == null ? new byte[room] : shared.costs;
   }
@@ -73,6 +82,7 @@ final class Visits {
     Visits all = new Visits(name, size + order.length, fits ? this : null);
     all.centre = centre;
     all.reach = reach;
+    all.highestId = fits ? highestId : 0;
     int old = fits ? size : 0;
     for (int at = old, next = 0; at < all.size; at++) {
       if (old < size
@@ -96,10 +106,26 @@ final class Visits {
   private void set(int at, long id, double mjd, long ball, int band) {
     centre = reach == 0 ? CoveredExposures.centre(ball) : centre;
     reach = Math.max(reach, CoveredExposures.reach(ball, centre));
+    if (at % STRETCH == 0) {
+      highestBefore[at / STRETCH] = highestId;
+    }
+    highestId = Math.max(highestId, id);
     ids[at] = id;
     mjds[at] = mjd;
     balls[at] = ball;
     bands[at] = (byte) band;
+  }
+
+  /** How many of the first visits have no higher id and no later time than these. */
+  int countWithin(long id, double mjd) {
+    int stretches =
+        Bisection.first(
+            Math.ceilDiv(size, STRETCH), it -> highestBefore[it] > id || mjds[it * STRETCH] > mjd);
+    int count = Math.max(0, stretches - 1) * STRETCH;
+    while (count < size && ids[count] <= id && mjds[count] <= mjd) {
+      count++;
+    }
+    return count;
   }
 
   boolean isAfter(int at, double mjd) {

@@ -44,6 +44,12 @@ public final class Withdrawals {
     return some != null && some.stream().anyMatch(it -> it.since() <= asOf);
   }
 
+  /** Whether they leave out more of it than those of an earlier exposure may. */
+  public boolean touchesAnew(long exposureId, long earlier, long asOf) {
+    List<Withdrawal> some = byExposure.get(exposureId);
+    return some != null && some.stream().anyMatch(it -> it.since() > earlier && it.since() <= asOf);
+  }
+
   /** Whether they leave out this chip of it. */
   public boolean has(long exposureId, int chip, long asOf) {
     List<Withdrawal> some = byExposure.get(exposureId);

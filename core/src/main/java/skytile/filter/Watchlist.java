@@ -22,8 +22,11 @@ public final class Watchlist extends Filter {
   /** Matching slows with the number of rims that pass close to a detection. This bounds it. */
   static final int MAX_SKIES = 100;
 
-  /** A longer list has no keys, which would nearly double its memory, and so is costly. */
-  static final int MAX_INDEXED = 250_000;
+  /**
+   * Keys nearly double a list's memory. So one with more than this part of the rows that it may
+   * have gets none, and is costly.
+   */
+  private static final double INDEXED_PART = 0.25;
 
   private static final int SEARCH_STEPS = 16;
 
@@ -33,13 +36,15 @@ public final class Watchlist extends Filter {
   private final BallTree cones;
   private final Optional<ConeNames> names;
 
-  private Watchlist(double[] ra, double[] dec, double[] radius, Optional<ConeNames> names) {
+  private Watchlist(
+      double[] ra, double[] dec, double[] radius, Optional<ConeNames> names, int maxRows) {
     BallTree tree =
         BallTree.of(
             ra.length,
             row -> Vector.of(Position.wrapRa(ra[row]), dec[row]),
             row -> Vector.chordOf(radius[row]));
-    Optional<Keys> keys = ra.length <= MAX_INDEXED ? Cubes.around(tree) : Optional.empty();
+    Optional<Keys> keys =
+        ra.length <= INDEXED_PART * maxRows ? Cubes.around(tree) : Optional.empty();
     super(
         Condition.known(
             Form.ofPlace(SEARCH_STEPS, tree),
@@ -120,13 +125,18 @@ public final class Watchlist extends Filter {
         ra.toDoubleArray(),
         dec.toDoubleArray(),
         radius.toDoubleArray(),
-        Optional.of(names).filter(_ -> withMatches));
+        Optional.of(names).filter(_ -> withMatches),
+        maxRows);
   }
 
   static Watchlist cone(double raDeg, double decDeg, double radiusArcsec) {
     check(raDeg, decDeg, radiusArcsec);
     return new Watchlist(
-        new double[] {raDeg}, new double[] {decDeg}, new double[] {radiusArcsec}, Optional.empty());
+        new double[] {raDeg},
+        new double[] {decDeg},
+        new double[] {radiusArcsec},
+        Optional.empty(),
+        MAX_POSITIONS);
   }
 
   private static void check(double raDeg, double decDeg, double radiusArcsec) {
