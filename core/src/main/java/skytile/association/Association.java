@@ -67,9 +67,9 @@ public final class Association {
   static KnownObjects thinned(KnownObjects piece, List<Detections> readers, Scale scale) {
     Catalog known = new Catalog(piece, scale);
     BitSet read = new BitSet(piece.size());
-    for (Pairing pairing : Chunks.map(readers, some -> Pairing.of(some, known))) {
-      for (int detection = 0; detection < pairing.detections().size(); detection++) {
-        pairing.markObjects(detection, read);
+    for (PairedRows paired : Chunks.map(readers, some -> PairedRows.of(some, known))) {
+      for (int detection = 0; detection < paired.detections().size(); detection++) {
+        paired.markObjects(detection, read);
       }
     }
     return piece.at(read.stream().toArray());
@@ -83,7 +83,7 @@ public final class Association {
   /** The same, from objects that were made ready. */
   public Decision decide(Catalog known) {
     Invariants.check(known.scale().equals(scale), "a catalog is made for one match radius");
-    Seam all = new Seam(this, List.of(), Pairing.of(detections, known), List.of());
+    Seam all = new Seam(this, List.of(), PairedRows.of(detections, known), List.of());
     return all.settle(all.fit(List.of()), List.of()).decision();
   }
 
@@ -93,8 +93,8 @@ public final class Association {
   }
 
   /** Some detections, which rise, with the objects that their pieces have lent. */
-  Pairing pair(int[] some, List<KnownObjects> lent) {
-    return Pairing.of(
+  PairedRows pair(int[] some, List<KnownObjects> lent) {
+    return PairedRows.of(
         new Detections(detections.columns().at(some), scale),
         new Catalog(KnownObjects.sum(lent), scale));
   }

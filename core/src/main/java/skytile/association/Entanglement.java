@@ -22,12 +22,12 @@ final class Entanglement extends NearestSearch {
   private final int[] claimant;
   private int seeker;
 
-  private Entanglement(Pairing pairing, Odds odds) {
-    super(pairing.detections().index());
+  private Entanglement(PairedRows paired, Odds odds) {
+    super(paired.detections().index());
     this.odds = odds;
-    detections = pairing.detections();
-    candidates = pairing.candidates();
-    lastClaim = new int[pairing.known().size()];
+    detections = paired.detections();
+    candidates = paired.candidates();
+    lastClaim = new int[paired.known().size()];
     claimBefore = new int[candidates.pairs()];
     claimant = new int[candidates.pairs()];
     for (int detection = 0; detection < detections.size(); detection++) {
@@ -42,10 +42,10 @@ final class Entanglement extends NearestSearch {
   }
 
   /** These detections, and all that a chain of links leads to. */
-  static BitSet of(BitSet seeds, Pairing pairing, Odds odds) {
-    Entanglement all = new Entanglement(pairing, odds);
+  static BitSet of(BitSet seeds, PairedRows paired, Odds odds) {
+    Entanglement all = new Entanglement(paired, odds);
     seeds.stream().forEach(all::add);
-    double twinChordSquared = pairing.scale().chordSquared(Scale.TWIN);
+    double twinChordSquared = paired.scale().chordSquared(Scale.TWIN);
     while (!all.open.isEmpty()) {
       all.seeker = all.open.popInt();
       all.addRivals();

@@ -26,11 +26,11 @@ final class Joining {
   private final double radiusChordSquared;
   private final int[] joined;
 
-  private Joining(Pairing pairing, Odds odds, IntPredicate isAlone) {
-    Scale scale = pairing.scale();
-    this.detections = pairing.detections();
-    this.known = pairing.known();
-    this.candidates = pairing.candidates();
+  private Joining(PairedRows paired, Odds odds, IntPredicate isAlone) {
+    Scale scale = paired.scale();
+    this.detections = paired.detections();
+    this.known = paired.known();
+    this.candidates = paired.candidates();
     this.isAlone = isAlone;
     this.odds = odds;
     this.twinChordSquared = scale.chordSquared(Scale.TWIN);
@@ -39,8 +39,8 @@ final class Joining {
   }
 
   /** Each detection's object, by its place among the known ones, or {@link #NONE}. */
-  static int[] of(Pairing pairing, Odds odds, IntPredicate isAlone) {
-    Joining joining = new Joining(pairing, odds, isAlone);
+  static int[] of(PairedRows paired, Odds odds, IntPredicate isAlone) {
+    Joining joining = new Joining(paired, odds, isAlone);
     joining.settleClaims();
     Chunks.forEach(
         joining.joined.length,

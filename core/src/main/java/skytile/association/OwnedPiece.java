@@ -15,15 +15,15 @@ final class OwnedPiece {
   }
 
   private final KnownObjects objects;
-  private final Pairing pairing;
+  private final PairedRows paired;
   private final BitSet border = new BitSet();
   private final Piece.Measured measured;
 
   OwnedPiece(Piece piece, Detections detections, KnownObjects objects, Scale scale) {
     this.objects = objects;
-    pairing = Pairing.of(detections, new Catalog(objects, scale));
+    paired = PairedRows.of(detections, new Catalog(objects, scale));
     Arrays.stream(piece.border()).forEach(border::set);
-    measured = new Piece.Measured(pairing.measure(border), lend(piece.border()));
+    measured = new Piece.Measured(paired.measure(border), lend(piece.border()));
   }
 
   Piece.Measured measured() {
@@ -31,7 +31,7 @@ final class OwnedPiece {
   }
 
   Shifted measureAgain(Trial trial) {
-    return pairing.measureAgain(border, trial);
+    return paired.measureAgain(border, trial);
   }
 
   /**
@@ -43,7 +43,7 @@ final class OwnedPiece {
     BitSet unsure = (BitSet) border.clone();
     Verdicts verdicts =
         new Verdicts(
-            pairing,
+            paired,
             fit,
             detection -> {
               synchronized (unsure) {
@@ -51,9 +51,9 @@ final class OwnedPiece {
               }
               return false;
             });
-    BitSet entangled = Entanglement.of(unsure, pairing, verdicts.odds());
+    BitSet entangled = Entanglement.of(unsure, paired, verdicts.odds());
     int[] seam = entangled.stream().toArray();
-    int[] kept = Chunks.where(pairing.detections().size(), at -> !entangled.get(at));
+    int[] kept = Chunks.where(paired.detections().size(), at -> !entangled.get(at));
     return new Settlement(
         new Piece.Settled(
             verdicts.objectIds(),
@@ -68,7 +68,7 @@ final class OwnedPiece {
   private KnownObjects lend(int[] detections) {
     BitSet read = new BitSet();
     for (int detection : detections) {
-      pairing.markObjects(detection, read);
+      paired.markObjects(detection, read);
     }
     return objects.at(read.stream().toArray());
   }

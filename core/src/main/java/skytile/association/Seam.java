@@ -20,7 +20,7 @@ import skytile.exposure.Decision;
 public final class Seam {
   private final Association whole;
   private final List<int[]> members;
-  private final Pairing border;
+  private final PairedRows border;
   private final Calibration calibration;
 
   /**
@@ -28,7 +28,7 @@ public final class Seam {
    *
    * @param members each piece's detections
    */
-  Seam(Association whole, List<int[]> members, Pairing border, List<Gaps> gaps) {
+  Seam(Association whole, List<int[]> members, PairedRows border, List<Gaps> gaps) {
     this.whole = whole;
     this.members = members;
     this.border = border;
@@ -72,7 +72,7 @@ public final class Seam {
     private final int[] places;
     private final Verdicts verdicts;
 
-    private Outcome(Fit fit, List<Settled> settled, Pairing seam, int[] detections) {
+    private Outcome(Fit fit, List<Settled> settled, PairedRows seam, int[] detections) {
       this.fit = fit;
       this.settled = settled;
       this.detections = detections;

@@ -74,6 +74,13 @@ public final class Split {
     return members;
   }
 
+  /** How many rows an owner's pieces have. */
+  public int rowsOf(int owner) {
+    return Arrays.stream(members, owner * cuts.length, (owner + 1) * cuts.length)
+        .mapToInt(own -> own.length)
+        .sum();
+  }
+
   /** Copies out an owner's pieces, by rising id. None is empty, and it may have none. */
   public List<Piece> piecesOf(int owner) {
     return Chunks.map(

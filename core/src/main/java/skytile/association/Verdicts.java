@@ -24,20 +24,20 @@ final class Verdicts {
    *
    * @param isAlone as {@link Solitude} finds in the whole exposure. Any thread may call it
    */
-  Verdicts(Pairing pairing, Fit fit, IntPredicate isAlone) {
+  Verdicts(PairedRows paired, Fit fit, IntPredicate isAlone) {
     this.fit = fit;
-    detections = pairing.detections();
-    known = pairing.known();
-    odds = new Odds(detections, pairing.candidates(), fit, pairing.scale());
-    joined = Joining.of(pairing, odds, isAlone);
+    detections = paired.detections();
+    known = paired.known();
+    odds = new Odds(detections, paired.candidates(), fit, paired.scale());
+    joined = Joining.of(paired, odds, isAlone);
     founders = new AtomicIntegerArray(joined.length);
     objectIds = new long[joined.length];
     confidences = new byte[joined.length];
     Chunks.forEach(
         joined.length,
         (_, from, to) -> {
-          pairing.candidates().prefetch(from, to);
-          Founding founding = new Founding(detections, odds, pairing.scale(), joined, founders);
+          paired.candidates().prefetch(from, to);
+          Founding founding = new Founding(detections, odds, paired.scale(), joined, founders);
           for (int detection = from; detection < to; detection++) {
             objectIds[detection] =
                 joined[detection] == Joining.NONE

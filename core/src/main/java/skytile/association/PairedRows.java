@@ -10,7 +10,7 @@ import skytile.exposure.Ids;
 import skytile.sky.Vector;
 
 /** Some detections with their candidates among some objects, and the gaps between them. */
-record Pairing(Detections detections, Catalog known, Candidates candidates, Scale scale) {
+record PairedRows(Detections detections, Catalog known, Candidates candidates, Scale scale) {
   private static final int[] NO_SHIFTS = new int[3 * (Ids.MAX_CHIP + 1)];
   private static final Misfits NO_MISFITS = new Misfits(0, new int[1], new double[0]);
 
@@ -21,9 +21,9 @@ record Pairing(Detections detections, Catalog known, Candidates candidates, Scal
   /** Misfits that are yet to be filled in, and each detection's place there, or -1. */
   private record Layout(Misfits misfits, int[] places) {}
 
-  static Pairing of(Detections detections, Catalog known) {
+  static PairedRows of(Detections detections, Catalog known) {
     Scale scale = known.scale();
-    return new Pairing(detections, known, new Candidates(detections, known, scale), scale);
+    return new PairedRows(detections, known, new Candidates(detections, known, scale), scale);
   }
 
   /** The calibration's first pass, over all detections but some. */
