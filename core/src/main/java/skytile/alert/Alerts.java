@@ -27,7 +27,14 @@ public record Alerts(
     void append(byte[] bytes, int from, int to);
   }
 
+  public static final Alerts NONE = light(new byte[0], new int[0]);
+
   private static final byte[] END_OF_ARRAY = {0};
+
+  public static Alerts light(byte[] alerts, int[] ends) {
+    int[] zeros = new int[ends.length];
+    return new Alerts(alerts, ends, new byte[0], zeros, zeros, List.of());
+  }
 
   public int size() {
     return headEnds.length;
@@ -45,6 +52,15 @@ public record Alerts(
 
   public int headStart(int row) {
     return row == 0 ? 0 : headEnds[row - 1];
+  }
+
+  /** Of all the alerts. */
+  public long length() {
+    long sum = 0;
+    for (int row = 0; row < size(); row++) {
+      sum += length(row);
+    }
+    return sum;
   }
 
   public int length(int row) {

@@ -1,5 +1,6 @@
 package skytile.alert;
 
+
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ final class Assessor {
   private final Primaries primaries;
   private final Outburst outburst;
 
+  /** Without one, no state is made and every alert is walked. */
+  private final ObjectState.@Nullable Keeper keeper;
+
   /** The object's curve with every id, which is read only if it has a withdrawn exposure. */
   private final Curve withIds = new Curve(false, 0);
 
@@ -57,17 +61,24 @@ final class Assessor {
   private int object;
   private long objectId;
   private long lastExposure;
+  private @Nullable ObjectState state;
   private Vector anchor = Healpix.centreVector(0);
 
   // What the formulas read of it.
   private History history = whole;
   private long[] withdrawnIds = LongArrays.EMPTY_ARRAY;
 
-  Assessor(Recipe recipe, CurveSource curves, LastLimits limits, Withdrawals withdrawals) {
+  Assessor(
+      Recipe recipe,
+      CurveSource curves,
+      LastLimits limits,
+      Withdrawals withdrawals,
+      ObjectState.@Nullable Keeper keeper) {
+    this.keeper = keeper;
     this.recipe = recipe;
     this.curves = curves;
     this.limits = recipe.isFirst() ? LastLimits.NONE : limits;
-    this.withdrawals = recipe.countsPrimaries() ? withdrawals : Withdrawals.NONE;
+    this.withdrawals = recipe.heeded(withdrawals);
     primaries = new Primaries(this.withdrawals);
     outburst = new Outburst(recipe.isFirst() ? OutburstFormula.RECIPE_1 : OutburstFormula.RECIPE_2);
   }
@@ -82,8 +93,23 @@ final class Assessor {
     return anchor;
   }
 
+  void endObject() {
+    if (keeper != null && state != null) {
+      keeper.taker().accept(state);
+      state = null;
+    }
+  }
+
   /** For the twins that start at this row of the object's whole curve. */
   Assessment of(Curve curve, int own, Optional<LongHistory> leftOut) {
+    Assessment next =
+        state != null && state.detections() == own
+            ? state.advance(curve, own, limits, withdrawals)
+            : null;
+    return next != null ? next : walk(curve, own, leftOut);
+  }
+
+  private Assessment walk(Curve curve, int own, Optional<LongHistory> leftOut) {
     whole.use(curve, own);
     long exposureId = curve.exposureId[own];
     boolean hasWithdrawn = hasWithdrawn(curve, own, exposureId);
@@ -175,28 +201,32 @@ final class Assessor {
     double mjd = twins.mjd[own];
     int band = twins.band[own];
     int primary = strongest(twins, own);
-    return new Assessment(
-        detections,
-        withdrawnIds,
-        history.flaggedShare(),
-        twins.id(primary),
-        twins.flux[primary],
-        Summary.of(history, mjd, band),
-        outburst.score(history, mjd, band, twins.flux[primary], twins.fluxErr[primary]),
-        recipe.isFirst()
-            ? RiseRate.NONE
-            : RiseRate.of(history, mjd, band, recipe.countsPrimaries()),
-        limits.before(objectId, anchor, twins.exposureId[own], mjd, detectedIn, known, withdrawals),
-        leftOut);
+    var walked =
+        new Assessment(
+            detections,
+            withdrawnIds,
+            history.flaggedShare(),
+            twins.id(primary),
+            twins.flux[primary],
+            Summary.of(history, mjd, band),
+            outburst.score(history, mjd, band, twins.flux[primary], twins.fluxErr[primary]),
+            recipe.isFirst()
+                ? RiseRate.NONE
+                : RiseRate.of(history, mjd, band, recipe.countsPrimaries()),
+            limits.before(
+                objectId, anchor, twins.exposureId[own], mjd, detectedIn, known, withdrawals),
+            leftOut);
+    if (keeper != null && detections >= keeper.leastHistory()) {
+      state = ObjectState.after(recipe, objectId, history, walked, twins, own);
+    }
+    return walked;
   }
 
   /** The row of the strongest of the twins that start at this one. */
-  private static int strongest(Curve curve, int first) {
+  static int strongest(Curve curve, int first) {
     int best = first;
     double most = Double.NEGATIVE_INFINITY;
-    for (int row = first;
-        row < curve.size && curve.exposureId[row] == curve.exposureId[first];
-        row++) {
+    for (int row = first, end = curve.endOfTwins(first); row < end; row++) {
       double strength = Exposure.strength(curve.flux[row], curve.fluxErr[row]);
       if (strength > most) {
         most = strength;

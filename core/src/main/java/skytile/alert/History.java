@@ -3,6 +3,7 @@ package skytile.alert;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Curve;
@@ -19,13 +20,13 @@ final class History {
   /** How many of the detections come before the new one. All do, until they are sorted by time. */
   int earlier;
 
-  double[] mjd = new double[256];
-  byte[] band = new byte[256];
-  float[] flux = new float[256];
-  float[] fluxErr = new float[256];
+  double[] mjd = DoubleArrays.EMPTY_ARRAY;
+  byte[] band = ByteArrays.EMPTY_ARRAY;
+  float[] flux = FloatArrays.EMPTY_ARRAY;
+  float[] fluxErr = FloatArrays.EMPTY_ARRAY;
 
   /** The indexes that {@link #select} last found. */
-  int[] selected = new int[256];
+  int[] selected = IntArrays.EMPTY_ARRAY;
 
   /** How many of the detections have a flag set. */
   int flagged;
@@ -36,6 +37,17 @@ final class History {
   private int end;
   private boolean isShared;
   private @Nullable HistoryPages pages;
+
+  History() {}
+
+  /** A view of the first rows of some columns, for a formula that reads no others. */
+  History(double[] mjd, byte[] band, float[] flux, int rows) {
+    this.mjd = mjd;
+    this.band = band;
+    this.flux = flux;
+    size = rows;
+    earlier = rows;
+  }
 
   /**
    * Becomes a curve's first rows. It shares their columns, so sorting leaves them out of step with
@@ -97,9 +109,13 @@ final class History {
     return row - first;
   }
 
-  /** Of the detections, with the new one counted as unflagged. */
   double flaggedShare() {
-    return flagged / (size + 1.0);
+    return flaggedShare(flagged, size);
+  }
+
+  /** Of some detections, with a new one counted as unflagged. */
+  static double flaggedShare(int flagged, int detections) {
+    return flagged / (detections + 1.0);
   }
 
   /** Orders the detections by time (ties: lower id), and places a new one among them. */
@@ -190,7 +206,7 @@ final class History {
   }
 
   private void grow() {
-    int capacity = 2 * mjd.length;
+    int capacity = 2 * mjd.length + 16;
     mjd = Arrays.copyOf(mjd, capacity);
     band = Arrays.copyOf(band, capacity);
     flux = Arrays.copyOf(flux, capacity);

@@ -11,10 +11,10 @@ final class Outburst {
   private static final int LEAST_NIGHTS = 2;
 
   /** Where the history is cut into past and recent. Longest first, so that the past only grows. */
-  private static final double[] RECENT_DAYS = {90, 40, 15};
+  static final double[] RECENT_DAYS = {90, 40, 15};
 
   /** How many times the new flux a recent one must be to count as wild. */
-  private static final double WILD = 30;
+  static final double WILD = 30;
 
   private final OutburstFormula formula;
   private final Past past;
@@ -97,7 +97,7 @@ final class Outburst {
     }
   }
 
-  private static boolean isMeasured(float flux, float fluxErr) {
+  static boolean isMeasured(float flux, float fluxErr) {
     return Float.isFinite(flux) && fluxErr > 0 && Float.isFinite(fluxErr);
   }
 

@@ -14,7 +14,7 @@ final class Past {
   static final double NIGHT_GAP_DAYS = 0.5;
 
   /** Anything fainter would have gone unreported, so the past may always have been this bright. */
-  private static final double THRESHOLD_SIGMA = 5;
+  static final double THRESHOLD_SIGMA = 5;
 
   /** Over a longer gap, a smooth star changes as much as one that flickers. */
   private static final double FLICKER_DAYS = 20;

@@ -1,5 +1,6 @@
 package skytile.alert;
 
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -68,12 +69,17 @@ public final class Recipe {
     return version >= 3;
   }
 
+  /** Recipes 1 and 2 know of no withdrawals. */
+  Withdrawals heeded(Withdrawals withdrawals) {
+    return countsPrimaries() ? withdrawals : Withdrawals.NONE;
+  }
+
   /**
    * Builds alerts in the order given, which keeps twins together and by rising id.
    *
    * @param objectIds the object of each alert
    * @param curves has just those objects' light curves, each at least up to its alert's exposure
-   * @param withdrawals has at least those that hold for the last alert. Recipes 1 and 2 have none
+   * @param withdrawals has at least those that hold for the last alert
    * @param withHistory false for light alerts
    */
   public Alerts build(
@@ -83,7 +89,19 @@ public final class Recipe {
       LastLimits limits,
       Withdrawals withdrawals,
       boolean withHistory) {
-    Assessor assessor = new Assessor(this, curves, limits, withdrawals);
+    Assessor assessor = new Assessor(this, curves, limits, withdrawals, null);
     return new AlertBuilder(this, objectIds, alertIds, curves, assessor, withHistory).build();
+  }
+
+  /** Builds light alerts in the same way, and hands over the states that are worth keeping. */
+  public Alerts buildLight(
+      long[] objectIds,
+      long[] alertIds,
+      CurveSource curves,
+      LastLimits limits,
+      Withdrawals withdrawals,
+      ObjectState.Keeper keeper) {
+    var assessor = new Assessor(this, curves, limits, withdrawals, isFirst() ? null : keeper);
+    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, false).build();
   }
 }

@@ -15,6 +15,8 @@ record Summary(
     float highestFlux,
     float flux30DaysAgo,
     float flux180DaysAgo) {
+  static final double SHORT_DAYS = 30;
+  static final double LONG_DAYS = 180;
 
   /** Goes back through the history, a page at a time. The order of the sum decides its last bit. */
   static Summary of(History history, double mjd, int band) {
@@ -48,8 +50,8 @@ record Summary(
           sum += flux;
           highest = flux > highest ? flux : highest;
           double daysAgo = i < earlier ? mjd - times[i] : Double.NaN;
-          flux30 = daysAgo <= 30 ? flux : flux30;
-          flux180 = daysAgo <= 180 ? flux : flux180;
+          flux30 = daysAgo <= SHORT_DAYS ? flux : flux30;
+          flux180 = daysAgo <= LONG_DAYS ? flux : flux180;
         }
       }
     }
@@ -80,7 +82,7 @@ record Summary(
   }
 
   /** A name for the night, and not its number: a conversion to an integer is slow. */
-  private static long nightOf(double mjd) {
+  static long nightOf(double mjd) {
     return Double.doubleToRawLongBits(Math.floor(mjd - Nights.NIGHT_STARTS));
   }
 }

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * {@link #size}. A decoder may {@link #reserve} room and fill it by itself.
  */
 public final class Curve {
-  private static final int FIRST_ROWS = 256;
+  private static final int FIRST_ROWS = 16;
 
   public int size;
   public long[] exposureId = new long[FIRST_ROWS];
@@ -158,6 +158,15 @@ public final class Curve {
       row--;
     }
     return row;
+  }
+
+  /** The row after the last of this row's exposure. */
+  public int endOfTwins(int row) {
+    int end = row + 1;
+    while (end < size && exposureId[end] == exposureId[row]) {
+      end++;
+    }
+    return end;
   }
 
   public boolean isFlagged(int row) {

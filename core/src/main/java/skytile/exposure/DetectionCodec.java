@@ -148,7 +148,7 @@ public final class DetectionCodec {
     }
 
     /** Static, because a reader that is passed to a rare call cannot be kept in registers. */
-    private static long varint(byte[] bytes, int from) {
+    public static long varint(byte[] bytes, int from) {
       int at = from;
       byte last = bytes[at++];
       long zigzag = last & 0x7f;
@@ -165,6 +165,12 @@ public final class DetectionCodec {
         at++;
       }
       return at + 1;
+    }
+
+    /** Copies the record to an offset, and returns the offset after it. */
+    public int copyTo(byte[] out, int offset) {
+      System.arraycopy(bytes, start, out, offset, end - start);
+      return offset + end - start;
     }
 
     /** The offset of the record's first byte. */

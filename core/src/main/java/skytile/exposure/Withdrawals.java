@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import skytile.world.Bisection;
 import skytile.world.Invariants;
 
 /**
@@ -28,7 +29,10 @@ public final class Withdrawals {
 
   private final Long2ObjectMap<List<Withdrawal>> byExposure = new Long2ObjectOpenHashMap<>();
 
+  private final long[] beginnings;
+
   public Withdrawals(Collection<Withdrawal> all) {
+    beginnings = all.stream().mapToLong(Withdrawal::since).sorted().toArray();
     for (Withdrawal each : all) {
       byExposure.computeIfAbsent(each.exposureId(), _ -> new ArrayList<>()).add(each);
     }
@@ -48,6 +52,12 @@ public final class Withdrawals {
   public boolean touchesAnew(long exposureId, long earlier, long asOf) {
     List<Withdrawal> some = byExposure.get(exposureId);
     return some != null && some.stream().anyMatch(it -> it.since() > earlier && it.since() <= asOf);
+  }
+
+  /** Whether any takes effect after one exposure, and by another. */
+  public boolean anyBegins(long after, long through) {
+    int next = Bisection.first(beginnings.length, at -> beginnings[at] > after);
+    return next < beginnings.length && beginnings[next] <= through;
   }
 
   /** Whether they leave out this chip of it. */

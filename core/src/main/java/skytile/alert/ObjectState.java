@@ -1,0 +1,173 @@
+package skytile.alert;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import skytile.alert.Assessor.Assessment;
+import skytile.coverage.LastLimits;
+import skytile.coverage.LimitMark;
+import skytile.exposure.Curve;
+import skytile.exposure.Withdrawals;
+import skytile.sky.Healpix;
+import skytile.sky.Vector;
+
+/**
+ * An object's running state: what its next alert needs of its history up to some exposure. It gives
+ * exactly what a walk through that history would, or nothing. A walk then makes a new one. One
+ * thread at a time may use it.
+ */
+public final class ObjectState {
+  /** Takes the states of objects that have at least so many earlier detections. */
+  public record Keeper(int leastHistory, Consumer<ObjectState> taker) {}
+
+  /** A shorter history costs less to walk than to keep. */
+  public static final int LEAST_HISTORY = 48;
+
+  /** Keeping one row in so many ahead of each edge adds at most so many walked rows to an alert. */
+  private static final int ROWS_FOR_ONE_AHEAD = 16;
+
+  private static final int LEAST_ROWS_AHEAD = 8;
+  private static final int MOST_ROWS_AHEAD = 4096;
+
+  /** Its objects, but for the rows of the trail. */
+  private static final int FIXED_BYTES = 800;
+
+  private final Recipe recipe;
+  private final long objectId;
+  private final Vector anchor;
+  private final long[] withdrawnIds;
+  private final HistoryTotals totals = new HistoryTotals();
+  private final Trail trail;
+  private final OutburstBound outburst;
+  private int detections;
+  private LimitMark last;
+
+  private ObjectState(
+      Recipe recipe, long objectId, History history, Assessment walked, LimitMark last) {
+    this.recipe = recipe;
+    this.objectId = objectId;
+    this.last = last;
+    anchor = Healpix.centreVector(objectId);
+    withdrawnIds = walked.withdrawnIds();
+    detections = walked.detections();
+    outburst = new OutburstBound(history, last.mjd());
+    trail = new Trail(rowsAhead(history.size), Math.min(history.size, 8 * MOST_ROWS_AHEAD));
+    for (int row = 0; row < history.size; row++) {
+      int i = history.at(row);
+      totals.add(history.mjd[i], history.band[i], history.flux[i]);
+      trail.add(history.mjd[i], history.band[i], history.flux[i], last.mjd());
+    }
+    totals.addFlagged(history.flagged);
+    trail.thin(last.mjd());
+  }
+
+  /**
+   * The state after the twins that start at a row of a curve, whose history was just walked. Null
+   * unless they come last in it.
+   */
+  static @Nullable ObjectState after(
+      Recipe recipe, long objectId, History history, Assessment walked, Curve twins, int own) {
+    if (history.earlier < history.size) {
+      return null;
+    }
+    var mark = new LimitMark(twins.exposureId[own], twins.mjd[own], walked.lastLimit());
+    var state = new ObjectState(recipe, objectId, history, walked, mark);
+    if (!state.endsBefore(mark.mjd())) {
+      return null;
+    }
+    state.add(twins, own);
+    return state;
+  }
+
+  /** It differs from object to object, so that a field's states do not all run out at once. */
+  private int rowsAhead(int rows) {
+    int usual = Math.clamp(rows / ROWS_FOR_ONE_AHEAD, LEAST_ROWS_AHEAD, MOST_ROWS_AHEAD);
+    return usual / 2 + Math.floorMod(HashCommon.murmurHash3(objectId), usual);
+  }
+
+  public long objectId() {
+    return objectId;
+  }
+
+  /** The last exposure that it has. */
+  public long through() {
+    return last.exposureId();
+  }
+
+  public int detections() {
+    return detections;
+  }
+
+  public long heapBytes() {
+    return FIXED_BYTES + trail.heapBytes() + (long) Long.BYTES * withdrawnIds.length;
+  }
+
+  /** Whether it can be brought up to an exposure. A withdrawal on the way changes the past. */
+  public boolean leadsTo(long exposureId, Recipe itsRecipe, Withdrawals withdrawals) {
+    return through() < exposureId
+        && itsRecipe.equals(recipe)
+        && !withdrawals.anyBegins(through(), exposureId);
+  }
+
+  Vector anchor() {
+    return anchor;
+  }
+
+  /**
+   * Assesses and takes in the twins that start at a row of a curve, which are the object's next. If
+   * only a walk can assess them, it gives null and stays as it was.
+   */
+  @Nullable Assessment advance(Curve twins, int own, LastLimits limits, Withdrawals withdrawals) {
+    long exposureId = twins.exposureId[own];
+    double mjd = twins.mjd[own];
+    int band = twins.band[own];
+    int primary = Assessor.strongest(twins, own);
+    if (!leadsTo(exposureId, recipe, withdrawals)
+        || !endsBefore(mjd)
+        || !trail.covers(mjd)
+        || !outburst.rulesOut(mjd, band, twins.flux[primary], twins.fluxErr[primary])) {
+      return null;
+    }
+    Summary summary = totals.summary(mjd, band, trail);
+    LimitMark mark =
+        limits.after(last, anchor, exposureId, mjd, LongArrays.EMPTY_ARRAY, 0, withdrawals);
+    if (summary == null || mark == null) {
+      return null;
+    }
+    var assessment =
+        new Assessment(
+            detections,
+            withdrawnIds,
+            totals.flaggedShare(),
+            twins.id(primary),
+            twins.flux[primary],
+            summary,
+            0,
+            trail.riseRate(mjd, band, recipe.countsPrimaries()),
+            mark.limit(),
+            Optional.empty());
+    last = mark;
+    add(twins, own);
+    return assessment;
+  }
+
+  /** Recipe 3 orders detections of one time by their strength, so a new one need not be last. */
+  private boolean endsBefore(double mjd) {
+    return recipe.countsPrimaries() ? totals.lastMjd() < mjd : totals.lastMjd() <= mjd;
+  }
+
+  private void add(Curve twins, int own) {
+    int primary = Assessor.strongest(twins, own);
+    double mjd = twins.mjd[own];
+    for (int row = own, end = twins.endOfTwins(own); row < end; row++, detections++) {
+      if (row == primary || !recipe.countsPrimaries()) {
+        totals.add(mjd, twins.band[row], twins.flux[row]);
+        totals.addFlagged(twins.isFlagged(row) ? 1 : 0);
+        trail.add(mjd, twins.band[row], twins.flux[row], mjd);
+        outburst.add(mjd, twins.band[row], twins.flux[row], twins.fluxErr[row], mjd);
+      }
+    }
+  }
+}
