@@ -62,12 +62,14 @@ final class HeadReader {
       AlertField field = stop.field();
       if (!field.mayBeNull()) {
         long value = readWhole(field.type());
-        if (stop.wholes() instanceof long[] column) {
+        long[] column = stop.wholes();
+        if (column != null) {
           column[row] = value;
         }
       } else if (!field.isOptional() || in.readIndex() == 1) {
         double value = readReal(field.type());
-        if (stop.reals() instanceof double[] column) {
+        double[] column = stop.reals();
+        if (column != null) {
           column[row] = value;
         }
       }

@@ -1,5 +1,8 @@
 package skytile.coverage;
 
+import skytile.sky.Position;
+import skytile.sky.Vector;
+
 /**
  * An angle whose neighbours' sines and cosines are quick to find, by a series. They are right to
  * within rounding, but not to the last bit, so no limit may rest on them.
@@ -11,6 +14,13 @@ record Angle(double degrees, double sine, double cosine) {
   static Angle of(double degrees) {
     double radians = Math.toRadians(degrees);
     return new Angle(degrees, Math.sin(radians), Math.cos(radians));
+  }
+
+  /** Of a place that is likely near this ra and dec. */
+  static Vector direction(Angle nearRa, Angle nearDec, Position place) {
+    Angle ra = nearRa.to(place.raDeg());
+    Angle dec = nearDec.to(place.decDeg());
+    return new Vector(dec.cosine() * ra.cosine(), dec.cosine() * ra.sine(), dec.sine());
   }
 
   Angle to(double otherDegrees) {

@@ -4,13 +4,14 @@ import java.lang.ref.WeakReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skytile.exposure.Coverage;
 import skytile.sky.Vector;
 import skytile.world.BoundedCache;
 
 /**
- * What is worked out from chips and kept: a map of each exposure that is often tested, the gaps of
- * blocks of visits, and what long searches found. A block has 64 visits, or 16 blocks of the level
- * below. Any thread may use it.
+ * What is worked out from chips and kept: a map of each exposure that is often tested, a pose of
+ * each that was tested at all, the gaps of blocks of visits, and what long searches found. A block
+ * has 64 visits, or 16 blocks of the level below. Any thread may use it.
  */
 final class ChipCache {
   static final int LEVELS = 3;
@@ -27,7 +28,12 @@ final class ChipCache {
   private static final int RECENT_VISITS = 96;
 
   /** A list of visits only gains entries, so the last one and its place name all before it. */
-  private record Block(Square square, long list, int level, int index, long lastId) {}
+  record Block(Square square, long list, int level, int index, long lastId) {
+    static Block of(Square square, Visits visits, int level, int index) {
+      long lastId = visits.ids[(index + 1) * blockVisits(level) - 1];
+      return new Block(square, visits.name, level, index, lastId);
+    }
+  }
 
   private record Search(Vector anchor, long list) {}
 
@@ -45,6 +51,7 @@ final class ChipCache {
   private final BoundedCache<Block, Gaps> largeBlocks;
 
   private final BoundedCache<Search, NoLimits> searches;
+  private final Poses poses;
 
   /** Threads that want the same small block wait for the first. */
   private final Object[] locks = Stream.generate(Object::new).limit(64).toArray();
@@ -53,7 +60,8 @@ final class ChipCache {
     this.coverages = coverages;
     largeBlocks = new BoundedCache<>(bytes / 12);
     searches = new BoundedCache<>(bytes / 12);
-    details = new BoundedCache<>(bytes - bytes / 6);
+    poses = new Poses(bytes / 4);
+    details = new BoundedCache<>(bytes - bytes / 6 - bytes / 4);
   }
 
   static int blockVisits(int level) {
@@ -72,34 +80,34 @@ final class ChipCache {
    */
   double limitAt(Visits visits, int at, Vector direction, Coverages pages, boolean isInRun) {
     WeakReference<ChipSummary> kept = visits.maps[at];
-    ChipSummary map = kept == null ? null : kept.get();
-    if (map == null) {
-      if (at < visits.size - RECENT_VISITS
-          && visits.costs[at] < MAP_COST
-          && details.get(visits.ids[at]) == null) {
+    ChipSummary summary = kept == null ? null : kept.get();
+    if (summary == null) {
+      ChipSummary map = (ChipSummary) details.get(visits.ids[at]);
+      summary = map != null ? map : poses.of(visits.ids[at]);
+      visits.maps[at] = summary == null ? null : new WeakReference<>(summary);
+    }
+    double flux = summary == null ? Double.NaN : summary.limitAt(direction);
+    if (!Double.isNaN(flux)) {
+      return flux;
+    }
+    Coverage coverage = pages.of(visits.ids[at]);
+    if (summary == null || summary instanceof Camera.Pose) {
+      if (at >= visits.size - RECENT_VISITS || visits.costs[at] >= MAP_COST) {
+        keepMap(visits, at, ChipSummary.of(coverage));
+      } else {
+        if (summary == null && visits.costs[at] == 0) {
+          poses.learn(visits.ids[at], coverage);
+        }
         visits.costs[at] += (byte) (isInRun ? 1 : LONE_TEST_COST);
-        return plainLimitAt(visits.ids[at], direction, pages);
       }
-      map = map(visits, at, pages);
     }
-    double flux = map.limitAt(direction);
-    return Double.isNaN(flux) ? plainLimitAt(visits.ids[at], direction, pages) : flux;
+    return coverage.limitAt(direction).orElse(0);
   }
 
-  private static double plainLimitAt(long exposureId, Vector direction, Coverages pages) {
-    return pages.of(exposureId).limitAt(direction).orElse(0);
-  }
-
-  private ChipSummary map(Visits visits, int at, Coverages pages) {
-    long id = visits.ids[at];
-    ChipSummary map = (ChipSummary) details.get(id);
-    if (map == null) {
-      map = ChipSummary.of(pages.of(id));
-      details.put(id, map, map.bytes());
-    }
+  private void keepMap(Visits visits, int at, ChipSummary map) {
+    details.put(visits.ids[at], map, map.bytes());
     visits.maps[at] = new WeakReference<>(map);
     visits.costs[at] = 0;
-    return map;
   }
 
   /** What a search for this object found, unless a visit has since come between those. */
@@ -115,9 +123,18 @@ final class ChipCache {
         new Search(anchor, visits.name), new NoLimits(from, to, visits.ids[to - 1]), SEARCH_BYTES);
   }
 
+  /** Those of a large block, if they are at hand. */
+  @Nullable Gaps largeGaps(Block block) {
+    return largeBlocks.get(block);
+  }
+
+  void keepLargeGaps(Block block, Gaps gaps) {
+    largeBlocks.put(block, gaps, gaps.bytes());
+  }
+
   Gaps gaps(Square square, Visits visits, int level, int index) {
     int end = (index + 1) * blockVisits(level);
-    Block block = new Block(square, visits.name, level, index, visits.ids[end - 1]);
+    Block block = Block.of(square, visits, level, index);
     Gaps gaps = level == 0 ? (Gaps) details.get(block) : largeBlocks.get(block);
     if (gaps == null && level > 0) {
       gaps = new Gaps(square);
@@ -129,7 +146,7 @@ final class ChipCache {
         parts[part] = gaps(square, visits, level - 1, index * PARTS + part);
       }
       Stream.of(parts).forEach(gaps::intersect);
-      largeBlocks.put(block, gaps, gaps.bytes());
+      keepLargeGaps(block, gaps);
     }
     return gaps == null ? read(block, visits, end) : gaps;
   }

@@ -37,6 +37,11 @@ final class ChipMap implements ChipSummary {
   private final int side;
 
   ChipMap(Coverage coverage) {
+    this(coverage, 0);
+  }
+
+  /** Its grid also lists the chips that lie up to this many radians further from a square. */
+  ChipMap(Coverage coverage, double margin) {
     List<Coverage.Chip> chips =
         coverage.chips().stream()
             .sorted(Comparator.comparingDouble(Coverage.Chip::limitFlux))
@@ -53,8 +58,8 @@ final class ChipMap implements ChipSummary {
     // Along one chip's edge, the grid lies square to a camera's other chips too.
     Vector first = corners[0][0].normalWith(corners[0][1]);
     side = (int) Math.ceil(2 * Math.sqrt(corners.length));
-    Axis across = new Axis(corners, first, side);
-    Axis up = new Axis(corners, first.normalWith(corners[0][0]), side);
+    Axis across = new Axis(corners, first, side, margin);
+    Axis up = new Axis(corners, first.normalWith(corners[0][0]), side, margin);
     across.copyTo(numbers, 0);
     up.copyTo(numbers, AXIS);
 
@@ -82,7 +87,7 @@ final class ChipMap implements ChipSummary {
     final double start;
     final double squaresPerRadian;
 
-    Axis(Vector[][] corners, Vector unit, int squares) {
+    Axis(Vector[][] corners, Vector unit, int squares, double margin) {
       this.unit = unit;
       least = new double[corners.length];
       most = new double[corners.length];
@@ -95,8 +100,8 @@ final class ChipMap implements ChipSummary {
           high = Math.max(high, unit.dot(corner));
           bulge = Math.max(bulge, corner.chordSquared(corners[chip][0]) / 2);
         }
-        least[chip] = low - bulge - SLACK;
-        most[chip] = high + bulge + SLACK;
+        least[chip] = low - bulge - SLACK - margin;
+        most[chip] = high + bulge + SLACK + margin;
       }
       start = Arrays.stream(least).min().orElseThrow();
       squaresPerRadian = squares / (Arrays.stream(most).max().orElseThrow() - start);
@@ -138,9 +143,23 @@ final class ChipMap implements ChipSummary {
             + numbers[axis + 3]);
   }
 
+  private int squareOf(Vector direction) {
+    return along(AXIS, direction) * side + along(0, direction);
+  }
+
+  /** False only if no chip is within this many radians, which must not be over its margin. */
+  boolean mayBeWithin(double radians, Vector direction) {
+    int square = squareOf(direction);
+    int at = grid[square];
+    while (at < grid[square + 1] && Quadrilateral.depth(numbers, grid[at], direction) < -radians) {
+      at++;
+    }
+    return at < grid[square + 1];
+  }
+
   @Override
   public double limitAt(Vector direction) {
-    int square = along(AXIS, direction) * side + along(0, direction);
+    int square = squareOf(direction);
     for (int at = grid[square]; at < grid[square + 1]; at++) {
       if (Quadrilateral.contains(numbers, grid[at], direction)) {
         return numbers[grid[at] + Quadrilateral.NUMBERS];

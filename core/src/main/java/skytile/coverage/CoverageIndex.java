@@ -27,15 +27,26 @@ public final class CoverageIndex {
   /** Searches on a grid of this side in each square make the maps that alerts will want. */
   private static final int REHEARSED_ACROSS = 64;
 
+  /**
+   * Their lists stay whatever they weigh, or each exposure of a stare would sort all its visits.
+   */
+  private static final int SQUARES_OF_A_FIELD = 12;
+
   private final CoveredExposures exposures = new CoveredExposures();
   private final BoundedCache<Square, SquareVisits> lists;
   private final ChipCache chips;
+  private final GapKeeper gaps;
   private volatile long through;
 
   /** The supplier opens a reader of the exposures that were added. It costs nothing until read. */
   public CoverageIndex(Supplier<Coverages> coverages, long cacheBytes) {
-    lists = new BoundedCache<>(cacheBytes / 5);
+    this(coverages, GapStore.NONE, cacheBytes);
+  }
+
+  public CoverageIndex(Supplier<Coverages> coverages, GapStore store, long cacheBytes) {
+    lists = new BoundedCache<>(cacheBytes / 5, SQUARES_OF_A_FIELD);
     chips = new ChipCache(coverages, cacheBytes - cacheBytes / 5);
+    gaps = new GapKeeper(chips, store);
   }
 
   /** The last exposure that was added, or 0. */
@@ -69,7 +80,7 @@ public final class CoverageIndex {
   public void prepare(Cone field) {
     for (Square square : Square.near(field.centre(), field.chord())) {
       List<Visits> visits = visits(square);
-      visits.forEach(list -> findGaps(square, list));
+      gaps.prepare(square, visits, through);
       LimitSearch search = new LimitSearch(square, visits, chips);
       square
           .grid(REHEARSED_ACROSS)
@@ -78,15 +89,6 @@ public final class CoverageIndex {
               place ->
                   search.before(
                       place, Long.MAX_VALUE, Double.MAX_VALUE, new long[0], 0, Withdrawals.NONE));
-    }
-  }
-
-  private void findGaps(Square square, Visits visits) {
-    for (int level = ChipCache.LEVELS - 1, done = 0; level >= 0; level--) {
-      int size = ChipCache.blockVisits(level);
-      for (; done + size <= visits.size; done += size) {
-        chips.gaps(square, visits, level, done / size);
-      }
     }
   }
 

@@ -1,9 +1,11 @@
 package skytile.coverage;
 
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Coverage;
 import skytile.sky.Position;
@@ -111,6 +113,36 @@ final class Gaps {
     }
   }
 
+  /** For each cell its count of polygons, or -1, and for each of those its length and its bits. */
+  long[] pack() {
+    LongStream.Builder packed = LongStream.builder();
+    for (double[][] polygons : cells) {
+      packed.add(polygons == null ? -1 : polygons.length);
+      for (int each = 0; polygons != null && each < polygons.length; each++) {
+        packed.add(polygons[each].length);
+        Arrays.stream(polygons[each]).mapToLong(Double::doubleToLongBits).forEach(packed);
+      }
+    }
+    return packed.build().toArray();
+  }
+
+  static Gaps unpack(Square square, long[] packed) {
+    Gaps gaps = new Gaps(square);
+    LongBuffer in = LongBuffer.wrap(packed);
+    for (int cell = 0; cell < gaps.cells.length; cell++) {
+      int count = (int) in.get();
+      if (count >= 0) {
+        double[][] polygons = new double[count][];
+        for (int each = 0; each < count; each++) {
+          polygons[each] = new double[(int) in.get()];
+          Arrays.setAll(polygons[each], _ -> Double.longBitsToDouble(in.get()));
+        }
+        gaps.cells[cell] = polygons;
+      }
+    }
+    return gaps;
+  }
+
   long bytes() {
     long bytes = 600 + (long) Integer.BYTES * cells.length;
     for (double[][] polygons : cells) {
@@ -127,7 +159,7 @@ final class Gaps {
     int bottom = ACROSS;
     int top = -1;
     for (Position place : chip.corners()) {
-      Vector corner = square.turned(direction(place));
+      Vector corner = square.turned(Angle.direction(centreRa, centreDec, place));
       // A chip that reaches far from the face may touch any cell.
       double slack = corner.z() > 0.25 ? SLACK * 16 : 9;
       double u = corner.x() / Math.max(corner.z(), 0.25) - square.leastU();
@@ -166,12 +198,6 @@ final class Gaps {
       normals[at + 2] = normal.z();
     }
     return normals;
-  }
-
-  private Vector direction(Position place) {
-    Angle ra = centreRa.to(place.raDeg());
-    Angle dec = centreDec.to(place.decDeg());
-    return new Vector(dec.cosine() * ra.cosine(), dec.cosine() * ra.sine(), dec.sine());
   }
 
   private double[] whole(int column, int row) {

@@ -262,17 +262,27 @@ final class LimitSearch {
 
     /**
      * The size of the largest block that ends here and has the anchor in its gaps, or 0. Finding
-     * gaps reads all of a block, so a walk asks only once it has missed a good part of as many
-     * visits.
+     * gaps reads all of a block, so unless they are at hand a walk asks only once it has missed a
+     * good part of as many visits.
      */
     private int missedBlock(Vector anchor) {
       for (int level = ChipCache.LEVELS - 1; level >= 0; level--) {
         int size = ChipCache.blockVisits(level);
-        if (misses >= size && end % size == 0 && gaps(level, end / size - 1).holds(anchor)) {
+        if (end % size == 0
+            && (misses >= size || isAtHand(level, end / size - 1))
+            && gaps(level, end / size - 1).holds(anchor)) {
           return size;
         }
       }
       return 0;
+    }
+
+    /** After a start the large blocks are, and most small ones are not. */
+    private boolean isAtHand(int level, int block) {
+      @Nullable Gaps[] known = gaps[level];
+      return level > 0
+          && ((known != null && known[block] != null)
+              || chips.largeGaps(ChipCache.Block.of(square, visits, level, block)) != null);
     }
 
     private Gaps gaps(int level, int block) {
@@ -289,6 +299,9 @@ final class LimitSearch {
 
     /** A replay's findings do not replace those of a later exposure. */
     void keepFindings(Vector anchor) {
+      if (mark != null) {
+        return; // It passes settled visits even if they are limits.
+      }
       if (recalled == null
           ? tests >= TESTS_WORTH_KEEPING && detections >= LEAST_HISTORY && end < top
           : top > recalled.to() && end <= recalled.from()) {

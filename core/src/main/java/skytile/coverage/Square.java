@@ -51,6 +51,10 @@ record Square(int face, int column, int row) {
     };
   }
 
+  String name() {
+    return face + "-" + column + "-" + row;
+  }
+
   double leastU() {
     return column * SIDE - 1;
   }

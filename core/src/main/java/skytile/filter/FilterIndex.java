@@ -171,7 +171,8 @@ public final class FilterIndex {
         form, new Check(own.condition(), own.rung(), own.keys(), slots.nextClearBit(0)))) {
       Check check = checks.get(form);
       file(check);
-      if (check.keys() instanceof Keys keys) {
+      Keys keys = check.keys();
+      if (keys != null) {
         keyCount += keys.hashes().length;
         if (keys.hashes().length <= table.room()) {
           table.add(keys.hashes(), check.slot());
@@ -185,7 +186,7 @@ public final class FilterIndex {
 
   private void release(Check check) {
     if (checks.remove(check.condition().form())) {
-      keyCount -= check.keys() instanceof Keys keys ? keys.hashes().length : 0;
+      keyCount -= check.keys() == null ? 0 : check.keys().hashes().length;
       unfile(check);
     }
   }
@@ -193,11 +194,13 @@ public final class FilterIndex {
   private synchronized void file(Check check) {
     slots.set(check.slot());
     passesOf(check).forEach(form -> steps += passes.add(form, form) ? form.steps : 0);
-    if (check.rung() instanceof Rung rung) {
+    Rung rung = check.rung();
+    if (rung != null) {
       Ladder ladder = ladders.getOrDefault(rung.side(), Ladder.emptyFor(rung));
       ladders.put(rung.side(), ladder.with(rung.least(), check.slot()));
     }
-    if (check.keys() instanceof Keys keys) {
+    Keys keys = check.keys();
+    if (keys != null) {
       keyedSlots.set(check.slot());
       keys.probes().forEach(probe -> probes.add(probe.form(), probe));
     }
@@ -206,10 +209,12 @@ public final class FilterIndex {
   private synchronized void unfile(Check check) {
     slots.clear(check.slot());
     passesOf(check).forEach(form -> steps -= passes.remove(form) ? form.steps : 0);
-    if (check.rung() instanceof Rung rung) {
+    Rung rung = check.rung();
+    if (rung != null) {
       ladders.computeIfPresent(rung.side(), (_, ladder) -> ladder.without(check.slot()));
     }
-    if (check.keys() instanceof Keys keys) {
+    Keys keys = check.keys();
+    if (keys != null) {
       keyedSlots.clear(check.slot());
       keys.probes().forEach(probe -> probes.remove(probe.form()));
     }
@@ -217,11 +222,11 @@ public final class FilterIndex {
 
   /** What a check may cause to be worked out for every row. */
   private static Stream<Form> passesOf(Check check) {
-    if (check.keys() instanceof Keys keys) {
+    Keys keys = check.keys();
+    if (keys != null) {
       return keys.probes().stream().map(Whole::form);
     }
-    return Stream.of(
-        check.rung() instanceof Rung rung ? rung.value().form() : check.condition().form());
+    return Stream.of(check.rung() == null ? check.condition().form() : check.rung().value().form());
   }
 
   /** Leaves out the keys of checks that have gone. The room to spare pays for the next time. */

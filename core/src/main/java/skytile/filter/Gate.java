@@ -143,7 +143,8 @@ sealed interface Gate {
     @Override
     public void narrow(BitSet rows, Judge judge) {
       for (Gate part : parts) {
-        if (part instanceof Check check && judge.atMost(check) instanceof BitSet most) {
+        BitSet most = part instanceof Check check ? judge.atMost(check) : null;
+        if (most != null) {
           rows.and(most);
         }
       }

@@ -60,7 +60,8 @@ public final class Sieve {
     requiredFrom = new int[members.length + 1];
     long named = 0;
     for (int number = 0; number < members.length; number++) {
-      if (members[number] instanceof Member member) {
+      Member member = members[number];
+      if (member != null) {
         all.addElements(all.size(), member.required());
         named |= member.fields();
       }
@@ -121,7 +122,8 @@ public final class Sieve {
     Sifted sifted() {
       Map<Entry, int[]> rows = new LinkedHashMap<>();
       for (int number = 0; number < members.length; number++) {
-        if (byNumber[number] instanceof IntArrayList some) {
+        IntArrayList some = byNumber[number];
+        if (some != null) {
           rows.put(Objects.requireNonNull(members[number]).entry(), some.toIntArray());
         }
       }
@@ -156,9 +158,10 @@ public final class Sieve {
     void sift(Hits hits) {
       BitSet rows = new BitSet(batch.size());
       for (int number = 0; number < members.length; number++) {
+        Member member = members[number];
         if (!isIdle(number)
             && !hits.broad.get(number)
-            && members[number] instanceof Member member
+            && member != null
             && member.gate().mayPass(this)) {
           rows.set(0, batch.size());
           member.gate().narrow(rows, this);
@@ -210,13 +213,14 @@ public final class Sieve {
      */
     @Override
     public void narrow(Check check, BitSet rows) {
-      if (atMost(check) instanceof BitSet known) {
+      BitSet known = atMost(check);
+      if (known != null) {
         rows.and(known);
       }
       if (settled.get(check.slot()) || rows.isEmpty()) {
         return;
       }
-      Ladder ladder = check.rung() instanceof Ladder.Rung rung ? ladders.get(rung.side()) : null;
+      Ladder ladder = check.rung() == null ? null : ladders.get(check.rung().side());
       int account = ladder == null ? check.slot() : ladder.slots()[0];
       spent[account] += (short) (START_ROWS + rows.cardinality());
       if (spent[account] < batch.size()) {

@@ -73,6 +73,11 @@ public final class Quadrilateral {
 
   /** For one that was copied to this offset. */
   public static boolean contains(double[] shapes, int offset, Vector direction) {
+    return depth(shapes, offset, direction) >= -EDGE_WIDTH;
+  }
+
+  /** The sine of how far a direction is within its nearest edge. Outside, it is below 0. */
+  public static double depth(double[] shapes, int offset, Vector direction) {
     double x = direction.x();
     double y = direction.y();
     double z = direction.z();
@@ -81,6 +86,6 @@ public final class Quadrilateral {
       int at = offset + 3 * edge;
       least = Math.min(least, shapes[at] * x + shapes[at + 1] * y + shapes[at + 2] * z);
     }
-    return least >= -EDGE_WIDTH;
+    return least;
   }
 }

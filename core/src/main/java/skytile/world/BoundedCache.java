@@ -19,8 +19,15 @@ public final class BoundedCache<K, V> {
 
   private final Disposable<Contents<K, V>> contents = new Disposable<>(Contents::new);
   private final long maxBytes;
+  private final int leastValues;
 
   public BoundedCache(long maxBytes) {
+    this(maxBytes, 1);
+  }
+
+  /** It keeps so many of the newest, whatever they weigh. */
+  public BoundedCache(long maxBytes, int leastValues) {
+    this.leastValues = leastValues;
     this.maxBytes = maxBytes;
   }
 
@@ -35,7 +42,7 @@ public final class BoundedCache<K, V> {
     held.entries.put(key, new Weighed<>(value, valueBytes));
     held.bytes += valueBytes;
     Iterator<Weighed<V>> oldest = held.entries.values().iterator();
-    while (held.bytes > maxBytes && held.entries.size() > 1) {
+    while (held.bytes > maxBytes && held.entries.size() > leastValues) {
       held.bytes -= oldest.next().bytes();
       oldest.remove();
     }

@@ -29,7 +29,6 @@ import skytile.sky.Position;
 import skytile.sky.Quadrilateral;
 import skytile.sky.Vector;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 
 class CoverageIndexTest {
   private static final List<Cameras> PLACES =
@@ -388,10 +387,41 @@ class CoverageIndexTest {
     assertThat(costs.subList(1, 4)).allMatch(count -> count < 20);
   }
 
+  /** Each star falls between chips in a third of the visits, and few of their maps fit. */
   @Test
-  @KnownBug(value = "deep-field-costs-grow-with-visits", fails = "to be less than: 200")
-  void norForItsFirstAlertAfterAStart() {
-    assertThat(readsForASteadyStarsAlerts().getFirst()).isLessThan(200);
+  void afterAStartSteadyStarsTogetherReadEachVisitAboutOnceAndWithMarksNoOldOne() {
+    SplittableRandom random = new SplittableRandom(1);
+    Cameras sky = new Cameras(150, 2);
+    CoverageIndex index = index(4 << 20);
+    Map<Long, LongStream.Builder> seen = new LinkedHashMap<>();
+    while (seen.size() < 50) {
+      seen.put(sky.objectAt(random.nextDouble(0.2), random.nextDouble(0.2)), LongStream.builder());
+    }
+    for (long visit = 1; visit <= 3000; visit++) {
+      long id = visit;
+      double east = 0.1 * random.nextDouble();
+      add(index, id, 61_000, sky.mosaic(8, 0.1, 0.8, east, 0.06, random.nextDouble(7), random));
+      ChipMap chips = new ChipMap(coverages.get(id));
+      seen.keySet().stream()
+          .filter(star -> id == 2990 || chips.limitAt(Healpix.centreVector(star)) > 0)
+          .forEach(star -> seen.get(star).add(id));
+    }
+    Map<Long, long[]> histories = new LinkedHashMap<>();
+    seen.forEach((star, ids) -> histories.put(star, ids.build().toArray()));
+    LastLimits limits = index.lastLimits();
+
+    LimitMark kept = new LimitMark(2990, 61_000, null);
+    histories.forEach(
+        (star, all) -> {
+          long[] tail = Arrays.stream(all).filter(id -> id > 2990).toArray();
+          Vector anchor = Healpix.centreVector(star);
+          assertThat(limits.after(kept, anchor, 3001, 61_000, tail, tail.length, Withdrawals.NONE))
+              .isEqualTo(new LimitMark(3001, 61_000, null));
+        });
+    assertThat(reads).isLessThan(20);
+
+    histories.forEach((star, all) -> assertThat(last(limits, star, 3001, 61_000, all)).isNull());
+    assertThat(reads).isLessThan(3300);
   }
 
   private List<Integer> readsForASteadyStarsAlerts() {

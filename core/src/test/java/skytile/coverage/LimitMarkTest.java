@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Chips;
@@ -31,6 +32,34 @@ class LimitMarkTest {
           .as("seed %d", seed)
           .isLessThanOrEqualTo(hasDisorder || hasWithdrawals ? 0.25 : 0);
     }
+  }
+
+  /** The last visit is the earliest, so the search goes back past the mark's own limit. */
+  @Test
+  void aLongSearchFromAMarkHidesNoLimitFromALaterPlainOne() {
+    Cameras sky = new Cameras(150, 2);
+    Coverage on = sky.mosaic(2, 1, 0.8, 0.5, 0.5, 0, new SplittableRandom(1));
+    Coverage off = sky.mosaic(2, 1, 0.8, 0.1, 0.5, 0, new SplittableRandom(1));
+    Coverages coverages = id -> id == 1 || id % 10 == 2 ? on : off;
+    CoverageIndex index = new CoverageIndex(() -> coverages, 1 << 22);
+    index.add(
+        CoverageIndex.pack(
+            LongStream.rangeClosed(1, 200)
+                .mapToObj(id -> Cameras.record(id, 61_000.0 + id % 200, coverages.of(id)))),
+        200);
+    long star = sky.objectAt(0, 0);
+    Vector anchor = Healpix.centreVector(star);
+    long[] all = LongStream.range(0, 20).map(n -> 10 * n + 2).toArray();
+    long[] since = LongStream.of(all).skip(1).toArray();
+    LastLimits limits = index.lastLimits();
+    UpperLimit first = limits.before(star, anchor, 2, 61_002, all, 0, Withdrawals.NONE);
+
+    LimitMark mark = new LimitMark(2, 61_002, first);
+    assertThat(limits.after(mark, anchor, 201, 62_000, since, 19, Withdrawals.NONE).limit())
+        .isNotNull()
+        .isEqualTo(first);
+    assertThat(limits.before(star, anchor, 201, 62_000, all, 20, Withdrawals.NONE))
+        .isEqualTo(first);
   }
 
   private static double shareUntold(int seed, boolean hasDisorder, boolean hasWithdrawals) {

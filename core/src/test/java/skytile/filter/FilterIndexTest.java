@@ -255,7 +255,7 @@ class FilterIndexTest {
     List<Where> filters =
         IntStream.range(0, 1000)
             .mapToObj(
-                n -> n % 2 == 0 ? "dec > 9%d AND isPrimary".formatted(10 + n) : "objectId = " + n)
+                n -> n % 2 == 0 ? "dec > 9%s AND isPrimary".formatted(10 + n) : "objectId = " + n)
             .map(Where::parse)
             .toList();
     FilterIndex index = new FilterIndex();

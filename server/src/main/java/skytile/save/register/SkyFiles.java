@@ -49,16 +49,29 @@ final class SkyFiles {
 
   /** As {@link CoverageIndex#pack}. */
   long[] read(List<PageRange> group) {
-    Optional<Packed> stored = Optional.empty();
+    return readDerived(Packed.class, name(group))
+        .filter(it -> it.name().equals(name(group)))
+        .orElseGet(() -> make(group))
+        .exposures();
+  }
+
+  /** Empty if the file is missing, damaged or cannot be read. */
+  <T> Optional<T> readDerived(Class<T> type, String name) {
     try {
-      stored =
-          disk.read(name(group))
-              .flatMap(it -> Envelope.decode(Packed.class, it, "the register"))
-              .filter(it -> it.name().equals(name(group)));
+      return disk.read(name).flatMap(it -> Envelope.decode(type, it, "the register"));
     } catch (UncheckedIOException e) {
-      LOG.debug("a sky file cannot be read: {}", e.getMessage());
+      LOG.debug("{} cannot be read: {}", name, e.getMessage());
+      return Optional.empty();
     }
-    return stored.orElseGet(() -> make(group)).exposures();
+  }
+
+  /** A failure only means that the next start works it out again. */
+  synchronized void writeDerived(String name, Record content) {
+    try {
+      disk.write(name, Envelope.encode(content));
+    } catch (UncheckedIOException e) {
+      LOG.debug("{} cannot be written: {}", name, e.getMessage());
+    }
   }
 
   private synchronized Packed make(List<PageRange> group) {
@@ -69,11 +82,7 @@ final class SkyFiles {
                     .flatMap(page -> pages.read(page, PageFile::heads).stream())
                     .map(DecidedExposure::exposure)),
             name(group));
-    try {
-      disk.write(name(group), Envelope.encode(packed));
-    } catch (UncheckedIOException e) {
-      LOG.debug("a sky file cannot be written: {}", e.getMessage());
-    }
+    writeDerived(name(group), packed);
     return packed;
   }
 

@@ -42,7 +42,9 @@ public final class SkyIndex {
     this.proved = proved;
     this.files = files;
     this.background = background;
-    index = new CoverageIndex(store::coverages, MemoryShare.COVERAGE_CACHE.bytes());
+    index =
+        new CoverageIndex(
+            store::coverages, new GapFiles(store), MemoryShare.COVERAGE_CACHE.bytes());
   }
 
   /** Completes once it has the register's pages. Then {@link #upTo} has only the tail to add. */

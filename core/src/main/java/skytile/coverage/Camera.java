@@ -1,0 +1,128 @@
+package skytile.coverage;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import skytile.exposure.Coverage;
+import skytile.sky.Position;
+import skytile.sky.Vector;
+
+/**
+ * One exposure's chips, as a pattern for those of others. A camera is nearly rigid, so a linear map
+ * takes another exposure's corners close to these. It keeps great circles, and so takes every point
+ * of a chip as close to the pattern's chip. A point that it takes further off is on no chip.
+ *
+ * <p>How close is measured for each exposure. So no answer rests on the camera being rigid.
+ */
+final class Camera {
+  /** Gaps between chips are some tens of arcsec wide, so a worse fit would rule out too little. */
+  private static final double MOST_SLACK = Vector.radians(5);
+
+  /** With chips no wider than this chord, a point moves at most 1.01 times as far as a corner. */
+  private static final double WIDEST_CHIP = 0.1;
+
+  /** The width of its edges adds 2e-8 to a chip, and a map may stretch that four times. */
+  private static final double EDGE_SLACK = 1e-7;
+
+  /** A chip's corners, which are right to within rounding. */
+  record Outline(int chip, List<Vector> corners, Vector centre) {
+    static List<Outline> allOf(Coverage coverage) {
+      List<Coverage.Chip> chips = coverage.chips();
+      Position near = chips.getFirst().corners().getFirst();
+      Angle ra = Angle.of(near.raDeg());
+      Angle dec = Angle.of(near.decDeg());
+      Outline[] all = new Outline[chips.size()];
+      for (int each = 0; each < all.length; each++) {
+        Vector[] corners = new Vector[Coverage.CORNERS];
+        for (int corner = 0; corner < corners.length; corner++) {
+          corners[corner] = Angle.direction(ra, dec, chips.get(each).corners().get(corner));
+        }
+        List<Vector> four = List.of(corners);
+        all[each] = new Outline(chips.get(each).chip(), four, Vector.mean(four));
+      }
+      return List.of(all);
+    }
+
+    private boolean isSmall() {
+      return corners.stream()
+          .allMatch(it -> it.chordSquared(corners.getFirst()) <= WIDEST_CHIP * WIDEST_CHIP);
+    }
+
+    private double toNearestCorner(Vector direction) {
+      double least = 4;
+      for (int corner = 0; corner < corners.size(); corner++) {
+        least = Math.min(least, corners.get(corner).chordSquared(direction));
+      }
+      return Math.sqrt(least);
+    }
+  }
+
+  /** An exposure's chips in a few numbers: the map to the pattern, and how closely it fits. */
+  record Pose(ChipMap pattern, LinearMap toPattern, double slack) implements ChipSummary {
+    @Override
+    public double limitAt(Vector direction) {
+      return pattern.mayBeWithin(slack, toPattern.directionOf(direction)) ? Double.NaN : 0;
+    }
+
+    /** With its entry in the cache. */
+    @Override
+    public long bytes() {
+      return 200;
+    }
+  }
+
+  private final ChipMap map;
+  private final Map<Integer, Outline> byChip;
+
+  private Camera(Coverage coverage, List<Outline> chips) {
+    map = new ChipMap(coverage, MOST_SLACK);
+    byChip = chips.stream().collect(Collectors.toMap(Outline::chip, it -> it));
+  }
+
+  /** The exposure as a pattern, if it fits at least itself. */
+  static Optional<Camera> of(Coverage coverage, List<Outline> chips) {
+    return chips.stream().allMatch(Outline::isSmall)
+        ? Optional.of(new Camera(coverage, chips)).filter(it -> it.fit(chips).isPresent())
+        : Optional.empty();
+  }
+
+  /** The map is the one that fits the centres of three chips that lie far apart. */
+  Optional<Pose> fit(List<Outline> chips) {
+    if (!chips.stream().allMatch(it -> byChip.containsKey(it.chip()))) {
+      return Optional.empty();
+    }
+    Outline first = chips.getFirst();
+    Outline second =
+        Collections.max(
+            chips, Comparator.comparingDouble(it -> it.centre.chordSquared(first.centre)));
+    Vector pole = first.centre.normalWith(second.centre);
+    Outline third =
+        Collections.max(chips, Comparator.comparingDouble(it -> Math.abs(it.centre.dot(pole))));
+    List<Outline> three = List.of(first, second, third);
+    LinearMap toPattern =
+        LinearMap.taking(
+            three.stream().map(Outline::centre).toList(),
+            three.stream().map(it -> patternOf(it).centre).toList());
+    double slack = 0;
+    for (Outline chip : chips) {
+      Outline pattern = patternOf(chip);
+      for (Vector corner : chip.corners) {
+        double apart = pattern.toNearestCorner(toPattern.directionOf(corner));
+        slack = Math.max(slack, 1.01 * apart + EDGE_SLACK);
+        // Chips in one line give no map, but NaN, which fails too.
+        if (!(slack <= MOST_SLACK && toPattern.stretchAt(corner) <= 4)) {
+          return Optional.empty();
+        }
+      }
+    }
+    return Optional.of(new Pose(map, toPattern, slack));
+  }
+
+  private Outline patternOf(Outline chip) {
+    return Objects.requireNonNull(byChip.get(chip.chip()));
+  }
+}

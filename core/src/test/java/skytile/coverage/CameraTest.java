@@ -1,0 +1,75 @@
+package skytile.coverage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import skytile.coverage.Camera.Outline;
+import skytile.coverage.Camera.Pose;
+import skytile.exposure.Coverage;
+import skytile.sky.Position;
+import skytile.sky.Vector;
+
+class CameraTest {
+  /** The camera moves anywhere, turns, warps and loses chips. Points lie on corners and edges. */
+  @Test
+  void aPoseRulesOutMostOfTheGapsAndNoPointOfAChip() {
+    int fitted = 0;
+    int outside = 0;
+    int ruledOut = 0;
+    for (int seed = 0; seed < 600; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      double pitch = Math.pow(10, random.nextDouble(-1.5, 0.6));
+      Coverage pattern = new Cameras(10, 20).mosaic(4, pitch, 0.9, 0, 0, 0, random);
+      Camera camera = Camera.of(pattern, Outline.allOf(pattern)).orElseThrow();
+      Cameras sky = new Cameras(0, new double[] {0, 90, -89.9, 50}[seed % 4]);
+      Coverage rigid = sky.mosaic(4, pitch, 0.9, 0, 0, random.nextDouble(7), random);
+      Coverage visit = warped(rigid, Math.pow(10, random.nextDouble(-9, -2)), random);
+      Optional<Pose> pose = camera.fit(Outline.allOf(visit));
+      fitted += pose.isPresent() ? 1 : 0;
+      for (Coverage.Chip chip : pose.isPresent() ? visit.chips() : List.<Coverage.Chip>of()) {
+        for (int at = 0; at < 4; at++) {
+          Vector corner = chip.corners().get(at).vector();
+          Vector edge = Vector.mean(List.of(corner, chip.corners().get((at + 1) % 4).vector()));
+          Vector any =
+              sky.at(pitch * random.nextGaussian(), pitch * random.nextGaussian()).vector();
+          assertThat(pose.get().limitAt(corner)).as("seed %d", seed).isNaN();
+          assertThat(pose.get().limitAt(edge)).as("seed %d", seed).isNaN();
+          if (visit.limitAt(any).isPresent()) {
+            assertThat(pose.get().limitAt(any)).as("seed %d", seed).isNaN();
+          } else if (rigid.limitAt(any).isEmpty()) { // A pose does not know which chips are lost.
+            outside++;
+            ruledOut += pose.get().limitAt(any) == 0 ? 1 : 0;
+          }
+        }
+      }
+    }
+    assertThat(fitted).isBetween(400, 550);
+    assertThat(ruledOut).isGreaterThan(outside * 95 / 100);
+  }
+
+  @Test
+  void chipsInOneLineMakeNoPattern() {
+    Coverage one = new Cameras(10, 20).mosaic(1, 1, 0.9, 0, 0, 0, new SplittableRandom(1));
+    assertThat(Camera.of(one, Outline.allOf(one))).isEmpty();
+  }
+
+  private static Coverage warped(Coverage coverage, double degrees, SplittableRandom random) {
+    return Coverage.of(
+        coverage.without(_ -> random.nextInt(8) == 0).chips().stream()
+            .map(
+                chip ->
+                    new Coverage.Chip(
+                        chip.chip(),
+                        chip.limitFlux(),
+                        chip.corners().stream().map(it -> moved(it, degrees, random)).toList()))
+            .toList());
+  }
+
+  private static Position moved(Position place, double degrees, SplittableRandom random) {
+    return new Cameras(place.raDeg(), place.decDeg())
+        .at(degrees * random.nextGaussian(), degrees * random.nextGaussian());
+  }
+}

@@ -1,0 +1,100 @@
+package skytile.save.register;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import skytile.coverage.CoverageIndex;
+import skytile.coverage.UpperLimit;
+import skytile.exposure.Band;
+import skytile.exposure.Coverage;
+import skytile.exposure.DecidedExposure;
+import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
+import skytile.exposure.RegisterRow;
+import skytile.exposure.Withdrawals;
+import skytile.sky.Cone;
+import skytile.sky.Position;
+import skytile.sky.Vector;
+import skytile.world.SimulatedDisk;
+
+class GapFilesTest {
+  private static final int VISITS = 2100;
+
+  /** It lies in the place of the middle one of three chips. */
+  private static final Vector STAR = Vector.of(12, 1.5);
+
+  private final SimulatedDisk disk = new SimulatedDisk(1);
+  private final List<RegisterRow> rows = new ArrayList<>();
+  private int reads;
+
+  /** The middle chip works in just one visit. */
+  private void fill(int whole) {
+    rows.clear();
+    HistoryDigest digest = HistoryDigest.origin(2);
+    for (int id = 1; id <= VISITS; id++) {
+      Coverage coverage =
+          Coverage.of(id == whole ? List.of(chip(0), chip(1), chip(2)) : List.of(chip(0), chip(2)));
+      ExposureRecord visit =
+          ExposureRecord.of(Exposure.blank(id, 61_000, Band.R, 0).with(coverage), 2);
+      digest = digest.then(visit);
+      rows.add(new RegisterRow(new DecidedExposure(visit, digest), true, new int[0], coverage));
+    }
+    RegisterStore store = RegisterStore.open(disk);
+    store.append(rows);
+    store.sync();
+  }
+
+  private static Coverage.Chip chip(int number) {
+    double ra = 11.7 + 0.2 * number;
+    return new Coverage.Chip(
+        number,
+        500,
+        List.of(
+            new Position(ra, 1.4),
+            new Position(ra + 0.2, 1.4),
+            new Position(ra + 0.2, 1.6),
+            new Position(ra, 1.6)));
+  }
+
+  private UpperLimit limitAfterAStart() {
+    reads = 0;
+    CoverageIndex index =
+        new CoverageIndex(
+            () ->
+                id -> {
+                  reads++;
+                  return rows.get((int) id - 1).coverage();
+                },
+            new GapFiles(RegisterStore.open(disk)),
+            1 << 24);
+    index.add(CoverageIndex.pack(rows.stream().map(it -> it.head().exposure())), VISITS);
+    index.prepare(new Cone(STAR, 1));
+    return index.lastLimits().before(0, STAR, VISITS + 1, 61_000, new long[0], 0, Withdrawals.NONE);
+  }
+
+  @Test
+  void aSecondStartReadsFewVisitsUnlessTheFileIsDamaged() {
+    fill(0);
+    for (int round = 0; round < 2; round++) {
+      assertThat(limitAfterAStart()).isNull();
+      assertThat(reads).isGreaterThanOrEqualTo(VISITS);
+      assertThat(limitAfterAStart()).isNull();
+      assertThat(reads).isLessThan(100);
+      disk.list().stream().filter(it -> it.endsWith(".gaps")).forEach(it -> disk.flipBit(it, 900));
+    }
+  }
+
+  @Test
+  void theGapsOfAnotherHistoryAreNotUsed() {
+    fill(0);
+    assertThat(limitAfterAStart()).isNull();
+    disk.list().stream().filter(it -> !it.endsWith(".gaps")).forEach(disk::delete);
+    assertThat(disk.list()).isNotEmpty();
+    fill(500);
+    assertThat(limitAfterAStart()).extracting(UpperLimit::exposureId).isEqualTo(500L);
+    assertThat(limitAfterAStart()).extracting(UpperLimit::exposureId).isEqualTo(500L);
+  }
+}
