@@ -149,7 +149,11 @@ public final class Bench {
     List<SubscriberChoice> all =
         SubscriberChoice.adapt(
             SubscriberChoice.mix(
-                full, options.parts, filtered, script.exposure(firstId), options.seed),
+                full,
+                SubscriberChoice.Part.allOf(options.parts, client),
+                filtered,
+                script.exposure(firstId),
+                options.seed),
             which,
             options,
             firstId + options.warmUps,

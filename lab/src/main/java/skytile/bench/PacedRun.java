@@ -115,13 +115,14 @@ record PacedRun(
     return new Bench.Result(lines, mistakes.isEmpty() && verifier.findings().broken().isEmpty());
   }
 
-  private List<Taste> tastes(long firstId) {
+  private List<Taste> tastes(long firstId) throws InterruptedException {
     int full = requireNonNullElse(options.full, which.full);
     int filtered = requireNonNullElse(options.filtered, which.filtered);
     int usualParts = which == Case.PACED ? 8 : 12;
     return SubscriberPopulation.of(
         full,
-        options.parts > 0 || options.full != null ? options.parts : usualParts,
+        SubscriberChoice.Part.allOf(
+            options.parts > 0 || options.full != null ? options.parts : usualParts, client),
         options.pace.light,
         filtered,
         LongStream.range(firstId, firstId + which.stareFields(options))

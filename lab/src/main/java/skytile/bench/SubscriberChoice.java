@@ -1,5 +1,6 @@
 package skytile.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import skytile.client.Client;
 import skytile.exposure.Exposure;
 import skytile.sky.Vector;
 import skytile.verify.ReceivedAlert;
@@ -36,7 +38,17 @@ sealed interface SubscriberChoice {
     }
   }
 
-  record Part(int index, int of) implements SubscriberChoice {
+  record Part(int index, int of, boolean isByPlace) implements SubscriberChoice {
+    /** All parts of a survey's stream. Its first exposure's recipe says how it is divided. */
+    static List<Part> allOf(int count, Client client) throws InterruptedException {
+      JsonNode first = client.json("/v1/exposures?limit=1&from=1").path("exposures").path(0);
+      int recipe =
+          first.isMissingNode()
+              ? client.json("/subjects/alerts-value/versions/latest").required("version").asInt()
+              : first.path("recipe").asInt();
+      return IntStream.range(0, count).mapToObj(it -> new Part(it, count, recipe >= 3)).toList();
+    }
+
     @Override
     public boolean selects(ReceivedAlert alert) {
       return holds(alert.objectId());
@@ -44,7 +56,9 @@ sealed interface SubscriberChoice {
 
     /** Any hash gives just one index below {@code of}, so the parts are disjoint and complete. */
     boolean holds(long objectId) {
-      return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(objectId), of) == index;
+      long spread =
+          isByPlace ? (objectId >> 34) * 0x9E3779B97F4A7C15L : HashCommon.murmurHash3(objectId);
+      return Math.unsignedMultiplyHigh(spread, of) == index;
     }
 
     @Override
@@ -130,9 +144,10 @@ sealed interface SubscriberChoice {
   }
 
   /** The filters are all different, and take from 0.1% to several percent of a sample exposure. */
-  static List<SubscriberChoice> mix(int full, int parts, int filtered, Exposure sample, long seed) {
+  static List<SubscriberChoice> mix(
+      int full, List<Part> parts, int filtered, Exposure sample, long seed) {
     List<SubscriberChoice> all = new ArrayList<>(Collections.nCopies(full, new Everything()));
-    IntStream.range(0, parts).forEach(index -> all.add(new Part(index, parts)));
+    all.addAll(parts);
     double[] snrs =
         IntStream.range(0, sample.size())
             .mapToDouble(row -> Exposure.strength(sample.flux()[row], sample.fluxErr()[row]))

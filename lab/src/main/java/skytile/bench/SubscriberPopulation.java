@@ -45,11 +45,15 @@ final class SubscriberPopulation {
    * @param samples an exposure of each field, to aim cones and watchlists by
    */
   static List<Taste> of(
-      int full, int parts, boolean isLight, int filtered, List<Exposure> samples, long seed) {
+      int full,
+      List<SubscriberChoice.Part> parts,
+      boolean isLight,
+      int filtered,
+      List<Exposure> samples,
+      long seed) {
     List<Taste> all =
         new ArrayList<>(Collections.nCopies(full, Taste.whole(Map.of(), _ -> true, isLight)));
-    for (int index = 0; index < parts; index++) {
-      SubscriberChoice.Part part = new SubscriberChoice.Part(index, parts);
+    for (SubscriberChoice.Part part : parts) {
       all.add(Taste.whole(part.query(), a -> part.holds(a.objectId), isLight));
     }
     all.addAll(

@@ -27,7 +27,13 @@ class CheckerEndToEndTest {
     NumberedWorkload script =
         new NumberedWorkload(1, 0, 61_000, 0, true, Case.ORDINARY.workload(options));
     long id = script.lastOfPast() + 1;
-    List<SubscriberChoice> interests = SubscriberChoice.mix(1, 2, 12, script.exposure(id), 1);
+    List<SubscriberChoice> interests =
+        SubscriberChoice.mix(
+            1,
+            List.of(new SubscriberChoice.Part(0, 2, true), new SubscriberChoice.Part(1, 2, true)),
+            12,
+            script.exposure(id),
+            1);
     try (TestCluster cluster = TestCluster.start(dir, 1);
         Client client = cluster.client()) {
       new Player(script::upload, client::save).play(1, id - 1);

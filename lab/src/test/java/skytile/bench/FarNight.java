@@ -104,7 +104,7 @@ public final class FarNight {
   private List<SubscriberChoice> choices(NumberedWorkload night) {
     int filtered = options.filtered == null ? Case.NIGHT.filtered : options.filtered;
     return SubscriberChoice.mix(
-        1, 0, filtered, night.exposure(night.lastOfPast() + 1), options.seed);
+        1, List.of(), filtered, night.exposure(night.lastOfPast() + 1), options.seed);
   }
 
   @Command(description = "Ingests the nights before.")

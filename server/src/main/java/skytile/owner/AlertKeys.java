@@ -48,6 +48,17 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return rows;
   }
 
+  /** Those of these rows, in the order given. */
+  public AlertKeys select(int[] rows) {
+    var some = new AlertKeys(new long[rows.length], new long[rows.length], new int[rows.length]);
+    for (int at = 0; at < rows.length; at++) {
+      some.objectIds[at] = objectIds[rows[at]];
+      some.alertIds[at] = alertIds[rows[at]];
+      some.curveBytes[at] = curveBytes[rows[at]];
+    }
+    return some;
+  }
+
   public AlertKeys select(BitSet rows) {
     Builder some = new Builder(rows.cardinality());
     for (int from = rows.nextSetBit(0), to; from >= 0; from = rows.nextSetBit(to)) {

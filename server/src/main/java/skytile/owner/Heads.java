@@ -1,6 +1,5 @@
 package skytile.owner;
 
-import java.util.BitSet;
 import java.util.Collections;
 import skytile.buffer.AlertBytes;
 
@@ -28,16 +27,20 @@ public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
     return 256 + bytes.length + (long) ROW_BYTES * size();
   }
 
-  public Heads select(BitSet rows) {
-    if (rows.cardinality() == size()) {
+  /** Those of these rows, which rise. */
+  public Heads select(int[] rows) {
+    if (rows.length == size()) {
       return this;
     }
-    byte[] some = new byte[rows.stream().map(row -> end(row) - start(row)).sum()];
-    int[] someEnds = new int[rows.cardinality()];
-    for (int row = rows.nextSetBit(0), at = 0, n = 0; row >= 0; row = rows.nextSetBit(row + 1)) {
-      System.arraycopy(bytes, start(row), some, at, end(row) - start(row));
-      at += end(row) - start(row);
-      someEnds[n++] = at;
+    int[] someEnds = new int[rows.length];
+    int length = 0;
+    for (int at = 0; at < rows.length; at++) {
+      length += end(rows[at]) - start(rows[at]);
+      someEnds[at] = length;
+    }
+    byte[] some = new byte[length];
+    for (int at = 0, from = 0; at < rows.length; from = someEnds[at++]) {
+      System.arraycopy(bytes, start(rows[at]), some, from, someEnds[at] - from);
     }
     return new Heads(keys.select(rows), recipe, some, someEnds);
   }

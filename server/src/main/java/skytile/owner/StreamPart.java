@@ -1,13 +1,27 @@
 package skytile.owner;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.BitSet;
+import skytile.sky.Healpix;
 import skytile.world.BadInput;
 
-/** One of some disjoint parts of the stream. An object's part follows from its id alone. */
-public record StreamPart(int index, int count) {
+/**
+ * One of some disjoint parts of the stream. An object's part follows from its id alone.
+ *
+ * @param isByPlace whether neighbours share a part, so that its reader has them read together
+ */
+public record StreamPart(int index, int count, boolean isByPlace) {
   public static final int MAX_COUNT = 1024;
   public static final StreamPart WHOLE = new StreamPart(0, 1);
+
+  /** An object never changes its part, so surveys that began under earlier recipes keep theirs. */
+  private static final int FIRST_RECIPE_BY_PLACE = 3;
+
+  private static final int CELL_ORDER = 12;
+
+  /**
+   * 2^64 over the golden ratio. Its multiples deal any run of cells evenly to any count of parts.
+   */
+  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
   public StreamPart {
     if (index < 0 || index >= count || count > MAX_COUNT) {
@@ -16,15 +30,21 @@ public record StreamPart(int index, int count) {
     }
   }
 
-  public boolean holds(long objectId) {
-    return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(objectId), count) == index;
+  /** As a subscriber names it. */
+  public StreamPart(int index, int count) {
+    this(index, count, false);
   }
 
-  public BitSet rowsOf(AlertKeys keys) {
-    BitSet rows = keys.all();
-    for (int row = 0; count > 1 && row < keys.size(); row++) {
-      rows.set(row, holds(keys.objectIds()[row]));
-    }
-    return rows;
+  /** The part of this name in a survey whose first exposure has a recipe. */
+  public StreamPart inSurveyFrom(int firstRecipe) {
+    return new StreamPart(index, count, count > 1 && firstRecipe >= FIRST_RECIPE_BY_PLACE);
+  }
+
+  public boolean holds(long objectId) {
+    long spread =
+        isByPlace
+            ? Healpix.parent(objectId, CELL_ORDER) * GOLDEN
+            : HashCommon.murmurHash3(objectId);
+    return Math.unsignedMultiplyHigh(spread, count) == index;
   }
 }

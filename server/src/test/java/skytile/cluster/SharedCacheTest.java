@@ -10,33 +10,29 @@ import org.junit.jupiter.api.Test;
 import skytile.world.Futures;
 
 class SharedCacheTest {
-  private final List<String> freed = new ArrayList<>();
-  private final SharedCache<Integer, String> cache =
-      new SharedCache<>(() -> 4, String::length, freed::add);
+  private final SharedCache<Integer, String> cache = new SharedCache<>(() -> 4, String::length);
 
   @Test
-  void theOldestGoesButNeverUnderALease() {
-    var held = cache.lease(1, () -> false, _ -> completedFuture("aa"));
+  void theValueThatCameFirstGoesFirstHoweverLongItWasAwaited() {
+    CompletableFuture<String> slow = new CompletableFuture<>();
+    assertThat(cache.get(1, () -> slow)).isNotDone();
     assertThat(cache.get(2, () -> completedFuture("bb"))).isCompletedWithValue("bb");
     assertThat(cache.get(3, () -> completedFuture("cc"))).isCompletedWithValue("cc");
-    assertThat(freed).containsExactly("bb");
-    held.release();
-    assertThat(cache.get(1, () -> completedFuture("again"))).isCompletedWithValue("aa");
-    assertThat(cache.get(4, () -> completedFuture("dd"))).isCompletedWithValue("dd");
-    assertThat(freed).containsExactly("bb", "aa");
+    slow.complete("aa");
+    assertThat(cache.peek(1)).contains("aa");
+    assertThat(cache.peek(2)).isEmpty();
+    assertThat(cache.peek(3)).contains("cc");
   }
 
   @Test
-  void aValueLargerThanTheCacheLastsAsLongAsItsLease() {
+  void aValueLargerThanTheCacheIsLoadedOnceForThoseWhoWait() {
     CompletableFuture<String> load = new CompletableFuture<>();
-    var first = cache.lease(1, () -> false, _ -> load);
-    var second = cache.lease(1, () -> false, _ -> completedFuture("twice"));
+    var first = cache.get(1, () -> load);
+    var second = cache.get(1, () -> completedFuture("twice"));
     load.complete("too large");
-    first.release();
-    assertThat(second.value()).isCompletedWithValue("too large");
-    assertThat(freed).isEmpty();
-    second.release();
-    assertThat(freed).containsExactly("too large");
+    assertThat(first).isCompletedWithValue("too large");
+    assertThat(second).isCompletedWithValue("too large");
+    assertThat(cache.peek(1)).isEmpty();
   }
 
   @Test
@@ -50,7 +46,7 @@ class SharedCacheTest {
     List<Requester> waiting = new ArrayList<>();
     CompletableFuture<String> late = new CompletableFuture<>();
     var gone =
-        cache.lease(
+        cache.get(
             1,
             () -> true,
             all -> {
@@ -60,23 +56,8 @@ class SharedCacheTest {
     assertThat(waiting.getFirst().hasLeft()).isTrue();
     assertThat(cache.get(1, () -> completedFuture("new"))).isCompletedWithValue("new");
     late.complete("old");
-    assertThat(freed).isEmpty();
-    gone.release();
-    assertThat(freed).containsExactly("old");
+    assertThat(gone).isCompletedWithValue("old");
     assertThat(cache.get(1, () -> completedFuture("again"))).isCompletedWithValue("new");
-  }
-
-  @Test
-  void aDemotedValueGoesFirst() {
-    for (int key = 1; key <= 4; key++) {
-      String value = "" + key;
-      assertThat(cache.get(key, () -> completedFuture(value))).isDone();
-    }
-    var spent = cache.lease(4, () -> false, _ -> completedFuture("again"));
-    spent.demote();
-    spent.release();
-    assertThat(cache.get(5, () -> completedFuture("55"))).isDone();
-    assertThat(freed).containsExactly("4", "1");
   }
 
   @Test
@@ -99,7 +80,7 @@ class SharedCacheTest {
     }
     assertThat(first.get(new Key(), () -> completedFuture("a"))).isDone();
 
-    assertThat(second.has(new Key())).isTrue();
+    assertThat(second.peek(new Key())).isPresent();
     assertThat(second.get(new Key(), () -> completedFuture("b"))).isCompletedWithValue("a");
     assertThat(heldBoth).containsOnly(false);
   }
@@ -112,7 +93,7 @@ class SharedCacheTest {
 
     assertThat(second.get(1, () -> completedFuture("again"))).isCompletedWithValue("aaaa");
     assertThat(second.get(2, () -> completedFuture("bbbb"))).isDone();
-    assertThat(cache.has(2)).isFalse();
-    assertThat(freed).isEmpty();
+    assertThat(cache.peek(2)).isEmpty();
+    assertThat(cache.peek(1)).isPresent();
   }
 }

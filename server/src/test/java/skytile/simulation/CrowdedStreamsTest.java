@@ -211,7 +211,7 @@ class CrowdedStreamsTest {
         ListAlerts.class,
         request -> {
           listed.add(request.first());
-          return owner.call(owner.self(), request);
+          return gate.thenCompose(_ -> owner.call(owner.self(), request));
         });
     peers.handle(
         BuildAlerts.class, request -> gate.thenCompose(_ -> owner.call(owner.self(), request)));

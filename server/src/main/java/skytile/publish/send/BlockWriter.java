@@ -104,7 +104,6 @@ final class BlockWriter implements Subscriber {
       Function<AlertSchema, StreamFormat> formats,
       Framing framing,
       StreamConnection connection) {
-    subscription.setStripes(framing.stripes());
     BlockWriter writer = new BlockWriter(sender, subscription, formats, framing, connection);
     subscription.keepUntil(connection.closed());
     Futures.whenDone(connection.closed(), () -> writer.executor.execute(writer.block::discard));

@@ -1,109 +1,47 @@
 package skytile.publish.stream;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
-import skytile.alert.AlertColumns;
 import skytile.alert.AlertSchema;
-import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
 import skytile.buffer.AlertBytes;
 import skytile.owner.AlertKeys;
+import skytile.owner.BuiltAlerts;
 
 /** A chunk's alerts as they are sent, which any subscriber may read. */
 public final class ChunkBytes {
-  /** A row's ids and offsets. */
-  private static final long ROW_BYTES = 36;
+  /** Four times what a row takes on the heap, so that short alerts cannot fill that. */
+  private static final long ROW_BYTES = 256;
 
-  private final Chunk chunk;
+  private final AlertKeys keys;
+  private final AlertSchema schema;
   private final AlertBytes alerts;
-  private final int[] headLengths;
 
   /** By row. Those rows hold light alerts. */
-  private final NavigableMap<Integer, LongAlert> longAlerts;
+  private final NavigableMap<Integer, LongHistory> leftOut;
 
-  private ChunkBytes(
-      Chunk chunk,
-      AlertBytes alerts,
-      int[] headLengths,
-      NavigableMap<Integer, LongAlert> longAlerts) {
-    this.chunk = chunk;
-    this.alerts = alerts;
-    this.headLengths = headLengths;
-    this.longAlerts = longAlerts;
-  }
-
-  /** Puts shards' alerts in the chunk's order. */
-  static ChunkBytes join(Chunk chunk, int[] shardOfRow, Alerts[] byShard) {
-    AlertKeys keys = chunk.keys();
-    var bytes =
-        new AlertBytes.Builder(
-            keys.size(),
-            Arrays.stream(byShard)
-                .filter(Objects::nonNull)
-                .mapToLong(it -> (long) it.heads().length + it.histories().length + it.size())
-                .sum());
-    int[] headLengths = new int[keys.size()];
-    NavigableMap<Integer, LongAlert> longAlerts = new TreeMap<>();
-    int[] next = new int[byShard.length];
-    for (int row = 0; row < keys.size(); row++) {
-      Alerts built = byShard[shardOfRow[row]];
-      int at = next[shardOfRow[row]]++;
-      built.write(at, bytes.begin(built.length(at)));
-      bytes.end();
-      headLengths[row] = built.headLength(at);
-      LongHistory leftOut = built.longHistory(at);
-      if (leftOut != null) {
-        longAlerts.put(
-            row,
-            new LongAlert(
-                chunk.schema(),
-                keys.objectIds()[row],
-                keys.alertIds()[row],
-                built.bytes(at),
-                leftOut));
-      }
-    }
-    return new ChunkBytes(chunk, bytes.build(), headLengths, longAlerts);
-  }
-
-  /** A copy of some rows. */
-  ChunkBytes select(BitSet rows, Chunk named) {
-    int[] sources = rows.stream().toArray();
-    var bytes =
-        new AlertBytes.Builder(sources.length, rows.stream().mapToLong(alerts::length).sum());
-    NavigableMap<Integer, LongAlert> someLong = new TreeMap<>();
-    for (int row = 0; row < sources.length; row++) {
-      bytes.copy(alerts, sources[row]);
-      if (longAlerts.containsKey(sources[row])) {
-        someLong.put(row, longAlert(sources[row]));
-      }
-    }
-    return new ChunkBytes(
-        named, bytes.build(), rows.stream().map(row -> headLengths[row]).toArray(), someLong);
+  ChunkBytes(AlertKeys keys, AlertSchema schema, BuiltAlerts built) {
+    this.keys = keys;
+    this.schema = schema;
+    alerts = built.bytes();
+    leftOut = built.leftOut();
   }
 
   public AlertBytes alerts() {
     return alerts;
   }
 
-  int size() {
-    return headLengths.length;
-  }
-
   public AlertSchema schema() {
-    return chunk.schema();
+    return schema;
   }
 
   public long alertId(int row) {
-    return chunk.keys().alertIds()[row];
+    return keys.alertIds()[row];
   }
 
   public long objectId(int row) {
-    return chunk.keys().objectIds()[row];
+    return keys.objectIds()[row];
   }
 
   public int length(int from, int to) {
@@ -120,24 +58,19 @@ public final class ChunkBytes {
 
   /** The first row from this one on whose history is left out, or else the size. */
   int nextLong(int from) {
-    return Objects.requireNonNullElse(longAlerts.ceilingKey(from), size());
+    return leftOut.isEmpty()
+        ? keys.size()
+        : Objects.requireNonNullElse(leftOut.ceilingKey(from), keys.size());
   }
 
   LongAlert longAlert(int row) {
-    return Objects.requireNonNull(longAlerts.get(row));
-  }
-
-  AlertColumns decodeColumns() {
-    ByteBuffer heads = ByteBuffer.allocate(Arrays.stream(headLengths).sum());
-    for (int row = 0; row < size(); row++) {
-      heads.put(alerts.view(row).limit(headLengths[row]));
-    }
-    return AlertColumns.decode(schema(), heads.array(), size());
+    LongHistory history = Objects.requireNonNull(leftOut.get(row));
+    return new LongAlert(schema, objectId(row), alertId(row), bytes(row), history);
   }
 
   /** What it counts for in a cache. */
   long weight() {
-    return 1024 + alerts.weight() + size() * ROW_BYTES;
+    return 4096 + alerts.weight() + keys.size() * ROW_BYTES;
   }
 
   void free() {

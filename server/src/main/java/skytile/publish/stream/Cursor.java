@@ -1,17 +1,18 @@
 package skytile.publish.stream;
 
 import java.time.Duration;
-import java.util.BitSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.DecidedExposure;
 import skytile.owner.AlertKeys;
-import skytile.save.access.LedgerClient;
 
 /**
- * Takes one subscription through the decided exposures, chunk by chunk, in short steps on its
- * executor. Its {@link Lookahead} picks the rows, and it offers their bytes while there is room.
+ * Sends one stream, in short steps on its executor. It takes picks from its {@link PickQueue},
+ * orders their bytes from the {@link Stock}, and offers them while the subscriber has room.
  */
 final class Cursor {
   private static final Duration TICK = Duration.ofSeconds(1);
@@ -20,47 +21,105 @@ final class Cursor {
   /** After this long a step gives its thread to other streams. */
   private static final long STEP_NANOS = Duration.ofMillis(1).toNanos();
 
-  private final LedgerClient ledger;
+  private static final int MOST_PICKS = 8;
+
+  /** A replay's bytes count so many times in the queue, to favour streams that can catch up. */
+  private static final int REPLAY_WEIGHT = 4;
+
+  private final Streams streams;
   private final OpenStream stream;
   private final Subscriber subscriber;
   private final SerialSteps steps;
-  private final SpanPlanner spans;
-  private final Lookahead ahead;
+  private final PickQueue queue;
+  private final List<Pick> picks = new ArrayList<>();
+  private final Deque<Stock.Order> orders = new ArrayDeque<>();
+
+  /** How many alerts of the first pick have been sent. */
+  private int sent;
+
+  // The first alert that has not been ordered: its pick, and its index there.
+  private int orderedPicks;
+  private int ordered;
+
+  private long orderedBytes;
 
   /**
-   * How many chunks it asks for ahead. That doubles when the subscriber waits for the node, and is
-   * one after the node has waited long, so that nothing is built that would leave the cache unsent.
+   * How many bytes it orders ahead. That doubles when the subscriber waits for the node, and is
+   * little after the node has waited long, so that nothing is built that would go unsent.
    */
-  private int depth = 4;
+  private long windowBytes;
 
+  /** All before this has been sent. */
+  private StreamPoint position;
+
+  /**
+   * The exposures that the subscriber has been told to expect, and how many of them it has passed.
+   */
+  private List<DecidedExposure> expected = List.of();
+
+  private int passed;
+  private long lastCompleted;
+
+  /** The exposure of the last alert. */
+  private long lastBegun;
+
+  private @Nullable CompletableFuture<?> awaited;
+  private boolean hasEnded;
   private long stepNanos;
   private long ticks;
 
-  // Of the span that is being sent: how many of its exposures are complete, and the alerts taken.
-  private int completed;
-  private int taken;
-
-  Cursor(LedgerClient ledger, OpenStream stream, Subscriber subscriber, Executor executor) {
-    this.ledger = ledger;
+  Cursor(Streams streams, OpenStream stream, Subscriber subscriber, SerialSteps steps) {
+    this.streams = streams;
     this.stream = stream;
     this.subscriber = subscriber;
-    steps = new SerialSteps(stream, subscriber, executor);
-    spans = new SpanPlanner(stream.start(), stream.selection().filter());
-    ahead = new Lookahead(stream, spans);
+    this.steps = steps;
+    position = stream.start().position();
+    windowBytes = 2L * stream.stock().chunkBytes();
+    queue = new PickQueue(streams.convoys(), stream, () -> steps.run(this::step), steps::cut);
   }
 
   void begin() {
+    stream.whenStopped(
+        () -> {
+          queue.close();
+          steps.runLast(this::dropOrders);
+        });
     steps.run(this::step);
     stream.every(TICK, () -> steps.run(this::tick));
   }
 
+  /** Goes back to an alert that has been offered. Any thread may call it. */
+  void rewind(StreamPoint to) {
+    steps.run(
+        () -> {
+          subscriber.rewound();
+          position = to;
+          lastCompleted = 0;
+          lastBegun = 0;
+          hasEnded = false;
+          restart();
+          stream.completeBefore(to.exposureId());
+          step();
+        });
+  }
+
   /** A heartbeat keeps the subscriber here, so a node that cannot serve it cuts it instead. */
   private void tick() {
-    stream.requireFit();
-    if (!subscriber.room().isDone()) {
-      ahead.letGo();
+    if (hasEnded) {
+      return;
     }
-    ahead.followLane();
+    stream.requireFit();
+    stream.advanceTo(position.exposureId());
+    if (!subscriber.room().isDone() && stream.nanoTime() - stepNanos > TICK.toNanos()) {
+      dropOrders();
+      if (queue.isHoarding()) {
+        restart();
+        step();
+      }
+    }
+    if (stream.isLive()) {
+      queue.replenish();
+    }
     if (++ticks % TICKS_A_HEARTBEAT == 0) {
       subscriber.heartbeat();
     }
@@ -68,7 +127,7 @@ final class Cursor {
 
   private void step() {
     stepNanos = stream.nanoTime();
-    while (goOn()) {
+    while (!hasEnded && goOn()) {
       if (!hasTime()) {
         steps.run(this::step);
         return;
@@ -82,125 +141,228 @@ final class Cursor {
 
   /** Sends something, or else arranges for the next step and gives false. */
   private boolean goOn() {
-    if (ahead.isDrained()) {
-      findSpans();
+    if (awaited != null) {
+      return false;
+    }
+    if (picks.isEmpty() && queue.sequel() != PickQueue.Sequel.MORE) {
+      conclude();
       return false;
     }
     if (!subscriber.room().isDone()) {
       awaitRoom();
       return false;
     }
-    depth = Math.min(depth, stream.lane().maxDepth(stream));
-    ahead.advance(depth, this::hasTime);
-    Pick pick = ahead.first().orElse(null);
-    if (pick == null) {
-      steps.await(noting(ahead.awaited()), _ -> step());
+    orderAhead();
+    queue.replenish();
+    if (picks.isEmpty()) {
       return false;
     }
-    if (pick.isEnd()) {
-      finish(pick.span());
-      return true;
-    }
-    var lease = stream.lane().alerts(stream, pick);
-    if (!lease.value().isDone() || lease.value().isCompletedExceptionally()) {
-      steps.await(noting(lease.value()), _ -> step(), lease::release);
+    Pick pick = picks.getFirst();
+    boolean isSent = sent == pick.size();
+    // News of empty exposures waits for the alerts that follow, to go in the same write.
+    Stock.Order order = isSent && (sent > 0 || lastBegun > lastCompleted) ? null : orders.peek();
+    if (order != null && order.ready().state() != CompletableFuture.State.SUCCESS) {
+      windowBytes = Math.min(2 * windowBytes, Integer.MAX_VALUE);
+      await(order.ready(), () -> {});
       return false;
     }
-    try {
-      offer(pick, lease.value().resultNow());
-      if (pick.rows().wanted.isEmpty()) {
-        ahead.removeFirst();
-        // Nobody else is likely to want a filter's own alerts.
-        if (pick.rows().origin != null && stream.stripes() == 1) {
-          lease.demote();
-        }
-      }
-    } finally {
-      lease.release();
+    if (isSent) {
+      finish(pick);
+    } else {
+      send(pick, orders.element());
     }
     return true;
   }
 
-  private <T> CompletableFuture<T> noting(CompletableFuture<T> awaited) {
-    depth *= awaited.isDone() ? 1 : 2;
-    return awaited;
+  private void orderAhead() {
+    Stock stock = stream.stock();
+    while (orders.isEmpty()
+        || (orders.getLast().isGranted()
+            && orderedBytes < Math.min(windowBytes, stock.aheadBytes()))) {
+      if (orderedPicks == picks.size()) {
+        Pick next = picks.size() < MOST_PICKS ? queue.take() : null;
+        if (next == null) {
+          return;
+        }
+        picks.add(next);
+      }
+      Pick pick = picks.get(orderedPicks);
+      if (ordered < pick.size()) {
+        int weight = stream.isReplay() ? REPLAY_WEIGHT : 1;
+        orders.add(stock.order(pick, ordered, stream.selection().history(), windowBytes, weight));
+        orderedBytes += orders.getLast().bytes();
+        ordered = orders.getLast().to();
+      }
+      if (ordered == pick.size()) {
+        orderedPicks++;
+        ordered = 0;
+      }
+    }
+  }
+
+  private void send(Pick pick, Stock.Order order) {
+    if (!order.open()) {
+      dropOrders();
+      return;
+    }
+    try {
+      offer(pick, order);
+    } finally {
+      if (sent < order.to()) {
+        order.putAside();
+      } else {
+        orders.remove().release();
+        orderedBytes -= order.bytes();
+      }
+    }
+  }
+
+  /** Offers an order's alerts while there is room and time. */
+  private void offer(Pick pick, Stock.Order order) {
+    AlertKeys keys = pick.keys();
+    int exposureEnd = sent;
+    do {
+      if (sent == exposureEnd) {
+        long exposureId = keys.exposureId(sent);
+        if (!completeBefore(pick.span(), exposureId)) {
+          return;
+        }
+        lastBegun = exposureId;
+        exposureEnd = StreamPoint.startOf(exposureId + 1).rowIn(keys);
+      }
+      sent += offer(order.run(sent, Math.min(order.to(), exposureEnd)));
+      position = StreamPoint.after(keys.objectIds()[sent - 1], keys.alertIds()[sent - 1]);
+    } while (sent < order.to() && subscriber.room().isDone() && hasTime());
+  }
+
+  /** Gives how many were taken. */
+  private int offer(Stock.Run run) {
+    int nextLong = run.chunk().nextLong(run.from());
+    if (nextLong > run.from()) {
+      return subscriber.take(run.chunk(), run.from(), Math.min(run.to(), nextLong)) - run.from();
+    }
+    subscriber.take(run.chunk().longAlert(run.from()));
+    return 1;
+  }
+
+  private void finish(Pick pick) {
+    if (completeBefore(pick.span(), pick.end().exposureId())) {
+      position = pick.end();
+      stream.completeBefore(position.exposureId());
+      queue.finish(picks.removeFirst());
+      orderedPicks--;
+      sent = 0;
+      stream.advanceTo(position.exposureId());
+    }
+  }
+
+  /**
+   * Tells the subscriber which exposures are complete before one of a span. Of those that gave a
+   * filter nothing, it is told only the last. False if its room ran out first.
+   */
+  private boolean completeBefore(Span span, long exposureId) {
+    if (lastBegun < exposureId && !complete(lastBegun)) {
+      return false;
+    }
+    expect(span);
+    long last = 0;
+    for (; passed < expected.size() && expected.get(passed).id() < exposureId; passed++) {
+      last =
+          stream.start().holds(expected.get(passed).exposure()) ? expected.get(passed).id() : last;
+      if (stream.selection().filter().isEmpty() && !complete(last)) {
+        return false;
+      }
+    }
+    return complete(last);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void expect(Span span) {
+    if (expected != span.exposures()) {
+      expected = span.exposures();
+      passed = 0;
+      subscriber.expect(expected);
+    }
+  }
+
+  /** False if that has used up the subscriber's room. */
+  private boolean complete(long exposureId) {
+    if (exposureId <= lastCompleted) {
+      return true;
+    }
+    lastCompleted = exposureId;
+    subscriber.completed(exposureId);
+    return subscriber.room().isDone();
+  }
+
+  private void conclude() {
+    if (queue.sequel() == PickQueue.Sequel.END) {
+      end();
+      return;
+    }
+    var next = stream.start().continuation(streams.ledger(), position.exposureId());
+    await(next, () -> next.resultNow().ifPresentOrElse(this::skipTo, this::end));
+  }
+
+  /** Goes on past the end time. No exposure before this one is in the range. */
+  private void skipTo(long exposureId) {
+    long within = Math.min(exposureId, stream.start().until());
+    position = StreamPoint.startOf(Math.max(position.exposureId(), within));
+    restart();
+  }
+
+  private void end() {
+    hasEnded = true;
+    stream.end();
+    subscriber.ended();
   }
 
   private void awaitRoom() {
     long sinceNanos = stream.nanoTime();
-    steps.await(
+    await(
         subscriber.room(),
-        _ -> {
-          depth = stream.nanoTime() - sinceNanos < OpenStream.SLOW_NANOS ? depth : 1;
-          step();
+        () -> {
+          if (stream.nanoTime() - sinceNanos >= OpenStream.SLOW_NANOS) {
+            shrinkWindow();
+          }
         });
   }
 
-  /** Offers the rows while there is room and time, and strikes off those that are taken. */
-  private void offer(Pick pick, ChunkBytes alerts) {
-    AlertKeys keys = pick.rows().chunk.keys();
-    BitSet rows = pick.rows().wanted;
-    int from = rows.nextSetBit(0);
-    int exposureEnd = 0;
-    stream.advanceTo(pick.span().first(), pick.index());
-    do {
-      long exposureId = pick.span().exposureIds().get(completed);
-      if (keys.exposureId(from) > exposureId) {
-        subscriber.completed(exposureId);
-        completed++;
-      } else {
-        exposureEnd = from < exposureEnd ? exposureEnd : keys.endOfExposure(from, exposureId);
-        int end = offer(alerts, from, Math.min(exposureEnd, rows.nextClearBit(from)));
-        taken += end - from;
-        rows.clear(from, end);
-        from = rows.nextSetBit(end);
-      }
-    } while (from >= 0 && subscriber.room().isDone() && hasTime());
-  }
-
-  private int offer(ChunkBytes alerts, int from, int to) {
-    int nextLong = alerts.nextLong(from);
-    if (nextLong > from) {
-      return subscriber.take(alerts, from, Math.min(to, nextLong));
-    }
-    subscriber.take(alerts.longAlert(from));
-    return from + 1;
-  }
-
-  private void finish(Span span) {
-    List<Long> exposureIds = span.exposureIds();
-    while (completed < exposureIds.size() && subscriber.room().isDone()) {
-      subscriber.completed(exposureIds.get(completed++));
-    }
-    if (completed == exposureIds.size()) {
-      ahead.removeFirst();
-      stream.count(span, taken);
-      stream.advanceTo(span.last() + 1, 0);
-      completed = 0;
-      taken = 0;
-    }
-  }
-
-  private void findSpans() {
-    stream.advanceTo(spans.nextId(), 0);
-    if (spans.isClosed()) {
-      stream.stop();
-      subscriber.ended();
-    } else if (spans.isAtEndTime()) {
-      steps.await(
-          stream.start().continuation(ledger, spans.nextId()),
-          nextId -> {
-            nextId.ifPresentOrElse(spans::skipTo, spans::close);
+  /** No other step goes on meanwhile, unless the stream starts again. */
+  private void await(CompletableFuture<?> future, Runnable then) {
+    awaited = future;
+    steps.await(
+        future,
+        _ -> {
+          if (future.equals(awaited)) {
+            awaited = null;
+            then.run();
             step();
-          });
-    } else {
-      steps.await(
-          ledger.awaitDecided(spans.nextId()),
-          decided -> {
-            subscriber.expect(decided);
-            spans.add(decided.stream().map(DecidedExposure::exposure).toList(), stream.patch());
-            step();
-          });
-    }
+          }
+        });
+  }
+
+  /** Lets go of all that it holds, to go on from its position. */
+  private void restart() {
+    sent = 0;
+    dropOrders();
+    picks.clear();
+    expected = List.of();
+    awaited = null;
+    queue.restart(position);
+  }
+
+  private void dropOrders() {
+    orders.forEach(Stock.Order::release);
+    orders.clear();
+    orderedBytes = 0;
+    orderedPicks = 0;
+    ordered = sent;
+    shrinkWindow();
+  }
+
+  /** To about one block. */
+  private void shrinkWindow() {
+    windowBytes = stream.stock().chunkBytes() / 16;
   }
 }

@@ -2,12 +2,13 @@ package skytile.publish.stream;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import skytile.filter.Filter;
+import org.jspecify.annotations.Nullable;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
 import skytile.owner.ListScope;
@@ -23,9 +24,6 @@ public final class OpenStream {
   /** A subscriber may take this long to come over from a failed node, and still counts as live. */
   private static final Duration MOVING = Duration.ofSeconds(20);
 
-  /** About how many of the latest alerts the estimate of a filter's share rests on. */
-  private static final double MEMORY_ALERTS = 20_000;
-
   private final Streams streams;
   private final Selection selection;
   private final List<Long> patch;
@@ -38,7 +36,10 @@ public final class OpenStream {
   private final SubscriberLag lag;
   private final long openedNanos;
   private volatile long completeThrough;
-  private volatile int stripes = 1;
+  private volatile @Nullable Cursor cursor;
+
+  /** Whether {@link Scopes} counts it. */
+  private boolean countsAsLive;
 
   /**
    * Takes a slot, or throws {@link Unavailable}.
@@ -63,8 +64,10 @@ public final class OpenStream {
     completeThrough = start.from() - 1;
     long recent = streams.ledger().arrivals().firstWithin(MOVING).orElse(Long.MAX_VALUE);
     lag = new SubscriberLag(ahead, start.lastPublished(), recent, openedNanos);
-    slot = streams.slots().enter(selection, isLive(), lag.startsAsReplay(), client);
+    slot = streams.slots().enter(selection, lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
+    whenStopped(() -> countAsLive(false));
+    countAsLive(isLive());
   }
 
   public Selection selection() {
@@ -75,32 +78,34 @@ public final class OpenStream {
     return start;
   }
 
-  /** Notes that this many connections, this one among them, each go through the same alerts. */
-  public void setStripes(int count) {
-    stripes = count;
-  }
-
-  int stripes() {
-    return stripes;
-  }
-
   /**
    * Starts to send. Called once.
    *
-   * @param executor runs one task at a time; the subscriber is called and filters are run on it
+   * @param executor runs one task at a time; the subscriber is called on it
    */
   public void deliverTo(Subscriber subscriber, Executor executor) {
-    new Cursor(streams.ledger(), this, subscriber, executor).begin();
+    Cursor begun =
+        new Cursor(streams, this, subscriber, new SerialSteps(this, subscriber, executor));
+    cursor = begun;
+    begun.begin();
   }
 
   /**
-   * An executor that runs one task at a time, in this client's share of the senders. Streams that
-   * are behind or have a costly filter get only some of those threads.
+   * Has the alerts from this one on offered again, after a call of {@link Subscriber#rewound}. Any
+   * thread may call it, also after the end of a stream that is {@linkplain #keepUntil kept}.
    */
+  public void rewind(long objectId, long alertId) {
+    Objects.requireNonNull(cursor).rewind(StreamPoint.at(objectId, alertId));
+  }
+
+  /** An executor that runs one task at a time, in this client's share of the senders. */
   public Executor newExecutor(Consumer<Throwable> onFailure) {
-    boolean isCostly = selection.filter().filter(Filter::isCostly).isPresent();
-    return new SerialExecutor(
-        task -> streams.senders(!isCostly && isLive()).shareOf(origin()).execute(task), onFailure);
+    return new SerialExecutor(task -> senders().execute(task), onFailure);
+  }
+
+  /** Streams that are behind get only some of the threads. */
+  Executor senders() {
+    return streams.senders(isLive()).shareOf(origin());
   }
 
   public Origin origin() {
@@ -127,9 +132,16 @@ public final class OpenStream {
     Futures.whenDone(disconnected, this::close);
   }
 
-  /** Takes no more steps. What its connection has queued stays, and can be evicted. */
+  /** Notes that all has been offered. Its connection may still have it rewound. */
+  void end() {
+    countAsLive(false);
+    if (!hasConnection) {
+      close();
+    }
+  }
+
+  /** Takes no more steps. What its connection has queued stays. */
   void stop() {
-    slot.isFinished = true;
     stopped.complete(null);
     if (!hasConnection) {
       close();
@@ -165,11 +177,6 @@ public final class OpenStream {
     return slot.isHeldUp();
   }
 
-  /** The node's own streams are few, and wait for no turn: their steps may be held up for long. */
-  boolean isOwn() {
-    return origin().equals(Holder.NODE.origin());
-  }
-
   void requireFit() {
     requireFit.accept(start.until());
   }
@@ -198,35 +205,34 @@ public final class OpenStream {
         });
   }
 
-  /** The share of all alerts that it has lately taken. */
-  double taken() {
-    return slot.taken;
+  /** Notes that nothing before this exposure is left to send. */
+  void completeBefore(long exposureId) {
+    completeThrough = Math.max(start.from(), exposureId) - 1;
   }
 
-  /** Notes how many of a span's alerts it took. */
-  void count(Span span, int alerts) {
-    if (selection.filter().isPresent()) {
-      double seen = (double) span.detections();
-      slot.taken = taken() + (alerts - taken() * seen) / (seen + MEMORY_ALERTS);
-    }
-  }
-
-  /** Notes that it is at a chunk of the span that starts with this exposure. */
-  void advanceTo(long exposureId, int index) {
-    completeThrough = Math.max(completeThrough, exposureId - 1);
+  /** Notes where its cursor is, which tells whether it keeps up. */
+  void advanceTo(long exposureId) {
     lag.reach(exposureId, streams.ledger().lastWatermarks().lastPublished(), nanoTime());
-    slot.isLive = isLive();
-    if (slot.isLive) {
+    boolean isLive = isLive();
+    countAsLive(isLive);
+    if (isLive) {
       slot.caughtUp();
     }
   }
 
-  public LongHistories longHistories() {
-    return lane().longHistories();
+  private synchronized void countAsLive(boolean isLive) {
+    if (countsAsLive != (isLive && !isStopped())) {
+      countsAsLive = !countsAsLive;
+      streams.scopes().count(selection, countsAsLive ? 1 : -1);
+    }
   }
 
-  StreamLane lane() {
-    return streams.lane(isLive());
+  public LongHistories longHistories() {
+    return streams.longHistories(isLive());
+  }
+
+  Stock stock() {
+    return streams.stock(isLive());
   }
 
   public boolean isLive() {

@@ -1,18 +1,44 @@
 package skytile.publish.stream;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import skytile.owner.AlertKeys;
+
 /**
- * What one subscriber wants of a chunk. A pick of no chunk stands for the end of its span.
+ * What a stream takes of a sheet, which may be nothing. It has its own keys, and so outlasts the
+ * sheet. Nobody changes it, and streams that ask alike share one.
  *
- * @param index the chunk's number in its span
+ * @param rows where its alerts lie in the sheet, rising
+ * @param isDense whether they lie side by side, as those of a stream that takes all of the sheet
+ * @param end where the stream is once it has sent them
  */
-record Pick(Span span, int index, Rows rows) {
-  boolean isEnd() {
-    return rows.chunk.keys().size() == 0;
+record Pick(Span span, int sheet, AlertKeys keys, int[] rows, boolean isDense, StreamPoint end) {
+  static final int ROW_BYTES = Sheet.KEY_BYTES + Integer.BYTES;
+  private static final int FIXED_BYTES = 256;
+
+  static Pick nothing(Span span, StreamPoint end) {
+    return new Pick(span, 0, AlertKeys.NONE, new int[0], false, end);
   }
 
-  /** The heap that its keys take. */
-  long keyBytes() {
-    int narrowedFrom = rows.origin == null ? 0 : rows.origin.chunk.keys().size();
-    return (long) SpanPlan.ROW_BYTES * (rows.chunk.keys().size() + narrowedFrom);
+  int size() {
+    return rows.length;
+  }
+
+  Sheet.Key sheetKey() {
+    return new Sheet.Key(span.key(), sheet);
+  }
+
+  boolean endsSpan() {
+    return end.exposureId() > span.last().id();
+  }
+
+  long heapBytes() {
+    return FIXED_BYTES + (long) ROW_BYTES * size();
+  }
+
+  /** Its first alerts. */
+  Pick first(int count, StreamPoint newEnd) {
+    AlertKeys some = keys.select(IntStream.range(0, count).toArray());
+    return new Pick(span, sheet, some, Arrays.copyOf(rows, count), isDense, newEnd);
   }
 }

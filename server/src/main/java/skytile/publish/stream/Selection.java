@@ -3,7 +3,6 @@ package skytile.publish.stream;
 import java.util.Optional;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
-import skytile.filter.Where;
 import skytile.owner.StreamPart;
 
 /**
@@ -12,21 +11,6 @@ import skytile.owner.StreamPart;
  * @param history false for light alerts
  */
 public record Selection(Bounds bounds, StreamPart share, Optional<Filter> filter, boolean history) {
-  private static final int MAX_CHARACTERS = 512;
-
-  /**
-   * The condition of a stream that can take part in a pushdown. Anyone may subscribe, so a
-   * watchlist or a costly condition stays on its own node.
-   */
-  Optional<String> condition() {
-    return share.equals(StreamPart.WHOLE)
-            && filter.orElse(null) instanceof Where where
-            && !where.isCostly()
-            && where.text().length() <= MAX_CHARACTERS
-        ? Optional.of(where.text())
-        : Optional.empty();
-  }
-
   /**
    * Which exposures a stream covers: those within all the bounds that are given. With no start, it
    * begins after the last published exposure.

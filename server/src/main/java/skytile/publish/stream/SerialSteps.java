@@ -27,39 +27,34 @@ final class SerialSteps {
   }
 
   void run(Runnable step) {
-    run(step, () -> {});
-  }
-
-  <T> void await(CompletableFuture<T> future, Consumer<? super T> step) {
-    await(future, step, () -> {});
-  }
-
-  /** The last task runs whatever becomes of the future, the step and the subscription. */
-  <T> void await(CompletableFuture<T> future, Consumer<? super T> step, Runnable atLast) {
-    Futures.listen(
-        future,
-        value -> run(() -> step.accept(value), atLast),
-        failure -> run(() -> fail(failure), atLast));
-  }
-
-  private void run(Runnable step, Runnable atLast) {
     try {
-      executor.execute(() -> guarded(step, atLast));
+      executor.execute(() -> guarded(step));
     } catch (RejectedExecutionException stopping) {
       stream.close();
-      atLast.run();
     }
   }
 
-  private void guarded(Runnable step, Runnable atLast) {
+  /** Tidies up after the stream has stopped, unless its executor has too. */
+  void runLast(Runnable task) {
+    var _ = CompletableFuture.completedFuture(true).thenRunAsync(task, executor);
+  }
+
+  <T> void await(CompletableFuture<T> future, Consumer<? super T> step) {
+    Futures.listen(future, value -> run(() -> step.accept(value)), this::cut);
+  }
+
+  /** Fails the stream, from any thread. */
+  void cut(Throwable why) {
+    run(() -> fail(why));
+  }
+
+  private void guarded(Runnable step) {
     try {
       if (!stream.isStopped()) {
         step.run();
       }
     } catch (RuntimeException | OutOfMemoryError failure) {
       fail(failure);
-    } finally {
-      atLast.run();
     }
   }
 

@@ -1,52 +1,84 @@
 package skytile.publish.stream;
 
 import java.util.List;
+import java.util.function.Predicate;
+import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.owner.ListScope;
 
 /**
- * Consecutive exposures that are planned together: a large one alone, or many small ones, so that
- * they do not each cost a round of messages. Nothing is sent until {@code last} is published.
+ * Consecutive exposures that are listed together: a large one alone, or many small ones, so that
+ * they do not each cost a round of messages. Nothing is sent until the last is published.
  *
- * @param first the first exposure whose alerts are listed; past {@code last} if none are
- * @param patch the {@linkplain ListScope#patch ids} to list, if not the whole sky
+ * @param isBlank whether nobody wants any of their alerts, which are then not listed
  */
-record Span(
-    List<Long> exposureIds, long first, long last, int recipe, long detections, List<Long> patch) {
-  static Span of(List<ExposureRecord> exposures, List<Long> patch) {
-    return new Span(
-        exposures.stream().map(ExposureRecord::id).toList(),
-        exposures.getFirst().id(),
-        exposures.getLast().id(),
-        exposures.getLast().recipe(),
-        detections(exposures),
-        patch);
-  }
+record Span(List<DecidedExposure> exposures, ListScope scope, boolean isBlank) {
+  /** A larger exposure has a span to itself, which every subscriber then shares. */
+  private static final int SMALL_DETECTIONS = 1000;
+
+  private static final int SPAN_DETECTIONS = 16_000;
 
   /**
-   * Of exposures that hold nothing for the subscriber, who is only told that the last is complete.
+   * Names a span's alerts.
+   *
+   * @param first past {@code last} if none are listed
    */
-  static Span passingOver(List<ExposureRecord> exposures) {
-    ExposureRecord last = exposures.getLast();
-    return new Span(
-        List.of(last.id()),
-        last.id() + 1,
-        last.id(),
-        last.recipe(),
-        detections(exposures),
-        List.of());
+  record Key(long first, long last, int recipe, ListScope scope) {}
+
+  /**
+   * The span that begins these exposures. It has none after one that ends the range, and unless it
+   * is blank, none that lies outside the range.
+   *
+   * @param isReached whether anybody may want an alert of an exposure
+   */
+  static Span first(
+      List<DecidedExposure> ahead,
+      StreamRange range,
+      Predicate<ExposureRecord> isReached,
+      ListScope scope) {
+    ExposureRecord first = ahead.getFirst().exposure();
+    boolean isBlank = !range.holds(first) || !isReached.test(first);
+    int end = 1;
+    int detections = counted(first, scope);
+    for (int at = 1; at < ahead.size() && !range.mayEndAt(ahead.get(at - 1).exposure()); at++) {
+      ExposureRecord next = ahead.get(at).exposure();
+      detections += counted(next, scope);
+      boolean fits =
+          isBlank
+              ? !range.holds(next) || !isReached.test(next)
+              : range.holds(next)
+                  && detections <= SPAN_DETECTIONS
+                  && next.recipe() == first.recipe();
+      if (!fits) {
+        break;
+      }
+      end = isBlank || isReached.test(next) ? at + 1 : end;
+    }
+    return new Span(List.copyOf(ahead.subList(0, end)), isBlank ? ListScope.ALL : scope, isBlank);
   }
 
-  /** Sends nothing, and only waits for an exposure to be published. */
-  static Span awaiting(long exposureId, int recipe) {
-    return new Span(List.of(), exposureId + 1, exposureId, recipe, 0, List.of());
+  /** Whatever its size, an exposure has few alerts in a small patch. */
+  private static int counted(ExposureRecord exposure, ListScope scope) {
+    if (exposure.detections() <= SMALL_DETECTIONS) {
+      return exposure.detections();
+    }
+    return scope.patch().isEmpty() ? SPAN_DETECTIONS + 1 : SMALL_DETECTIONS;
   }
 
-  private static long detections(List<ExposureRecord> exposures) {
-    return exposures.stream().mapToLong(ExposureRecord::detections).sum();
+  ExposureRecord last() {
+    return exposures.getLast().exposure();
   }
 
-  boolean isBlank() {
-    return first > last;
+  Key key() {
+    long first = isBlank ? last().id() + 1 : exposures.getFirst().id();
+    return new Key(first, last().id(), last().recipe(), scope);
+  }
+
+  /** About how many alerts are listed. */
+  long rows() {
+    return isBlank || !scope.patch().isEmpty()
+        ? 0
+        : exposures.stream().mapToLong(it -> it.exposure().detections()).sum()
+            / scope.part().count();
   }
 }

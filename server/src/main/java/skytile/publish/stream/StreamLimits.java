@@ -52,16 +52,16 @@ public record StreamLimits(
    * One lane's resources. At a cache's bound the oldest entry goes; at the others, work waits.
    *
    * @param alertCacheBytes outside the heap; the live lane's also covers what connections queue
-   * @param columnCacheBytes on the heap, for the fields that filters run on
-   * @param planCacheBytes on the heap; plans that are in use may take as much again
+   * @param sheetCacheBytes on the heap, for heads and the columns that filters run on
+   * @param keyBytes on the heap, for listings. Streams' queues may take the live lane's again
    * @param fetches chunks on their way at once
    * @param renders blocks being compressed, or chunks turned into JSON, at once
    */
   public record Budget(
-      long alertCacheBytes, long columnCacheBytes, long planCacheBytes, int fetches, int renders) {
+      long alertCacheBytes, long sheetCacheBytes, long keyBytes, int fetches, int renders) {
     /** On the heap, for compressed and Arrow blocks. */
     long blockCacheBytes() {
-      return 2 * planCacheBytes;
+      return 2 * keyBytes;
     }
   }
 }

@@ -50,6 +50,28 @@ public record StreamRange(
     return Recipe.of(recipe).schema();
   }
 
+  /** Where the stream starts. */
+  StreamPoint position() {
+    return after
+        .filter(mark -> Ids.exposureOf(mark.alertId()) >= from && from <= until)
+        .map(mark -> StreamPoint.after(mark.objectId(), mark.alertId()))
+        .orElse(StreamPoint.startOf(Math.min(from, until)));
+  }
+
+  /** Whether it holds no exposure, and need not wait for its end. */
+  boolean isOver() {
+    return from > until && until <= lastPublished;
+  }
+
+  /** Whether it holds every exposure from its position up to {@code until}. */
+  boolean isByIds() {
+    return from <= until && fromMjd <= 0 && untilMjd == Double.POSITIVE_INFINITY;
+  }
+
+  boolean mayEndAt(ExposureRecord exposure) {
+    return exposure.id() >= until || exposure.mjd() > untilMjd;
+  }
+
   boolean holds(ExposureRecord exposure) {
     return exposure.id() >= from
         && exposure.id() <= until

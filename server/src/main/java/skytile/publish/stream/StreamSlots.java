@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import skytile.filter.Filter;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
@@ -15,7 +14,6 @@ import skytile.world.Unavailable;
 
 /** Counts a node's open streams against its limits. Any thread may use it. */
 final class StreamSlots {
-  private static final double USUAL_FILTER_SHARE = 0.01;
   private static final long HELD_UP_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final StreamLimits limits;
@@ -39,23 +37,9 @@ final class StreamSlots {
     return streams.used() < limits.streams() / 2 && replays.used() < limits.replays() / 2;
   }
 
-  /** How many times over a lane's streams took their last exposures, with the histories. */
-  synchronized double demand(boolean isLive) {
-    return reading(isLive).filter(slot -> slot.history).mapToDouble(slot -> slot.taken).sum();
-  }
-
-  synchronized List<String> liveConditions() {
-    return reading(true).flatMap(slot -> slot.condition.stream()).distinct().toList();
-  }
-
-  private Stream<Slot> reading(boolean isLive) {
-    return open.stream()
-        .filter(slot -> slot.isLive == isLive && !slot.isFinished && !slot.isHeldUp());
-  }
-
   /** Gives a slot, for which others may be evicted, or throws {@link Unavailable}. */
-  synchronized Slot enter(Selection selection, boolean isLive, boolean isReplay, Holder client) {
-    Slot slot = new Slot(selection, isLive, client);
+  synchronized Slot enter(Selection selection, boolean isReplay, Holder client) {
+    Slot slot = new Slot(client);
     try {
       // The narrower limits come first: whoever is evicted under them frees a stream too.
       slot.replay = isReplay ? Optional.of(replays.take(slot, 1)) : Optional.empty();
@@ -73,24 +57,11 @@ final class StreamSlots {
   /** One stream's share of the limits. */
   final class Slot implements Holder {
     private final Holder client;
-    private final boolean history;
-    private final Optional<String> condition;
     private final List<Limiter.Permit> permits = new ArrayList<>();
     private volatile Optional<Limiter.Permit> replay = Optional.empty();
-    volatile boolean isLive;
 
-    /** It takes no more alerts, though its connection may still hold some. */
-    volatile boolean isFinished;
-
-    /** The share of all alerts that it has lately taken. It only guides what is built. */
-    volatile double taken;
-
-    private Slot(Selection selection, boolean isLive, Holder client) {
+    private Slot(Holder client) {
       this.client = client;
-      this.isLive = isLive;
-      history = selection.history();
-      condition = selection.condition();
-      taken = (selection.filter().isPresent() ? USUAL_FILTER_SHARE : 1) / selection.share().count();
     }
 
     @Override

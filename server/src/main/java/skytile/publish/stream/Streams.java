@@ -4,11 +4,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import skytile.alert.Alerts;
 import skytile.buffer.Slab;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.ExposureRecord;
+import skytile.filter.FilterIndex;
 import skytile.limit.FairPool;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
@@ -21,19 +23,25 @@ import skytile.world.SharedPool;
 import skytile.world.World;
 
 /**
- * A node's stream server. The tile owners list a span of exposures, which is cut into chunks. Each
- * subscriber is a {@link Cursor} that filters a chunk's columns and writes its bytes, both of which
- * its {@link StreamLane} makes once for all. Any thread may use it.
+ * A node's stream server. The tile owners list a span of exposures, which is cut into {@link Sheet
+ * sheets}. Streams go through those in {@link Convoy convoys}, which run their filters together.
+ * Each stream's {@link Cursor} then has its alerts' bytes from a {@link Stock}, where they are
+ * built once for all who take them. Any thread may use it.
  */
 public final class Streams implements AutoCloseable {
+  /** Live streams have one, and those that are behind have another. */
+  private record Lane(Stock stock, LongHistories longHistories) {}
+
   private final World world;
   private final StreamLimits limits;
   private final LedgerClient ledger;
   private final LiveWaits waits;
   private final TileOwners owners;
   private final StreamSlots slots;
-  private final StreamLane live;
-  private final StreamLane replay;
+  private final Scopes scopes;
+  private final Convoys convoys;
+  private final Lane live;
+  private final Lane replay;
   private final SharedPool someSenders;
 
   public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
@@ -55,8 +63,22 @@ public final class Streams implements AutoCloseable {
                       () -> CompletableFuture.runAsync(step, Runnable::run));
             },
             world.loop()::nanoTime);
-    live = new StreamLane(world, owners, slots, limits, null);
-    replay = new StreamLane(world, owners, slots, limits, live);
+    FilterIndex filters = new FilterIndex();
+    Sheets sheets = new Sheets(world, owners, filters, limits);
+    scopes = new Scopes(ledger);
+    convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().keyBytes());
+    live = newLane(true, limits.live(), sheets);
+    replay = newLane(false, limits.replay(), sheets);
+  }
+
+  private Lane newLane(boolean isLive, StreamLimits.Budget budget, Sheets sheets) {
+    ChunkMaker maker = new ChunkMaker(owners, sheets, isLive);
+    Executor executor = world.senders().shareOf(maker);
+    // Connections hold the last quarter of the live lane's memory.
+    long bytes = isLive ? budget.alertCacheBytes() / 4 * 3 : budget.alertCacheBytes();
+    return new Lane(
+        new Stock(maker, executor, world.loop(), bytes, budget.fetches(), limits.chunkBytes()),
+        new LongHistories(owners, isLive, world.senders(), Math.max(2, budget.renders() / 2)));
   }
 
   /**
@@ -173,7 +195,19 @@ public final class Streams implements AutoCloseable {
     return slots;
   }
 
-  StreamLane lane(boolean isLive) {
+  Scopes scopes() {
+    return scopes;
+  }
+
+  Convoys convoys() {
+    return convoys;
+  }
+
+  Stock stock(boolean isLive) {
+    return lane(isLive).stock();
+  }
+
+  private Lane lane(boolean isLive) {
     return isLive ? live : replay;
   }
 }

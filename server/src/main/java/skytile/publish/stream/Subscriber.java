@@ -27,6 +27,9 @@ public interface Subscriber {
   /** All the wanted alerts of this exposure, and of those before it, have been taken. */
   void completed(long exposureId);
 
+  /** Answers {@link OpenStream#rewind}. What follows begins with that alert. */
+  default void rewound() {}
+
   /** Comes every ten seconds. */
   default void heartbeat() {}
 

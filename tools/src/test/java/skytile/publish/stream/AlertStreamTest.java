@@ -221,11 +221,14 @@ class AlertStreamTest {
   }
 
   @Test
-  void theStripesOfABulkyFilterShareTheWholeStreamsChunks() throws Exception {
+  void theStripesOfABulkyFilterShareTheirChunks() throws Exception {
     String part = "from=12&until=12&part=0/5";
     bytes(request(0, part + "&where=flux>500&stripe=0/8"));
     double built = builtBytes(0);
-    assertThat(read(part)).isNotEmpty();
+    for (int stripe = 1; stripe < 8; stripe++) {
+      bytes(request(0, part + "&where=flux>500&stripe=" + stripe + "/8"));
+    }
+    assertThat(read(part + "&where=flux>500")).isNotEmpty();
     assertThat(builtBytes(0)).isEqualTo(built);
   }
 

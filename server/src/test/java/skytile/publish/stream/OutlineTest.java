@@ -14,18 +14,18 @@ import skytile.cluster.Charter;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.owner.AlertKeys;
+import skytile.owner.ListScope;
 import skytile.sky.AwkwardSky;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
-import skytile.sky.Position;
 
-class SpanPlanTest {
-  private static final int CHUNK_BYTES = 20_000;
+class OutlineTest {
+  private static final Span.Key SPAN = new Span.Key(1, 3, 2, ListScope.ALL);
 
   private record Row(long objectId, long alertId, int curveBytes) {}
 
   @Test
-  void anyShardingMergesIntoTheStreamsOrderInBoundedChunks() {
+  void anyShardingMergesIntoTheStreamsOrderInSheetsThatCanBeListedAlone() {
     for (int seed = 0; seed < 100; seed++) {
       Random random = new Random(seed);
       List<Row> rows = randomRows(random);
@@ -35,39 +35,33 @@ class SpanPlanTest {
               .mapToObj(
                   s -> of(rows.stream().filter(r -> charter.shardOf(r.objectId) == s).toList()))
               .toList();
-      SpanPlan plan = SpanPlan.merge(lists, CHUNK_BYTES);
-      assertThat(plan.size()).isEqualTo(rows.size());
-      for (int position = 0; position < rows.size(); position++) {
-        int index = plan.indexOf(position);
-        AlertKeys chunk = plan.keys(index);
-        Row row = rows.get(position);
-        assertThat(chunk.alertIds()[position - plan.startOf(index)]).isEqualTo(row.alertId);
-        assertThat(costOfObjects(chunk) <= CHUNK_BYTES || firstRows(chunk).count() == 1).isTrue();
-        assertThat(plan.positionAfter(row.objectId, row.alertId)).isEqualTo(position + 1);
+      AlertKeys listing = Outline.merge(lists);
+      int sheetRows = random.nextInt(1, 100);
+      Outline outline = new Outline(SPAN, listing, sheetRows);
+
+      int next = 0;
+      for (int sheet = 0; sheet < outline.sheets(); sheet++) {
+        AlertKeys keys = outline.cut(sheet, listing);
+        assertThat(keys.size()).isBetween(1, sheetRows);
+        assertThat(outline.cut(sheet, list(rows, outline.around(sheet))).alertIds())
+            .isEqualTo(keys.alertIds());
+        for (int at = 0; at < keys.size(); at++) {
+          Row row = rows.get(next++);
+          assertThat(keys.alertIds()[at]).isEqualTo(row.alertId);
+          assertThat(outline.sheetAt(StreamPoint.at(row.objectId, row.alertId))).isEqualTo(sheet);
+          assertThat(StreamPoint.after(row.objectId, row.alertId).rowIn(keys)).isEqualTo(at + 1);
+        }
       }
+      assertThat(next).isEqualTo(rows.size());
     }
   }
 
+  /** A sheet that a filter does not reach is never read, so a field too small loses alerts. */
   @Test
-  void aPileUpIsCutByItsBytesButItsLightAlertsReadTheHistoryOnce() {
-    List<AlertKeys> twins =
-        List.of(
-            of(IntStream.range(0, 3000).mapToObj(i -> new Row(5, 1L << 28 | i, 900_000)).toList()));
-    SpanPlan plan = SpanPlan.merge(twins, CHUNK_BYTES);
-    assertThat(plan.indexOf(2999)).isZero();
-    Rows rows = new Rows(new Chunk(plan.keys(0), 1, true), plan.keys(0).all());
-    for (long alertId : twins.getFirst().alertIds()) {
-      assertThat(rows.splitOff(CHUNK_BYTES).chunk.keys().alertIds()).containsExactly(alertId);
-    }
-    assertThat(rows.wanted.cardinality()).isZero();
-  }
-
-  /** A chunk that a filter does not reach is never read, so a field too small loses alerts. */
-  @Test
-  void aChunksFieldHoldsAllThatCanJoinItsObjects() {
+  void aSheetsFieldHoldsAllThatCanJoinItsObjects() {
     for (int seed = 0; seed < 2000; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      Position place = AwkwardSky.place(random);
+      var place = AwkwardSky.place(random);
       double spreadArcsec = Math.pow(10, random.nextDouble(-1, 5.5));
       List<Row> rows =
           Stream.generate(() -> AwkwardSky.within(place, spreadArcsec, random))
@@ -78,23 +72,22 @@ class SpanPlanTest {
                           Healpix.index(Healpix.MAX_ORDER, at.raDeg(), at.decDeg()), 1L << 28, 0))
               .sorted(Comparator.comparingLong(Row::objectId))
               .toList();
-      Cone field = SpanPlan.merge(List.of(of(rows)), CHUNK_BYTES).field(0);
+      Cone field = new Outline(SPAN, of(rows), 100).field(0);
       for (Row row : rows) {
-        Position seen =
+        var seen =
             AwkwardSky.within(Healpix.centre(row.objectId), Filter.ANCHOR_REACH_ARCSEC, random);
         assertThat(field.contains(seen.vector())).as("seed %d", seed).isTrue();
       }
     }
   }
 
-  /** What is read for its scalar fields: an object's neighbouring alerts share one history. */
-  private static long costOfObjects(AlertKeys chunk) {
-    return firstRows(chunk).mapToLong(chunk::cost).sum();
-  }
-
-  private static IntStream firstRows(AlertKeys chunk) {
-    long[] ids = chunk.objectIds();
-    return IntStream.range(0, ids.length).filter(row -> row == 0 || ids[row - 1] != ids[row]);
+  private static AlertKeys list(List<Row> rows, Span.Key span) {
+    return of(
+        rows.stream()
+            .filter(row -> Ids.exposureOf(row.alertId) >= span.first())
+            .filter(row -> Ids.exposureOf(row.alertId) <= span.last())
+            .filter(row -> span.scope().holds(row.objectId))
+            .toList());
   }
 
   private static List<Row> randomRows(Random random) {

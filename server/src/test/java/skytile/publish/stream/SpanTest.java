@@ -6,25 +6,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.alert.Recipe;
 import skytile.exposure.Band;
+import skytile.exposure.DecidedExposure;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
-import skytile.filter.Where;
+import skytile.owner.ListScope;
 
-class SpanPlannerTest {
+class SpanTest {
   @Test
-  void anEmptyExposureIsPassedOverThoughTheFilterHoldsItsFootprint() {
-    SpanPlanner planner =
-        new SpanPlanner(
-            range(1, 0, 1, Double.POSITIVE_INFINITY), Optional.of(Where.parse("cone(0, 0, 60)")));
-    planner.add(List.of(blank(1, 61_000)), List.of());
+  void aRunOfExposuresThatNobodyWantsIsOneBlankSpan() {
+    List<DecidedExposure> ahead =
+        decided(LongStream.rangeClosed(1, 9).mapToObj(id -> blank(id, 61_000)).toList());
+    StreamRange all = range(1, 0, 9, Double.POSITIVE_INFINITY);
+    Predicate<ExposureRecord> isReached = it -> it.id() == 4 || it.id() == 6;
 
-    Span span = planner.take().orElseThrow();
-    assertThat(span.isBlank()).isTrue();
-    assertThat(span.exposureIds()).containsExactly(1L);
+    Span blank = Span.first(ahead, all, isReached, ListScope.ALL);
+    Span listed = Span.first(ahead.subList(3, 9), all, isReached, ListScope.ALL);
+
+    assertThat(blank).isEqualTo(new Span(ahead.subList(0, 3), ListScope.ALL, true));
+    assertThat(listed).isEqualTo(new Span(ahead.subList(3, 6), ListScope.ALL, false));
   }
 
   @Test
@@ -39,20 +44,15 @@ class SpanPlannerTest {
       long until = random.nextInt(10, 31);
       double fromMjd = 61_000 + random.nextInt(5);
       double untilMjd = fromMjd + random.nextInt(6);
-      SpanPlanner planner =
-          new SpanPlanner(range(from, fromMjd, until, untilMjd), Optional.empty());
-      while (!planner.isClosed()) {
-        int next = (int) planner.nextId() - 1;
-        planner.add(
-            saved.subList(next, Math.min(saved.size(), next + random.nextInt(1, 9))), List.of());
+      StreamRange range = range(from, fromMjd, until, untilMjd);
+      List<Long> listed = new ArrayList<>();
+      for (int next = (int) from - 1; next < until; ) {
+        var page = saved.subList(next, Math.min(saved.size(), next + random.nextInt(1, 9)));
+        Span.Key span = Span.first(decided(page), range, _ -> true, ListScope.ALL).key();
+        LongStream.rangeClosed(span.first(), span.last()).forEach(listed::add);
+        next = (int) span.last();
       }
 
-      List<Long> listed = new ArrayList<>();
-      for (var span = planner.take(); span.isPresent(); span = planner.take()) {
-        for (long id = span.get().first(); id <= span.get().last(); id++) {
-          listed.add(id);
-        }
-      }
       assertThat(listed)
           .as("seed %d", seed)
           .isEqualTo(
@@ -61,6 +61,10 @@ class SpanPlannerTest {
                   .map(ExposureRecord::id)
                   .toList());
     }
+  }
+
+  private static List<DecidedExposure> decided(List<ExposureRecord> exposures) {
+    return exposures.stream().map(it -> new DecidedExposure(it, HistoryDigest.origin(2))).toList();
   }
 
   private static StreamRange range(long from, double fromMjd, long until, double untilMjd) {

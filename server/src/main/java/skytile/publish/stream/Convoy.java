@@ -1,0 +1,222 @@
+package skytile.publish.stream;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import skytile.cluster.Requester;
+import skytile.exposure.DecidedExposure;
+import skytile.owner.ListScope;
+import skytile.world.Futures;
+
+/**
+ * Streams that are at one position, and go through the exposures together. It gets each sheet once,
+ * and {@linkplain Deal deals} it to their queues. It goes on while any member is hungry, and waits
+ * for none. A convoy that catches up with another of its company joins it, so the streams that keep
+ * up end in one, however they began.
+ *
+ * <p>Its steps run one at a time: each arranges for the next, or lets the convoy rest.
+ */
+final class Convoy implements Requester {
+  /** How many sheets are loaded ahead. */
+  private static final int SHEETS_AHEAD = 4;
+
+  /** A convoy may rest for days, and keeps only this many exposures' records meanwhile. */
+  private static final int KEPT_EXPOSURES = 32;
+
+  /** One stay of a stream in convoys. Both fields change under the lock of {@link Convoys}. */
+  static final class Seat {
+    /** Null once it has left, so that no waiting convoy keeps a closed stream's watchlist. */
+    volatile @Nullable PickQueue queue;
+
+    @Nullable Convoy convoy;
+
+    Seat(PickQueue queue) {
+      this.queue = queue;
+    }
+  }
+
+  // These five belong to Convoys.
+  final List<Seat> newcomers = new ArrayList<>();
+  final AtomicInteger aboard = new AtomicInteger();
+  Convoys.@Nullable Stop stop;
+  boolean isResting = true;
+  boolean isNudged;
+
+  private final Streams streams;
+  private final Convoys convoys;
+  private final Sheets sheets;
+  private final List<Seat> seats = new ArrayList<>();
+  private Executor executor;
+  private StreamPoint position;
+
+  /** Decided exposures, from the span that holds the position on. */
+  private List<DecidedExposure> ahead = List.of();
+
+  private @Nullable Span span;
+  private @Nullable Outline outline;
+
+  Convoy(Streams streams, Convoys convoys, Convoys.Stop stop, OpenStream founder) {
+    this.streams = streams;
+    this.convoys = convoys;
+    this.stop = stop;
+    sheets = convoys.sheets();
+    position = stop.position();
+    executor = founder.senders();
+  }
+
+  @Override
+  public boolean hasLeft() {
+    return aboard.get() == 0;
+  }
+
+  void resume() {
+    run(this::step);
+  }
+
+  private void step() {
+    seatNewcomers();
+    boolean knowsParts = streams.scopes().knowsParts();
+    Party party = Party.of(seats, streams.scopes());
+    if (party == null) {
+      rest();
+      return;
+    }
+    executor = party.senders(streams);
+    if (!party.isHungry()) {
+      rest();
+    } else if (span == null && ahead.isEmpty()) {
+      await(streams.ledger().awaitDecided(position.exposureId()), decided -> ahead = decided);
+    } else if (party.part().count() > 1 && !knowsParts) {
+      await(streams.scopes().learnParts(), _ -> {});
+    } else if (span == null || outline == null) {
+      ListScope scope = streams.scopes().of(party);
+      span = Span.first(ahead, party.range(), party::reaches, scope);
+      await(sheets.outline(span, party.asker(this)), known -> outline = known);
+    } else {
+      advance(party, span, outline);
+    }
+  }
+
+  private void seatNewcomers() {
+    // They may want what the others did not.
+    if (seats.addAll(convoys.newcomers(this)) && span != null && span.isBlank()) {
+      span = null;
+      outline = null;
+    }
+    seats.removeIf(seat -> seat.queue == null);
+  }
+
+  private void rest() {
+    if (ahead.size() > KEPT_EXPOSURES) {
+      ahead = List.copyOf(ahead.subList(0, KEPT_EXPOSURES));
+    }
+    if (!convoys.rest(this)) {
+      resume();
+    }
+  }
+
+  private void advance(Party party, Span at, Outline known) {
+    int index = known.sheetAt(position);
+    Sheet sheet = null;
+    if (index < known.sheets() && party.reaches(known.field(index))) {
+      boolean needsHeads = needsHeads(party, known);
+      sheet = sheets.find(new Sheet.Key(known.span(), index), needsHeads).orElse(null);
+      CompletableFuture<?> loaded =
+          sheet == null ? sheets.load(known, index, needsHeads, party.asker(this)) : null;
+      loadAhead(party, at, known, index + 1);
+      if (loaded != null) {
+        await(loaded, _ -> {});
+        return;
+      }
+    }
+    if (!convoys.depart(this)) {
+      resume();
+      return;
+    }
+    position = new Deal(convoys, party, at, index, sheet, position, known.endOf(index)).to(seats);
+    if (position.exposureId() > at.last().id()) {
+      ahead = after(at, ahead);
+      span = null;
+      outline = null;
+      if (!convoys.arrive(this, seats, new Convoys.Stop(party.company(), position))) {
+        return;
+      }
+    }
+    resume();
+  }
+
+  /** Asks for the next sheets of this span, and of those that follow it. */
+  private void loadAhead(Party party, Span at, Outline known, int from) {
+    load(party, known, from, SHEETS_AHEAD);
+    int left = SHEETS_AHEAD - (known.sheets() - from);
+    List<DecidedExposure> rest = after(at, ahead);
+    for (Span last = at; left > 0 && !rest.isEmpty() && !party.range().mayEndAt(last.last()); ) {
+      last = Span.first(rest, party.range(), party::reaches, streams.scopes().of(party));
+      int count = left;
+      var _ = sheets.outline(last, party.asker(this)).thenAccept(it -> load(party, it, 0, count));
+      left -= 1 + (int) (last.rows() / sheets.sheetRows());
+      rest = after(last, rest);
+    }
+  }
+
+  private void load(Party party, Outline known, int from, int count) {
+    for (int index = from; index < Math.min(known.sheets(), from + count); index++) {
+      if (party.reaches(known.field(index))) {
+        var _ = sheets.load(known, index, needsHeads(party, known), party.asker(this));
+      }
+    }
+  }
+
+  private boolean needsHeads(Party party, Outline known) {
+    return party.isFiltered() || (party.isLive() && streams.scopes().paysForHeads(known));
+  }
+
+  private static List<DecidedExposure> after(Span passed, List<DecidedExposure> exposures) {
+    int count = Math.min(passed.exposures().size(), exposures.size());
+    return exposures.subList(count, exposures.size());
+  }
+
+  private <T> void await(CompletableFuture<T> future, Consumer<? super T> note) {
+    Futures.listen(
+        future,
+        value ->
+            run(
+                () -> {
+                  note.accept(value);
+                  step();
+                }),
+        this::fail);
+  }
+
+  private void run(Runnable step) {
+    try {
+      executor.execute(
+          () -> {
+            try {
+              step.run();
+            } catch (RuntimeException | OutOfMemoryError failure) {
+              fail(failure);
+            }
+          });
+    } catch (RejectedExecutionException stopping) {
+      fail(stopping);
+    }
+  }
+
+  private void fail(Throwable why) {
+    var _ = convoys.depart(this);
+    seatNewcomers();
+    for (Seat seat : seats) {
+      PickQueue queue = seat.queue;
+      convoys.leave(seat);
+      if (queue != null) {
+        queue.fail(why);
+      }
+    }
+  }
+}

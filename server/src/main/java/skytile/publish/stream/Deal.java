@@ -1,0 +1,126 @@
+package skytile.publish.stream;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skytile.filter.Filter;
+import skytile.filter.FilterIndex;
+import skytile.owner.AlertKeys;
+import skytile.publish.stream.Convoy.Seat;
+
+/** Gives each member of a convoy its pick of one sheet. */
+final class Deal {
+  /** A costly filter runs on so many rows before it gives its thread to others. */
+  private static final int COSTLY_ROWS = 2048;
+
+  private final Convoys convoys;
+  private final Party party;
+  private final Span span;
+  private final int index;
+  private final @Nullable Sheet sheet;
+  private final int from;
+  private final int to;
+  private final Pick nothing;
+
+  /** By filter, or by null for none. */
+  private final Map<FilterIndex.@Nullable Entry, Pick> picks = new IdentityHashMap<>();
+
+  /**
+   * Prepares to deal the alerts between two positions, or the first of them.
+   *
+   * @param sheet null if nobody wants any
+   */
+  Deal(
+      Convoys convoys,
+      Party party,
+      Span span,
+      int index,
+      @Nullable Sheet sheet,
+      StreamPoint start,
+      StreamPoint end) {
+    this.convoys = convoys;
+    this.party = party;
+    this.span = span;
+    this.index = index;
+    this.sheet = sheet;
+    AlertKeys keys = sheet == null ? AlertKeys.NONE : sheet.keys();
+    from = start.rowIn(keys);
+    to = party.isCostly() ? Math.min(keys.size(), from + COSTLY_ROWS) : keys.size();
+    nothing = Pick.nothing(span, to < keys.size() ? StreamPoint.at(keys, to) : end);
+  }
+
+  /** Deals, and gives the position that the convoy has then reached. */
+  StreamPoint to(List<Seat> seats) {
+    List<Seat> drowsy = new ArrayList<>();
+    List<Runnable> departures = new ArrayList<>();
+    boolean isMixed = hasSeveralFilters(seats);
+    for (Seat seat : seats) {
+      PickQueue member = seat.queue;
+      if (member == null) {
+        continue;
+      }
+      FilterIndex.Entry indexed = member.indexed();
+      if (isMixed && sheet != null && indexed != null && sheet.isBroad(indexed)) {
+        departures.add(() -> member.leaveAsBroad(seat));
+      } else if (member.accept(seat, sheet == null ? nothing : pickOf(member, sheet))) {
+        drowsy.add(seat);
+      }
+    }
+    departures.forEach(Runnable::run);
+    convoys.wakeSoon(drowsy);
+    return nothing.end();
+  }
+
+  private static boolean hasSeveralFilters(List<Seat> seats) {
+    return seats.stream()
+            .map(seat -> seat.queue)
+            .filter(Objects::nonNull)
+            .map(member -> Optional.ofNullable(member.indexed()))
+            .distinct()
+            .limit(2)
+            .count()
+        > 1;
+  }
+
+  private Pick pickOf(PickQueue member, Sheet of) {
+    FilterIndex.Entry indexed = member.indexed();
+    Pick pick = picks.get(indexed);
+    if (pick == null) {
+      pick = pickOf(rowsOf(member, of), of.keys());
+      if (pick.size() > 0) {
+        picks.put(indexed, pick);
+      }
+    }
+    return pick;
+  }
+
+  private Pick pickOf(int[] passing, AlertKeys keys) {
+    boolean isInScope = party.part().equals(span.scope().part());
+    int[] rows =
+        passing.length == 0 || (isInScope && passing[0] >= from)
+            ? passing
+            : Arrays.stream(passing)
+                .filter(row -> row >= from && party.part().holds(keys.objectIds()[row]))
+                .toArray();
+    if (rows.length == 0) {
+      return nothing;
+    }
+    AlertKeys some = rows.length == keys.size() ? keys : keys.select(rows);
+    return new Pick(span, index, some, rows, isInScope && !party.isFiltered(), nothing.end());
+  }
+
+  private int[] rowsOf(PickQueue member, Sheet of) {
+    FilterIndex.Entry indexed = member.indexed();
+    Filter filter = member.filter();
+    if (filter != null && indexed != null) {
+      return of.passing(filter, indexed, convoys.filters());
+    }
+    return filter == null ? IntStream.range(from, to).toArray() : of.passing(filter, from, to);
+  }
+}

@@ -1,0 +1,120 @@
+package skytile.publish.stream;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import skytile.cluster.Requester;
+import skytile.exposure.ExposureRecord;
+import skytile.filter.Filter;
+import skytile.limit.Origin;
+import skytile.owner.StreamPart;
+import skytile.publish.stream.Convoy.Seat;
+import skytile.sky.Cone;
+
+/**
+ * What the members of a convoy want together, at one step. It reaches their filters only through
+ * their seats, and so keeps none alive.
+ *
+ * @param range that of the member who goes furthest
+ * @param isLive whether any member is
+ * @param isReplay whether all are
+ * @param patch the {@linkplain OpenStream#patch patch} of a member who travels alone
+ */
+record Party(
+    List<Seat> seats,
+    StreamRange range,
+    StreamPart part,
+    List<Long> patch,
+    Origin origin,
+    boolean isFiltered,
+    boolean isCostly,
+    boolean isLive,
+    boolean isReplay) {
+  /**
+   * A larger live party is taken to want every field, since asking would cost more than it saves.
+   */
+  private static final int MOST_ASKED = 16;
+
+  /** Null if all have left. */
+  static @Nullable Party of(List<Seat> seats, Scopes scopes) {
+    PickQueue furthest = null;
+    boolean isLive = false;
+    boolean isReplay = true;
+    for (Seat seat : seats) {
+      PickQueue member = seat.queue;
+      if (member != null) {
+        OpenStream stream = member.stream();
+        isLive = isLive || stream.isLive();
+        isReplay = isReplay && stream.isReplay();
+        if (furthest == null || stream.start().until() > furthest.stream().start().until()) {
+          furthest = member;
+        }
+        if (isLive && stream.start().until() == Long.MAX_VALUE) {
+          break;
+        }
+      }
+    }
+    return furthest == null
+        ? null
+        : new Party(
+            List.copyOf(seats),
+            furthest.stream().start(),
+            scopes.inSurvey(furthest.stream().selection().share()),
+            seats.size() == 1 ? furthest.stream().patch() : List.of(),
+            furthest.stream().origin(),
+            furthest.filter() != null,
+            furthest.filter() != null && furthest.indexed() == null,
+            isLive,
+            isReplay);
+  }
+
+  /** Convoys of several have a share of their own, which no member's client can use up. */
+  Executor senders(Streams streams) {
+    return streams.senders(isLive && !isCostly).shareOf(seats.size() > 1 ? Convoy.class : origin);
+  }
+
+  Sheets.Asker asker(Requester convoy) {
+    return new Sheets.Asker(convoy, origin, isLive, isReplay);
+  }
+
+  /** That of its members now, which may have changed since they boarded. */
+  Object company() {
+    for (Seat seat : seats) {
+      PickQueue member = seat.queue;
+      if (member != null) {
+        return member.company(seats.size() == 1);
+      }
+    }
+    return new Object();
+  }
+
+  boolean isHungry() {
+    for (Seat seat : seats) {
+      PickQueue member = seat.queue;
+      if (member != null && member.isHungry()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An empty exposure's footprint is a point, which can take a search of a whole watchlist. */
+  boolean reaches(ExposureRecord exposure) {
+    return !isFiltered || (exposure.detections() > 0 && reaches(exposure.footprint().cone()));
+  }
+
+  /** False only if no member wants an alert of a field. */
+  boolean reaches(Cone field) {
+    if (!isFiltered || (isLive && seats.size() > MOST_ASKED)) {
+      return true;
+    }
+    for (Seat seat : seats) {
+      PickQueue member = seat.queue;
+      Filter filter = member == null ? null : member.filter();
+      if (filter != null && filter.reaches(field)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

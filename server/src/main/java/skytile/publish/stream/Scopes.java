@@ -1,0 +1,67 @@
+package skytile.publish.stream;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import skytile.owner.ListScope;
+import skytile.owner.StreamPart;
+import skytile.save.access.LedgerClient;
+
+/**
+ * Chooses how much of an exposure is listed for a convoy, from what the node's live streams take.
+ * No choice changes what a stream is sent. Any thread may use it.
+ */
+final class Scopes {
+  /** With more parts than this on a node, one listing for all is cheaper than one for each. */
+  private static final int MOST_PARTS = 16;
+
+  /**
+   * From this mean length of history on, a sheet's heads come in one call, and not by the chunk.
+   */
+  private static final int LONG_CURVE_BYTES = 2048;
+
+  private final LedgerClient ledger;
+  private final Map<StreamPart, Integer> liveParts = new HashMap<>();
+  private int liveFilters;
+
+  /** That of the survey's first exposure; 0 until it is known. */
+  private volatile int firstRecipe;
+
+  Scopes(LedgerClient ledger) {
+    this.ledger = ledger;
+  }
+
+  /** Notes that a stream has become live, with 1, or has ceased to be, with -1. */
+  synchronized void count(Selection selection, int change) {
+    liveParts.merge(selection.share(), change, Integer::sum);
+    liveParts.remove(selection.share(), 0);
+    liveFilters += selection.filter().isPresent() ? change : 0;
+  }
+
+  /** Whether {@link #inSurvey} can tell which objects a part has. */
+  boolean knowsParts() {
+    return firstRecipe > 0;
+  }
+
+  /** Finds out how the survey divides its objects. It must have an exposure. */
+  CompletableFuture<?> learnParts() {
+    return ledger.exposures(1, 0, 1).thenAccept(first -> firstRecipe = first.getFirst().recipe());
+  }
+
+  StreamPart inSurvey(StreamPart asked) {
+    return asked.inSurveyFrom(firstRecipe);
+  }
+
+  synchronized ListScope of(Party party) {
+    boolean isAllListed = liveParts.containsKey(StreamPart.WHOLE) || liveParts.size() > MOST_PARTS;
+    return party.isLive() && isAllListed
+        ? ListScope.ALL
+        : new ListScope(party.part(), party.patch(), List.of());
+  }
+
+  /** Whether live streams with no filter should have a span's heads all the same. */
+  synchronized boolean paysForHeads(Outline outline) {
+    return liveFilters > 0 || outline.meanCurveBytes() >= LONG_CURVE_BYTES;
+  }
+}

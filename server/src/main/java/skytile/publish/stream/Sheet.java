@@ -1,0 +1,119 @@
+package skytile.publish.stream;
+
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skytile.alert.AlertColumns;
+import skytile.alert.AlertField;
+import skytile.alert.Recipe;
+import skytile.filter.Filter;
+import skytile.filter.FilterIndex;
+import skytile.filter.Sieve;
+import skytile.filter.Sifted;
+import skytile.owner.AlertKeys;
+import skytile.owner.Heads;
+
+/**
+ * Some thousands of consecutive alerts of a span: their keys and, if anybody needs them, their
+ * heads, with the rows that each of the node's filters passes. Any thread may use it.
+ */
+final class Sheet {
+  /** Equal keys name the same alerts in the same rows, whichever replicas listed them. */
+  record Key(Span.Key span, int index) {}
+
+  static final int KEY_BYTES = 20;
+
+  /** What usual filters' columns and results take for each row. */
+  private static final int SIFTED_ROW_BYTES = 192;
+
+  /** Running all filters through their index costs about as much as running so many alone. */
+  private static final int SIFT_COST = 16;
+
+  /** A filter is broad if it passes more of a sheet's rows than this. */
+  static final int NARROW_ROWS = 512;
+
+  private final AlertKeys keys;
+  private final @Nullable Heads heads;
+  private final Set<AlertField> decoded = EnumSet.noneOf(AlertField.class);
+  private @Nullable AlertColumns columns;
+  private volatile @Nullable Sifted sifted;
+  private int runAlone;
+
+  Sheet(AlertKeys keys, @Nullable Heads heads) {
+    this.keys = keys;
+    this.heads = heads;
+  }
+
+  AlertKeys keys() {
+    return keys;
+  }
+
+  Heads heads() {
+    return Objects.requireNonNull(heads);
+  }
+
+  long heapBytes() {
+    return 1024
+        + (heads == null
+            ? (long) KEY_BYTES * keys.size()
+            : heads.heapBytes() + (long) SIFTED_ROW_BYTES * keys.size());
+  }
+
+  /** Runs all of the node's filters. */
+  synchronized void sift(FilterIndex filters) {
+    Sieve sieve = filters.sieve();
+    sifted = sieve.sift(columns(sieve.fields()), NARROW_ROWS);
+    runAlone = 0;
+  }
+
+  /** Whether a filter is known to be broad here. */
+  boolean isBroad(FilterIndex.Entry filter) {
+    Sifted known = sifted;
+    return known != null && known.isBroad(filter);
+  }
+
+  /**
+   * The rows that a filter passes. A filter that came after the sifting runs alone, until so many
+   * have that sifting again would have been cheaper. So a crowd that arrives costs few siftings.
+   */
+  int[] passing(Filter itself, FilterIndex.Entry filter, FilterIndex filters) {
+    if (!isSifted(filter)) {
+      synchronized (this) {
+        if (!isSifted(filter) && ++runAlone > SIFT_COST) {
+          sift(filters);
+        }
+      }
+    }
+    Sifted known = sifted;
+    return known != null && known.holds(filter) && !known.isBroad(filter)
+        ? known.rows(filter)
+        : itself.passing(columns(itself.fields())).stream().toArray();
+  }
+
+  /** The rows in a range that pass a filter which is too costly to share a thread with others. */
+  int[] passing(Filter filter, int from, int to) {
+    Heads some = heads().select(IntStream.range(from, to).toArray());
+    return filter.passing(decode(some, filter.fields())).stream().map(row -> from + row).toArray();
+  }
+
+  private boolean isSifted(FilterIndex.Entry filter) {
+    Sifted known = sifted;
+    return known != null && known.holds(filter);
+  }
+
+  private synchronized AlertColumns columns(Set<AlertField> fields) {
+    if (decoded.addAll(fields) || columns == null) {
+      // If decoding fails, no columns are left that lack a field.
+      columns = null;
+      columns = decode(heads(), decoded);
+    }
+    return columns;
+  }
+
+  private static AlertColumns decode(Heads some, Set<AlertField> fields) {
+    return AlertColumns.decode(
+        Recipe.of(some.recipe()).schema(), some.bytes(), some.size(), fields);
+  }
+}

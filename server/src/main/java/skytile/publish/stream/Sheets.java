@@ -1,0 +1,216 @@
+package skytile.publish.stream;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import skytile.cluster.Requester;
+import skytile.cluster.SharedCache;
+import skytile.filter.FilterIndex;
+import skytile.limit.Holder;
+import skytile.limit.Limiter;
+import skytile.limit.Origin;
+import skytile.owner.AlertKeys;
+import skytile.owner.Heads;
+import skytile.owner.TileOwners;
+import skytile.world.Futures;
+import skytile.world.World;
+
+/**
+ * Gets listings and sheets from the tile owners, and caches them. Nobody holds one across a wait,
+ * so the caches bound them all. Any thread may use it.
+ *
+ * <p>There is a lane for live streams and one for the others, each with its own caches and its own
+ * limit on calls. A sheet is loaded in the live lane only once. So whoever needs it again cannot
+ * push out or delay the sheets of those who keep up.
+ */
+final class Sheets {
+  /** Priority orders only the work that came within one such period, so that nobody starves. */
+  private static final long AGEING_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final int EXPOSURE_BITS = 21;
+
+  /** More than are loaded in the minute for which a stream may lag and still be live. */
+  private static final int REMEMBERED_SHEETS = 16_384;
+
+  /** A cache holds at least this many, so that those loaded ahead do not push out the next. */
+  private static final int LEAST_SHEETS = 16;
+
+  private static final int FULL_ROW_BYTES = 512;
+  private static final int LEAST_ROWS = 1024;
+  private static final int MOST_ROWS = 16_384;
+
+  /** For whom something is loaded. */
+  record Asker(Requester requester, Origin origin, boolean isLive, boolean isReplay) {}
+
+  private record Kind(Sheet.Key sheet, boolean hasHeads) {}
+
+  private final TileOwners owners;
+  private final FilterIndex filters;
+  private final Executor executor;
+  private final LongSupplier nanoTime;
+  private final int sheetRows;
+  private final Lane live;
+  private final Lane behind;
+  private final SequencedSet<Sheet.Key> loadedLive = new LinkedHashSet<>();
+  private volatile long newestLive;
+
+  Sheets(World world, TileOwners owners, FilterIndex filters, StreamLimits limits) {
+    this.owners = owners;
+    this.filters = filters;
+    executor = world.senders().shareOf(this);
+    nanoTime = world.loop()::nanoTime;
+    long sheetBytes = limits.replay().sheetCacheBytes() / LEAST_SHEETS;
+    int leastRows = Math.min(LEAST_ROWS, limits.chunkBytes() / Sheet.KEY_BYTES);
+    sheetRows = Math.clamp(sheetBytes / FULL_ROW_BYTES, leastRows, MOST_ROWS);
+    live = new Lane(true, limits.live());
+    behind = new Lane(false, limits.replay());
+    behind.listings.alsoRead(live.listings);
+    behind.sheets.alsoRead(live.sheets);
+  }
+
+  /** The most rows that a sheet has. */
+  int sheetRows() {
+    return sheetRows;
+  }
+
+  /** The newest exposure whose heads live streams have asked for. */
+  long newestLive() {
+    return newestLive;
+  }
+
+  /** Comes once the span is published. */
+  CompletableFuture<Outline> outline(Span span, Asker asker) {
+    return (asker.isLive ? live : behind).listing(span, asker).thenApply(Listing::outline);
+  }
+
+  /** A sheet, if it is cached. One with heads also serves those who need none. */
+  Optional<Sheet> find(Sheet.Key key, boolean needsHeads) {
+    Optional<Sheet> full = behind.sheets.peek(new Kind(key, true));
+    return needsHeads || full.isPresent() ? full : behind.sheets.peek(new Kind(key, false));
+  }
+
+  /** Ends when the sheet has entered a cache. It may be gone by the time that the caller looks. */
+  CompletableFuture<?> load(Outline outline, int index, boolean needsHeads, Asker asker) {
+    Kind kind = new Kind(new Sheet.Key(outline.span(), index), needsHeads);
+    Lane lane = asker.isLive && !(needsHeads && wasLoadedLive(kind.sheet)) ? live : behind;
+    return lane.sheet(outline, kind, asker).thenRun(() -> {});
+  }
+
+  private synchronized boolean wasLoadedLive(Sheet.Key key) {
+    return loadedLive.contains(key);
+  }
+
+  private synchronized void noteLoadedLive(Sheet.Key key) {
+    newestLive = Math.max(newestLive, key.span().last());
+    loadedLive.add(key);
+    if (loadedLive.size() > REMEMBERED_SHEETS) {
+      loadedLive.removeFirst();
+    }
+  }
+
+  private record Listing(AlertKeys keys, Outline outline) {
+    long heapBytes() {
+      return 1024 + (long) Sheet.KEY_BYTES * keys.size();
+    }
+  }
+
+  private final class Lane {
+    final boolean isLive;
+    final SharedCache<Span.Key, Listing> listings;
+    final SharedCache<Kind, Sheet> sheets;
+    final Limiter calls;
+
+    /** A larger listing counts as several calls, which bounds the memory of those on their way. */
+    final long rowsOfCall;
+
+    Lane(boolean isLive, StreamLimits.Budget budget) {
+      this.isLive = isLive;
+      listings =
+          new SharedCache<>(budget::keyBytes, it -> Math.min(it.heapBytes(), budget.keyBytes()));
+      sheets =
+          new SharedCache<>(
+              budget::sheetCacheBytes,
+              it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
+      int atOnce = Math.max(1, budget.fetches() / 2);
+      calls = new Limiter("listings", atOnce);
+      rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
+    }
+
+    CompletableFuture<Listing> listing(Span span, Asker asker) {
+      Span.Key key = span.key();
+      Supplier<CompletableFuture<Listing>> job =
+          () -> list(key).thenApply(keys -> new Listing(keys, new Outline(key, keys, sheetRows)));
+      return listings.get(
+          key, asker.requester, all -> inTurn(key, 1 + span.rows() / rowsOfCall, asker, all, job));
+    }
+
+    CompletableFuture<Sheet> sheet(Outline outline, Kind kind, Asker asker) {
+      Supplier<CompletableFuture<Sheet>> job =
+          () -> keys(outline, kind.sheet.index()).thenCompose(keys -> sheet(keys, kind));
+      return sheets.get(kind, asker.requester, all -> inTurn(outline.span(), 1, asker, all, job));
+    }
+
+    private CompletableFuture<Sheet> sheet(AlertKeys keys, Kind kind) {
+      return kind.hasHeads
+          ? owners
+              .heads(keys, kind.sheet.span().recipe(), isLive)
+              .thenApplyAsync(heads -> sheet(heads, kind.sheet), executor)
+          : CompletableFuture.completedFuture(new Sheet(keys, null));
+    }
+
+    /** Live sheets are sifted as they come, side by side, and not in their convoy's turn. */
+    private Sheet sheet(Heads heads, Sheet.Key key) {
+      Sheet sheet = new Sheet(heads.keys(), heads);
+      ChunkMaker.builtBytes(isLive).increment(heads.start(heads.size()));
+      if (isLive) {
+        noteLoadedLive(key);
+        sheet.sift(filters);
+      }
+      return sheet;
+    }
+
+    private CompletableFuture<AlertKeys> keys(Outline outline, int index) {
+      return behind
+          .listings
+          .peek(outline.span())
+          .map(listing -> CompletableFuture.completedFuture(listing.keys))
+          .orElseGet(() -> list(outline.around(index)))
+          .thenApply(keys -> outline.cut(index, keys));
+    }
+
+    private CompletableFuture<AlertKeys> list(Span.Key span) {
+      return owners
+          .list(span.first(), span.last(), span.recipe(), span.scope(), isLive)
+          .thenApplyAsync(Outline::merge, executor);
+    }
+
+    /** Drops a job that nobody wants by its turn, so the limit on streams bounds waiting work. */
+    private <T> CompletableFuture<T> inTurn(
+        Span.Key span,
+        long weight,
+        Asker first,
+        Requester all,
+        Supplier<CompletableFuture<T>> job) {
+      return calls.run(
+          isLive ? Holder.NODE : Holder.pinned(first.origin),
+          weight,
+          isLive ? 0 : rank(span, first),
+          executor,
+          () -> all.hasLeft() ? Futures.unavailable("its subscribers have left") : job.get());
+    }
+
+    /**
+     * The furthest back go first, to catch up with others and share their work. Replays go last.
+     */
+    private long rank(Span.Key span, Asker asker) {
+      long last = (1 << EXPOSURE_BITS) - 1;
+      long period = Math.floorDiv(nanoTime.getAsLong(), AGEING_NANOS);
+      return period << EXPOSURE_BITS | (asker.isReplay ? last : span.first() % last);
+    }
+  }
+}

@@ -1,0 +1,521 @@
+package skytile.publish.stream;
+
+import static java.util.Comparator.comparingLong;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import skytile.alert.Recipe;
+import skytile.owner.AlertKeys;
+import skytile.world.Futures;
+import skytile.world.Invariants;
+import skytile.world.Scheduler;
+
+/**
+ * The alerts' bytes of one lane, and the one queue for building them. A stream places an {@link
+ * Order} for its next rows. Only rows that no chunk has are built, so nothing is built that nobody
+ * takes, and nothing twice while it is here. Any thread may use it.
+ *
+ * <p>Orders are granted fairly by their bytes, so a narrow stream goes before broad ones. The small
+ * orders for one sheet are granted together, and their rows are cut into chunks by range.
+ *
+ * <p>A granted order pins its chunks, and no order is granted while the budget is pinned. So under
+ * any load, what is built is also sent. That cannot deadlock: an order needs nothing more once it
+ * is granted, a stream places its next only then, and one that lies unread is revoked if others
+ * wait.
+ */
+final class Stock {
+  private static final Duration UNREAD = Duration.ofMillis(250);
+  private static final int MOST_ROWS = 4096;
+  private static final int CHUNKS_A_BATCH = 16;
+
+  /** A longer alert is sent from where it lies, whatever lies beside it. */
+  private static final int LONG_BYTES = 16 << 10;
+
+  private static final Comparator<Order> FAIRLY =
+      comparingLong((Order it) -> it.rank).thenComparingLong(it -> it.number);
+
+  /** What is built: a sheet's alerts, with their histories or without. */
+  record Kind(Sheet.Key sheet, boolean history) {
+    long cost(AlertKeys keys, int row) {
+      return history ? keys.cost(row) : Recipe.MAX_HEAD_BYTES;
+    }
+  }
+
+  /** Has a chunk built. */
+  interface Maker {
+    /** The rows say where the keys lie in the sheet. */
+    CompletableFuture<ChunkBytes> make(Kind kind, int[] rows, AlertKeys keys);
+  }
+
+  private final Maker maker;
+  private final Executor executor;
+  private final Scheduler loop;
+  private final long budgetBytes;
+  private final int chunkBytes;
+  private final int mostFetches;
+
+  private final Map<Kind, Shelf> shelves = new HashMap<>();
+  private final NavigableSet<Order> queue = new TreeSet<>(FAIRLY);
+
+  /** Chunks that no order pins, the longest unused first. */
+  private final SequencedSet<Chunk> spare = new LinkedHashSet<>();
+
+  /** Orders that are ready and are not being read, the longest unread first. */
+  private final SequencedSet<Order> unread = new LinkedHashSet<>();
+
+  /** What is to be done once the lock is released. */
+  private List<Runnable> due = new ArrayList<>();
+
+  private long heldBytes;
+  private volatile long pinnedBytes;
+  private int fetches;
+  private long orders;
+
+  /** The bytes that a stream would have been granted, had it always been waiting. */
+  private long fairBytes;
+
+  private boolean willRetry;
+
+  Stock(
+      Maker maker,
+      Executor executor,
+      Scheduler loop,
+      long budgetBytes,
+      int mostFetches,
+      int chunkBytes) {
+    this.maker = maker;
+    this.executor = executor;
+    this.loop = loop;
+    this.chunkBytes = chunkBytes;
+    this.budgetBytes = budgetBytes;
+    this.mostFetches = mostFetches;
+  }
+
+  /** The chunks of one kind, by their rows in the sheet. */
+  private static final class Shelf {
+    final Kind kind;
+    final Int2ObjectOpenHashMap<Chunk> byRow = new Int2ObjectOpenHashMap<>();
+    final NavigableSet<Order> small = new TreeSet<>(FAIRLY);
+
+    /** Chunks of a batch that are on their way. Meanwhile small orders gather for the next. */
+    int batched;
+
+    /** Its chunks, and the orders that wait for it. */
+    int uses;
+
+    Shelf(Kind kind) {
+      this.kind = kind;
+    }
+  }
+
+  private static final class Chunk {
+    final Shelf shelf;
+    final int[] rows;
+    final boolean isDense;
+    final List<Order> awaiting = new ArrayList<>();
+    @Nullable ChunkBytes bytes;
+    long weight;
+    int pins;
+
+    /** The number of the last order that pinned it. */
+    long pinnedBy;
+
+    Chunk(Shelf shelf, int[] rows, boolean isDense) {
+      this.shelf = shelf;
+      this.rows = rows;
+      this.isDense = isDense;
+    }
+  }
+
+  /** Alerts of an order that lie side by side in one chunk. */
+  record Run(ChunkBytes chunk, int from, int to) {}
+
+  /** A claim on some consecutive alerts of a pick. It waits, is granted, is ready, and ends. */
+  final class Order {
+    private final Pick pick;
+    private final int from;
+    private final int to;
+    private final long bytes;
+    private final Shelf shelf;
+    private final long number = ++orders;
+    private final long rank;
+    private final Chunk[] chunkOf;
+    private final List<Chunk> pinned = new ArrayList<>();
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private volatile boolean isGranted;
+    private boolean hasEnded;
+    private int missing;
+    private long unreadNanos;
+
+    private Order(Pick pick, int from, int to, long bytes, Shelf shelf, int weight) {
+      this.pick = pick;
+      this.from = from;
+      this.to = to;
+      this.bytes = bytes;
+      this.shelf = shelf;
+      rank = fairBytes + bytes * weight;
+      chunkOf = new Chunk[to - from];
+    }
+
+    /** The index in the pick after its last alert. */
+    int to() {
+      return to;
+    }
+
+    long bytes() {
+      return bytes;
+    }
+
+    boolean isGranted() {
+      return isGranted;
+    }
+
+    CompletableFuture<?> ready() {
+      return ready;
+    }
+
+    /** Begins to read an order that is ready. False if it has been revoked. */
+    boolean open() {
+      synchronized (Stock.this) {
+        unread.remove(this);
+        return !hasEnded;
+      }
+    }
+
+    /** While it is open: the longest run from an alert of the pick on, and before another. */
+    Run run(int index, int limit) {
+      Chunk chunk = chunkOf[index - from];
+      ChunkBytes alerts = Objects.requireNonNull(chunk.bytes);
+      int first = Arrays.binarySearch(chunk.rows, pick.rows()[index]);
+      int count = 1;
+      while (index + count < limit
+          && first + count < chunk.rows.length
+          && chunk.rows[first + count] == pick.rows()[index + count]) {
+        count++;
+      }
+      Invariants.check(
+          alerts.alertId(first) == pick.keys().alertIds()[index],
+          "a sheet has the same rows whenever it is listed");
+      return new Run(alerts, first, first + count);
+    }
+
+    /** Stops reading for now. */
+    void putAside() {
+      synchronized (Stock.this) {
+        awaitReader(this);
+      }
+    }
+
+    /** Ends it, in any state. It may be called more than once. */
+    void release() {
+      change(() -> end(this));
+      ready.complete(null);
+    }
+
+    private boolean isSmall() {
+      return !pick.isDense() && bytes < chunkBytes / 2;
+    }
+
+    /**
+     * The chunk to read an alert from, if there is one. Streams that take everything would have to
+     * copy short alerts that lie scattered, so for them those are built again.
+     */
+    private @Nullable Chunk find(int index) {
+      Chunk chunk = shelf.byRow.get(pick.rows()[index]);
+      boolean isScattered = chunk != null && pick.isDense() && !chunk.isDense;
+      return isScattered && shelf.kind.cost(pick.keys(), index) < LONG_BYTES ? null : chunk;
+    }
+
+    private boolean isInStock() {
+      for (int index = from; index < to; index++) {
+        if (find(index) == null) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  int chunkBytes() {
+    return chunkBytes;
+  }
+
+  /** How much one stream may order ahead: less as the budget fills, so that all get a share. */
+  long aheadBytes() {
+    return Math.min((long) mostFetches * chunkBytes, (budgetBytes - pinnedBytes) / 8);
+  }
+
+  /**
+   * Orders a pick's alerts from one on, up to about so many bytes, and at least one.
+   *
+   * @param weight how many times its bytes count in the queue
+   */
+  Order order(Pick pick, int from, boolean history, long mostBytes, int weight) {
+    Kind kind = new Kind(pick.sheetKey(), history);
+    int to = from;
+    long bytes = 0;
+    while (to < pick.size() && to - from < MOST_ROWS && bytes < Math.min(mostBytes, chunkBytes)) {
+      bytes += kind.cost(pick.keys(), to++);
+    }
+    Order order;
+    List<Runnable> tasks;
+    synchronized (this) {
+      Shelf shelf = shelves.computeIfAbsent(kind, Shelf::new);
+      shelf.uses++;
+      order = new Order(pick, from, to, bytes, shelf, weight);
+      if (order.isInStock()) {
+        grant(order);
+      } else if (!(order.isSmall() && shelf.small.add(order) && shelf.batched > 0)) {
+        queue.add(order);
+      }
+      tasks = settle();
+    }
+    tasks.forEach(Runnable::run);
+    return order;
+  }
+
+  private void change(Runnable step) {
+    List<Runnable> tasks;
+    synchronized (this) {
+      step.run();
+      tasks = settle();
+    }
+    tasks.forEach(Runnable::run);
+  }
+
+  /** Grants what can be granted, and gives what is to be done outside the lock. */
+  private List<Runnable> settle() {
+    while (!queue.isEmpty() && fetches < mostFetches && makeRoom()) {
+      serve(queue.first());
+    }
+    while (heldBytes > budgetBytes && !spare.isEmpty()) {
+      discard(spare.removeFirst());
+    }
+    if (due.isEmpty()) {
+      return List.of();
+    }
+    List<Runnable> tasks = due;
+    due = new ArrayList<>();
+    return tasks;
+  }
+
+  private boolean makeRoom() {
+    while (pinnedBytes >= budgetBytes
+        && !unread.isEmpty()
+        && loop.nanoTime() - unread.getFirst().unreadNanos >= UNREAD.toNanos()) {
+      end(unread.getFirst());
+    }
+    if (pinnedBytes >= budgetBytes && !willRetry) {
+      willRetry = true;
+      loop.schedule(UNREAD.dividedBy(4), () -> change(() -> willRetry = false));
+    }
+    return pinnedBytes < budgetBytes;
+  }
+
+  private void serve(Order first) {
+    Shelf shelf = first.shelf;
+    List<Order> batch = new ArrayList<>(List.of(first));
+    if (shelf.small.remove(first)) {
+      long room = Math.min((long) CHUNKS_A_BATCH * chunkBytes, (budgetBytes - pinnedBytes) / 2);
+      for (room -= first.bytes; room > 0 && !shelf.small.isEmpty(); room -= batch.getLast().bytes) {
+        batch.add(shelf.small.removeFirst());
+      }
+    }
+    batch.forEach(queue::remove);
+    build(batch, first.isSmall() && shelf.small.isEmpty());
+    batch.forEach(this::grant);
+  }
+
+  /** Has the rows built that these orders lack, in chunks of neighbours. */
+  private void build(List<Order> batch, boolean isBatched) {
+    Shelf shelf = batch.getFirst().shelf;
+    var gathered = new AlertKeys.Builder(batch.getFirst().chunkOf.length);
+    // A row of the sheet in the upper half, and its place among the gathered keys in the lower.
+    LongArrayList places = new LongArrayList();
+    BitSet seen = new BitSet();
+    for (Order order : batch) {
+      for (int index = order.from; index < order.to; index++) {
+        int row = order.pick.rows()[index];
+        if (!seen.get(row) && order.find(index) == null) {
+          seen.set(row);
+          places.add((long) row << Integer.SIZE | gathered.size());
+          gathered.add(order.pick.keys(), index, index + 1);
+        }
+      }
+    }
+    long[] sorted = places.toLongArray();
+    Arrays.sort(sorted);
+    AlertKeys keys = gathered.take();
+    for (int from = 0, to = 0; from < sorted.length; from = to) {
+      long bytes = 0;
+      while (to < sorted.length && to - from < MOST_ROWS && bytes < chunkBytes) {
+        bytes += shelf.kind.cost(keys, (int) sorted[to++]);
+      }
+      int[] rows = new int[to - from];
+      int[] chosen = new int[to - from];
+      for (int at = from; at < to; at++) {
+        rows[at - from] = (int) (sorted[at] >>> Integer.SIZE);
+        chosen[at - from] = (int) sorted[at];
+      }
+      Chunk chunk = new Chunk(shelf, rows, batch.getFirst().pick.isDense());
+      fetch(chunk, keys, chosen, bytes, isBatched);
+    }
+  }
+
+  private void fetch(Chunk chunk, AlertKeys keys, int[] chosen, long bytes, boolean isBatched) {
+    Shelf shelf = chunk.shelf;
+    shelf.uses++;
+    shelf.batched += isBatched ? 1 : 0;
+    for (int row : chunk.rows) {
+      shelf.byRow.put(row, chunk);
+    }
+    fetches++;
+    pin(chunk);
+    weigh(chunk, bytes);
+    due.add(
+        () ->
+            Futures.listen(
+                Futures.attempt(
+                    () ->
+                        CompletableFuture.completedFuture(chosen)
+                            .thenComposeAsync(
+                                some -> maker.make(shelf.kind, chunk.rows, keys.select(some)),
+                                executor)),
+                made -> change(() -> arrive(chunk, made, isBatched)),
+                why -> change(() -> lose(chunk, why, isBatched))));
+  }
+
+  private void arrive(Chunk chunk, ChunkBytes made, boolean isBatched) {
+    chunk.bytes = made;
+    weigh(chunk, made.weight());
+    for (Order order : chunk.awaiting) {
+      if (--order.missing == 0) {
+        hand(order);
+      }
+    }
+    endFetch(chunk, isBatched);
+  }
+
+  private void lose(Chunk chunk, Throwable why, boolean isBatched) {
+    for (Order order : chunk.awaiting) {
+      end(order);
+      due.add(() -> order.ready.completeExceptionally(why));
+    }
+    endFetch(chunk, isBatched);
+    spare.remove(chunk);
+    discard(chunk);
+  }
+
+  private void endFetch(Chunk chunk, boolean isBatched) {
+    chunk.awaiting.clear();
+    fetches--;
+    unpin(chunk);
+    if (isBatched && --chunk.shelf.batched == 0) {
+      queue.addAll(chunk.shelf.small);
+    }
+  }
+
+  private void grant(Order order) {
+    for (int index = order.from; index < order.to; index++) {
+      Chunk chunk = order.shelf.byRow.get(order.pick.rows()[index]);
+      order.chunkOf[index - order.from] = chunk;
+      if (chunk.pinnedBy != order.number) {
+        chunk.pinnedBy = order.number;
+        order.pinned.add(chunk);
+        pin(chunk);
+        if (chunk.bytes == null) {
+          chunk.awaiting.add(order);
+          order.missing++;
+        }
+      }
+    }
+    order.isGranted = true;
+    leave(order.shelf);
+    if (order.missing == 0) {
+      hand(order);
+    }
+  }
+
+  private void hand(Order order) {
+    awaitReader(order);
+    due.add(() -> order.ready.complete(null));
+  }
+
+  private void awaitReader(Order order) {
+    if (!order.hasEnded) {
+      order.unreadNanos = loop.nanoTime();
+      unread.addLast(order);
+    }
+  }
+
+  private void end(Order order) {
+    if (!order.hasEnded && !order.isGranted) {
+      queue.remove(order);
+      order.shelf.small.remove(order);
+      leave(order.shelf);
+    }
+    order.hasEnded = true;
+    unread.remove(order);
+    order.pinned.forEach(this::unpin);
+    order.pinned.clear();
+  }
+
+  private void pin(Chunk chunk) {
+    if (chunk.pins++ == 0) {
+      spare.remove(chunk);
+      addPinned(chunk.weight);
+    }
+  }
+
+  private void unpin(Chunk chunk) {
+    if (--chunk.pins == 0) {
+      spare.add(chunk);
+      addPinned(-chunk.weight);
+    }
+  }
+
+  /** Of a chunk that is pinned. */
+  private void weigh(Chunk chunk, long weight) {
+    heldBytes += weight - chunk.weight;
+    addPinned(weight - chunk.weight);
+    chunk.weight = weight;
+  }
+
+  private synchronized void addPinned(long bytes) {
+    pinnedBytes += bytes;
+  }
+
+  private void discard(Chunk chunk) {
+    heldBytes -= chunk.weight;
+    for (int row : chunk.rows) {
+      chunk.shelf.byRow.remove(row, chunk);
+    }
+    leave(chunk.shelf);
+    if (chunk.bytes != null) {
+      due.add(chunk.bytes::free);
+      chunk.bytes = null;
+    }
+  }
+
+  private void leave(Shelf shelf) {
+    if (--shelf.uses == 0) {
+      shelves.remove(shelf.kind);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package skytile.publish.stream;
+
+import skytile.exposure.Ids;
+import skytile.owner.AlertKeys;
+
+/** A place in the stream's order. What lies at it or after it is still to come. */
+record StreamPoint(long exposureId, long objectId, long alertId) {
+  static StreamPoint startOf(long exposureId) {
+    return new StreamPoint(exposureId, -1, -1);
+  }
+
+  static StreamPoint at(long objectId, long alertId) {
+    return new StreamPoint(Ids.exposureOf(alertId), objectId, alertId);
+  }
+
+  static StreamPoint after(long objectId, long alertId) {
+    return new StreamPoint(Ids.exposureOf(alertId), objectId, alertId + 1);
+  }
+
+  static StreamPoint at(AlertKeys keys, int row) {
+    return at(keys.objectIds()[row], keys.alertIds()[row]);
+  }
+
+  /** The first row that is still to come, or else the number of rows. */
+  int rowIn(AlertKeys keys) {
+    int low = 0;
+    for (int high = keys.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (isAfter(keys, middle)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private boolean isAfter(AlertKeys keys, int row) {
+    if (exposureId != keys.exposureId(row)) {
+      return exposureId > keys.exposureId(row);
+    }
+    long object = keys.objectIds()[row];
+    return objectId != object ? objectId > object : alertId > keys.alertIds()[row];
+  }
+}
