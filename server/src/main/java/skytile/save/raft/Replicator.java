@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +22,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Request;
@@ -35,9 +36,11 @@ import skytile.world.Futures;
  * commit at once, and believes a follower that says it holds less than it did.
  *
  * <p>It <b>probes</b> with empty calls until it knows where the two logs agree, and then sends all
- * new entries in one call at a time. Any failure or mismatch starts a new round of probing, and
- * replies from earlier rounds no longer steer it. Nor do heartbeats while it probes: they name a
- * match that a snapshot may have replaced, and would void every probe.
+ * new entries. Small calls do not wait for earlier replies, so a far follower costs each entry one
+ * round trip. One that overtakes another is refused like any that does not fit. Any failure or
+ * mismatch starts a new round of probing, and replies from earlier rounds no longer steer it. Nor
+ * do heartbeats while it probes: they name a match that a snapshot may have replaced, and would
+ * void every probe.
  */
 final class Replicator extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
@@ -48,6 +51,14 @@ final class Replicator extends LogAppenderBase {
 
   private static final int MAX_CALL_BYTES = ReplicatedLog.MAX_ENTRY_BYTES;
 
+  /** The network keeps calls in order while they are this small. A larger one travels alone. */
+  private static final int MAX_PIPELINED_BYTES = 48 << 10;
+
+  private static final int MAX_OPEN_CALLS = 32;
+
+  /** News waits this long for an open heartbeat's reply, and then sets out beside it. */
+  private static final long NEWS_NANOS = HEARTBEAT_NANOS / 10;
+
   private final Session session;
   private final FollowerInfo follower;
   private final int node;
@@ -56,8 +67,10 @@ final class Replicator extends LogAppenderBase {
 
   private final Contact contact = new Contact(System.nanoTime());
 
+  /** This round's calls that have yet to end, with the bytes of their entries. */
+  private final Map<CompletableFuture<?>, Integer> open = new HashMap<>();
+
   private long nextIndex;
-  private @Nullable CompletableFuture<?> open;
   private long round;
   private boolean probing = true;
 
@@ -123,8 +136,7 @@ final class Replicator extends LogAppenderBase {
   }
 
   private void step() throws InterruptedException {
-    Runnable event =
-        events.poll(heartbeatNanos + HEARTBEAT_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
+    Runnable event = events.poll(heartbeatDueNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
     try {
       for (; event != null; event = events.poll()) {
         event.run();
@@ -134,8 +146,9 @@ final class Replicator extends LogAppenderBase {
       }
       sendHeartbeat();
       long end = sendableEnd();
-      while (System.nanoTime() - resumeNanos >= 0 && open == null && (probing || nextIndex < end)) {
-        sendEntries(end);
+      boolean hasRoom = System.nanoTime() - resumeNanos >= 0;
+      while (hasRoom && (probing ? open.isEmpty() : nextIndex < end && mayPipeline(0))) {
+        hasRoom = sendEntries(end);
       }
     } catch (RuntimeException e) { // Ratis would restart this as a follower that does not count
       LOG.debug("a step towards node {} met a change of state", node, e);
@@ -156,11 +169,22 @@ final class Replicator extends LogAppenderBase {
         : Math.min(end, session.quorum().heldByNewestVoters() + 1);
   }
 
+  private long commitToTell() {
+    return Math.min(getRaftLog().getLastCommittedIndex(), follower.getMatchIndex());
+  }
+
+  private long heartbeatDueNanos() {
+    boolean hasNews = commitToTell() > toldCommit || session.quorum().lastRead() > askedRead;
+    if (!hasNews || openHeartbeats >= MAX_OPEN_CALLS) {
+      return heartbeatNanos + HEARTBEAT_NANOS;
+    }
+    return heartbeatNanos + (openHeartbeats == 0 && !probing ? 0 : NEWS_NANOS);
+  }
+
   private void sendHeartbeat() {
-    long read = session.quorum().lastRead();
-    long commit = Math.min(getRaftLog().getLastCommittedIndex(), follower.getMatchIndex());
-    boolean news = openHeartbeats == 0 && (commit > toldCommit || read > askedRead);
-    if (news || System.nanoTime() - heartbeatNanos >= HEARTBEAT_NANOS) {
+    if (System.nanoTime() - heartbeatDueNanos() >= 0) {
+      long read = session.quorum().lastRead();
+      long commit = commitToTell();
       byte[] request = request(session.positionAt(follower.getMatchIndex()), List.of());
       heartbeatNanos = System.nanoTime();
       toldCommit = commit;
@@ -184,15 +208,20 @@ final class Replicator extends LogAppenderBase {
     }
   }
 
-  private void sendEntries(long end) {
+  /** Says whether more may be sent at once. */
+  private boolean sendEntries(long end) {
     long first = nextIndex;
     Optional<LogPosition> previous = session.positionAt(first - 1);
     if (previous.isEmpty()) {
       restartRound();
       nextIndex = session.base().index() + 1;
-      return;
+      return true;
     }
     List<LogEntryProto> entries = probing ? List.of() : readFrom(first, end);
+    int bytes = entries.stream().mapToInt(LogEntryProto::getSerializedSize).sum();
+    if (!open.isEmpty() && (entries.isEmpty() || !mayPipeline(bytes))) {
+      return false;
+    }
     long last = first - 1 + entries.size();
     var reply =
         call(
@@ -210,7 +239,13 @@ final class Replicator extends LogAppenderBase {
             mismatch(answer);
           }
         });
-    track(reply);
+    track(reply, bytes);
+    return true;
+  }
+
+  private boolean mayPipeline(int bytes) {
+    return open.size() < MAX_OPEN_CALLS
+        && bytes + open.values().stream().mapToInt(it -> it).sum() <= MAX_PIPELINED_BYTES;
   }
 
   private List<LogEntryProto> readFrom(long first, long end) {
@@ -283,7 +318,8 @@ final class Replicator extends LogAppenderBase {
       track(
           call(
               new RaftCalls.Install(cluster, snapshot.get(), Optional.of(session.descent())),
-              SNAPSHOT_PATIENCE));
+              SNAPSHOT_PATIENCE),
+          0);
     } else {
       session.end("the snapshot is damaged");
     }
@@ -332,9 +368,9 @@ final class Replicator extends LogAppenderBase {
         _ -> {});
   }
 
-  /** No other call of entries is made until this one ends, or its round does. */
-  private void track(CompletableFuture<?> call) {
-    open = call;
+  /** The call counts as open until it ends, or its round does. */
+  private void track(CompletableFuture<?> call, int bytes) {
+    open.put(call, bytes);
     long sentIn = round;
     Futures.whenDone(
         call,
@@ -344,7 +380,7 @@ final class Replicator extends LogAppenderBase {
                   if (sentIn == round && call.isCompletedExceptionally()) {
                     pause();
                   } else if (sentIn == round) {
-                    open = null;
+                    open.remove(call);
                   }
                 }));
   }
@@ -357,8 +393,8 @@ final class Replicator extends LogAppenderBase {
   private void restartRound() {
     round++;
     probing = true;
-    Optional.ofNullable(open).ifPresent(call -> call.cancel(false));
-    open = null;
+    open.keySet().forEach(call -> call.cancel(false));
+    open.clear();
   }
 
   @Override

@@ -1,12 +1,15 @@
 package skytile.save.raft;
 
+import java.util.Arrays;
+
 /**
  * Whether a leader holds the others up, judged from its indexes ten times a second.
  *
  * <p>Its <b>disk</b> is slow when a follower keeps syncing entries before it does. Its <b>link</b>
- * may be slow when entries that it has synced are committed at under ten a second. That is also how
- * slow followers look, and then no other leader would do better. So a voter that has stepped aside
- * does not do so again until a minute has passed with no such wait.
+ * may be slow when entries that it synced 0.3 s ago, which is more than a round trip between any
+ * two sites, are committed at under ten a second. That is also how slow followers look, and then no
+ * other leader would do better. So a voter that has stepped aside does not do so again until a
+ * minute has passed with no such wait.
  */
 final class SlowLeaderDetector {
   enum Cause {
@@ -19,6 +22,9 @@ final class SlowLeaderDetector {
   private static final int MAX_LINK_TICKS = 30;
   private static final int CALM_TICKS = 600;
 
+  /** What it had synced at each of the last ticks, the oldest first. */
+  private final long[] flushedEarlier = new long[3];
+
   private long flushed;
   private long othersHeld;
   private long committed;
@@ -29,6 +35,7 @@ final class SlowLeaderDetector {
   /** A tick in which this voter is not the leader, or has no followers. */
   void idle() {
     flushed = 0;
+    Arrays.fill(flushedEarlier, 0);
     othersHeld = 0;
     diskTicks = 0;
     linkTicks = 0;
@@ -42,7 +49,9 @@ final class SlowLeaderDetector {
     } else if (nowFlushed > flushed && diskTicks > 0) {
       diskTicks--;
     }
-    boolean waited = nowCommitted == committed && nowCommitted < flushed;
+    boolean waited = nowCommitted == committed && nowCommitted < flushedEarlier[0];
+    System.arraycopy(flushedEarlier, 1, flushedEarlier, 0, flushedEarlier.length - 1);
+    flushedEarlier[flushedEarlier.length - 1] = nowFlushed;
     linkTicks = waited ? linkTicks + 1 : Math.max(0, linkTicks - (nowCommitted - committed));
     if (calmTicksOwed > 0) {
       calmTicksOwed = linkTicks > MAX_LINK_TICKS / 2 ? CALM_TICKS : calmTicksOwed - 1;

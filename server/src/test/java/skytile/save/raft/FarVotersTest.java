@@ -1,0 +1,67 @@
+package skytile.save.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A log whose voters are a long round trip apart. */
+@Execution(ExecutionMode.CONCURRENT)
+class FarVotersTest {
+  private static final Duration TRIP = Duration.ofMillis(400);
+
+  @TempDir Path root;
+
+  /** With one call at a time, the median would be one trip and a half. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void anEntryDoesNotWaitForTheReplyToTheOneBefore(int count) {
+    try (Voters voters = new Voters(root, count)) {
+      voters.assertNothingLost(voters.others(-1));
+      Voters.Node leader = voters.leader();
+      voters.delayReplies(_ -> TRIP);
+
+      assertThat(medianOf(number -> voters.append(leader, "entry " + number, 300)))
+          .isBetween(TRIP, TRIP.multipliedBy(13).dividedBy(10));
+      voters.assertNothingLost(voters.others(-1));
+    }
+  }
+
+  @Test
+  void aLeaderWhoseEntriesEachTakeOneLongTripIsNotSlow() {
+    assertThat(verdicts(3)).containsOnly(SlowLeaderDetector.Cause.NONE);
+    assertThat(verdicts(10)).contains(SlowLeaderDetector.Cause.LINK);
+  }
+
+  /** An entry is synced every twenty ticks, and committed so many later. */
+  private static List<SlowLeaderDetector.Cause> verdicts(int ticksToCommit) {
+    SlowLeaderDetector detector = new SlowLeaderDetector();
+    List<SlowLeaderDetector.Cause> verdicts = new ArrayList<>();
+    for (int tick = 20; tick < 5000; tick++) {
+      long committed = (tick - ticksToCommit) / 20;
+      verdicts.add(detector.leading(tick / 20, committed, committed));
+    }
+    return verdicts;
+  }
+
+  private static Duration medianOf(IntFunction<CompletableFuture<?>> step) {
+    List<CompletableFuture<Duration>> times = new ArrayList<>();
+    for (int number = 0; number < 41; number++) {
+      long startNanos = System.nanoTime();
+      times.add(
+          step.apply(number).thenApply(_ -> Duration.ofNanos(System.nanoTime() - startNanos)));
+      Voters.rest(Duration.ofMillis(50));
+    }
+    return times.stream().map(CompletableFuture::join).sorted().toList().get(times.size() / 2);
+  }
+}
