@@ -33,7 +33,10 @@ public final class PeerHealth {
   /** How long no leader has had a node's heartbeat. */
   public record Absence(int node, long millis) {}
 
-  /** Two of these make a node silent, which is just after it would have sent a heartbeat. */
+  /**
+   * Two of these make a node silent, which is just after it would have sent a heartbeat. A far node
+   * has its round trip on top of each.
+   */
   private static final Duration PROBE = HEARTBEAT.multipliedBy(3).dividedBy(5);
 
   private final Scheduler loop;
@@ -115,12 +118,13 @@ public final class PeerHealth {
 
   private void probe(
       int node, CompletableFuture<?> call, Duration left, boolean pinged, Runnable onDoubt) {
+    Duration wait = PROBE.plus(peers.distances().to(node));
     Futures.unlessDone(
         loop,
-        PROBE,
+        wait,
         call,
         () -> {
-          if (pinged && !heardWithin(node, PROBE.multipliedBy(2))) {
+          if (pinged && !heardWithin(node, wait.multipliedBy(2))) {
             silent.add(node);
             onDoubt.run();
           } else if (left.isNegative()) {
@@ -128,7 +132,7 @@ public final class PeerHealth {
             onDoubt.run();
           } else {
             ping(node);
-            probe(node, call, left.minus(PROBE), true, onDoubt);
+            probe(node, call, left.minus(wait), true, onDoubt);
           }
         });
   }

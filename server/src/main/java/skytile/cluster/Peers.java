@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -44,6 +45,17 @@ public final class Peers {
 
   /** The epoch of a node that has not yet checked its stored history against the leader's log. */
   public static final int UNSURE = -1;
+
+  /** A request with its wire form, for sending to several nodes. */
+  public static final class Encoded<R> {
+    private final Request<R> request;
+    private final byte[] bytes;
+
+    private Encoded(Request<R> request, byte[] bytes) {
+      this.request = request;
+      this.bytes = bytes;
+    }
+  }
 
   private record Handler(
       Class<?> type, BiFunction<Object, Requester, CompletableFuture<?>> answer) {}
@@ -114,6 +126,10 @@ public final class Peers {
     return members.values().stream().sorted(Comparator.comparingInt(Member::id)).toList();
   }
 
+  public Optional<Member> member(int node) {
+    return Optional.ofNullable(members.get(node));
+  }
+
   public Protocol protocol() {
     return protocol;
   }
@@ -180,44 +196,66 @@ public final class Peers {
    * Fails with the handler's {@link BadInput}, or else with {@link Unavailable}. Cancelling it
    * frees what the network holds for it, and tells the handler that its {@link Requester} has left.
    */
-  @SuppressWarnings("unchecked") // A handler's reply has the type that its request declares.
   public <R> CompletableFuture<R> call(int node, Request<R> request, Duration limit) {
-    int from = request.crossesEpochs() ? ANY_EPOCH : epoch.getAsInt();
-    if (from == UNSURE) {
-      return CompletableFuture.failedFuture(outOfEpoch());
-    }
+    return call(
+        node,
+        limit,
+        wanted -> {
+          if (node != self) {
+            return send(node, encode(request), wanted);
+          }
+          var _ = epochOf(request);
+          return run(Wire.tagOf(request.getClass()), _ -> request, wanted);
+        });
+  }
+
+  /** The same, to another node. */
+  public <R> CompletableFuture<R> call(int node, Encoded<R> message, Duration limit) {
+    return call(node, limit, wanted -> send(node, message, wanted));
+  }
+
+  @SuppressWarnings("unchecked") // A handler's reply has the type that its request declares.
+  private <R> CompletableFuture<R> call(
+      int node, Duration limit, Function<CompletableFuture<?>, CompletableFuture<Object>> start) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    CompletableFuture<?> reply =
-        Futures.attempt(
-            () ->
-                node == self
-                    ? run(Wire.tagOf(request.getClass()), _ -> request, result)
-                    : send(node, from, request, result));
-    Futures.listen(reply, value -> result.complete((R) value), result::completeExceptionally);
+    Futures.listen(
+        Futures.attempt(() -> start.apply(result)),
+        value -> result.complete((R) value),
+        result::completeExceptionally);
     return Futures.within(loop, limit, result, () -> "node " + node + " did not answer in time");
   }
 
-  private CompletableFuture<Object> send(
-      int node, int from, Request<?> request, CompletableFuture<?> wanted) {
-    Member member = members.get(node);
-    if (member == null) {
-      return Futures.unavailable("the address of node " + node + " is not known yet");
-    }
+  /** Copies all of the request's bytes, on the caller's thread. */
+  public <R> Encoded<R> encode(Request<R> request) {
     String name = Wire.tagOf(request.getClass());
     byte[] header =
         ByteBuffer.allocate(headerBytes(name.length()))
             .put(Protocol.VERSION)
             .put((byte) name.length())
             .put(name.getBytes(US_ASCII))
-            .putInt(from)
+            .putInt(epochOf(request))
             .array();
+    return new Encoded<>(request, Wire.encode(header, request.getClass(), request));
+  }
+
+  /** Throws {@link Unavailable} if the request must wait until this node knows its epoch. */
+  private int epochOf(Request<?> request) {
+    int from = request.crossesEpochs() ? ANY_EPOCH : epoch.getAsInt();
+    if (from == UNSURE) {
+      throw outOfEpoch();
+    }
+    return from;
+  }
+
+  private CompletableFuture<Object> send(
+      int node, Encoded<?> message, CompletableFuture<?> wanted) {
+    Member member = members.get(node);
+    if (member == null) {
+      return Futures.unavailable("the address of node " + node + " is not known yet");
+    }
+    Request<?> request = message.request;
     CompletableFuture<byte[]> sent =
-        network.call(
-            node,
-            member.host(),
-            member.peerPort(),
-            request.lane(),
-            Wire.encode(header, request.getClass(), request));
+        network.call(node, member.host(), member.peerPort(), request.lane(), message.bytes);
     Futures.whenDone(wanted, () -> sent.cancel(false));
     Type replyType = REPLY_TYPES.get(request.getClass());
     return sent.handle(

@@ -32,6 +32,7 @@ import skytile.save.access.RegisterFollower;
 import skytile.save.access.RegisterService;
 import skytile.save.access.RestoreNote;
 import skytile.save.files.FileReads;
+import skytile.save.files.FileRelay;
 import skytile.save.files.FileSettings;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
@@ -114,7 +115,8 @@ public final class Services {
             config.memoryMib());
     files = new LocalFiles(world, peers, exposures, config.files(), heartbeat::goOns);
     FileReads reads = new FileReads(world.loop(), peers, files, heartbeat::map);
-    QuorumWrites writes = new QuorumWrites(world.loop(), peers);
+    QuorumWrites writes = new QuorumWrites(world, peers);
+    new FileRelay(world, peers, files);
     registers = new StoredRegisters(world, peers, register);
     stateMachine =
         new LedgerStateMachine(

@@ -74,7 +74,7 @@ class SlowVoterTest {
     AtomicInteger sent = new AtomicInteger();
     site.links.onCall = (_, request) -> sent.addAndGet(Links.isNamed(request, "PutFile") ? 1 : 0);
     site.links.narrow(slow.member.id());
-    QuorumWrites writes = new QuorumWrites(sound.life, sound.services.peers());
+    QuorumWrites writes = new QuorumWrites(sound.life.world(), sound.services.peers());
 
     for (int id = 1; id <= 8; id++) {
       write(writes, id);
@@ -87,7 +87,7 @@ class SlowVoterTest {
   @Test
   void aSlowDiskIsSparedTheFilesThatTheOthersHaveSynced() {
     slow.life.slowDisk(20 * SECOND);
-    QuorumWrites writes = new QuorumWrites(sound.life, sound.services.peers());
+    QuorumWrites writes = new QuorumWrites(sound.life.world(), sound.services.peers());
     // Delays are drawn at random, so it may take a few writes until one shows the disk to be slow.
     int shown = 0;
     for (long nanos = 0; nanos <= SECOND; ) {

@@ -12,6 +12,7 @@ import skytile.cluster.Timeouts;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
+import skytile.world.World;
 
 /**
  * Has a majority of the voters sync a file. It is sent to all at once, except to a voter that is
@@ -27,6 +28,7 @@ public final class QuorumWrites {
 
   private static final int MAX_DOUBLINGS = 3;
 
+  private final World world;
   private final Scheduler loop;
   private final Peers peers;
   private final List<Surplus> surplus = new ArrayList<>();
@@ -41,8 +43,9 @@ public final class QuorumWrites {
    */
   private int timeouts;
 
-  public QuorumWrites(Scheduler loop, Peers peers) {
-    this.loop = loop;
+  public QuorumWrites(World world, Peers peers) {
+    this.world = world;
+    this.loop = world.loop();
     this.peers = peers;
   }
 
@@ -87,7 +90,14 @@ public final class QuorumWrites {
   private boolean isLagging(Receipt voter) {
     return surplus.stream()
         .anyMatch(
-            open -> open.node() == voter.node() && loop.hasPassed(HEDGE_AFTER, open.sinceNanos()));
+            open ->
+                open.node() == voter.node()
+                    && loop.hasPassed(graceOf(open.node()), open.sinceNanos()));
+  }
+
+  /** A far voter has its round trip, and two more for a lost packet. */
+  private Duration graceOf(int voter) {
+    return HEDGE_AFTER.plus(peers.distances().to(voter).multipliedBy(3));
   }
 
   /** A voter that turns out to lag keeps only its oldest call, which says when it is free. */
@@ -95,7 +105,7 @@ public final class QuorumWrites {
     surplus.add(newest);
     Futures.unlessDone(
         loop,
-        HEDGE_AFTER,
+        graceOf(newest.node()),
         newest.call(),
         () ->
             surplus.stream()
@@ -106,7 +116,7 @@ public final class QuorumWrites {
   }
 
   private final class Write {
-    private final LocalFiles.PutFile put;
+    private final Shipment shipment;
     private final List<Receipt> unasked;
     private final List<Receipt> steady;
     private final long startNanos = loop.nanoTime();
@@ -118,8 +128,13 @@ public final class QuorumWrites {
     private final int mayFail;
 
     Write(LocalFiles.PutFile put, List<Receipt> voters) {
-      this.put = put;
-      unasked = new ArrayList<>(voters);
+      shipment = new Shipment(world, peers, put);
+      unasked = new ArrayList<>();
+      // The first of a far zone passes the file on, so it should be one that is there.
+      voters.stream()
+          .filter(it -> peers.health().heardWithin(it.node(), Timeouts.LATE))
+          .forEach(unasked::add);
+      voters.stream().filter(it -> !unasked.contains(it)).forEach(unasked::add);
       steady = voters.stream().filter(QuorumWrites.this::isSteady).toList();
       majority = voters.size() / 2 + 1;
       mayFail = voters.size() - majority;
@@ -152,12 +167,12 @@ public final class QuorumWrites {
 
     private void ask(Receipt voter) {
       unasked.remove(voter);
-      long bytes = put.bytes().length;
+      long bytes = shipment.bytes();
       // Files to one voter share its link, as an exposure's rows and its early decision do.
       Duration limit =
           transferLimit(bytesUnderWay.merge(voter.node(), bytes, Long::sum))
               .multipliedBy(1L << Math.min(timeouts, MAX_DOUBLINGS));
-      CompletableFuture<Boolean> call = peers.call(voter.node(), put, limit);
+      CompletableFuture<Boolean> call = shipment.sendTo(voter.node(), limit);
       Futures.whenDone(
           call, () -> loop.execute(() -> bytesUnderWay.merge(voter.node(), -bytes, Long::sum)));
       calls.put(voter.node(), call);
