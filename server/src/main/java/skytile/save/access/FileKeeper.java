@@ -1,5 +1,7 @@
 package skytile.save.access;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -15,6 +17,7 @@ import java.util.stream.Collectors;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
+import skytile.limit.MemoryShare;
 import skytile.save.files.FileName;
 import skytile.save.files.FileReads;
 import skytile.save.files.LocalFiles;
@@ -43,12 +46,18 @@ public final class FileKeeper {
   /** What makes a node rejoin when it changes. */
   private record Cause(int epoch, long damageFound) {}
 
+  /** A file that has come, and waits for the disk. */
+  private record Fetched(Payload.InFile file, byte[] bytes, Consumer<Throwable> onFailure) {}
+
   private static final int MAX_REPORTED = 16;
 
   /** Small files cost a disk its syncs and not its bandwidth, and syncs can be shared. */
   private static final int SMALL_WRITES_AT_ONCE = 6;
 
   private static final int SMALL_BYTES = 256 << 10;
+
+  /** Files that are on their way or wait for the disk. The cache of files holds them anyway. */
+  private static final long MAX_AHEAD_BYTES = MemoryShare.FILE_CACHE.bytes() * 3 / 4;
 
   private final int self;
   private final Scheduler loop;
@@ -70,8 +79,14 @@ public final class FileKeeper {
   private long firstMissing;
   private long tileDamageFound;
   private boolean isRejoining;
-  private boolean isReading;
-  private final Set<FileName> writing = new HashSet<>();
+  private boolean isChecking;
+
+  /** From the request for a file until it is synced here. */
+  private final Set<FileName> underWay = new HashSet<>();
+
+  private final Deque<Fetched> unwritten = new ArrayDeque<>();
+  private long aheadBytes;
+  private int writes;
   private String fetchFailure = "";
 
   /**
@@ -252,23 +267,24 @@ public final class FileKeeper {
   }
 
   /**
-   * One is read at a time, oldest first, and a few small ones may be written meanwhile. One that
-   * fails goes to the back, and the next tick goes on. A vote and a new exposure come first.
+   * Many are fetched at once, oldest first, but only one while that fails. One that fails goes to
+   * the back, and the next tick goes on. A vote and a new exposure come first.
    */
   private void fetchNext() {
-    if (heartbeat.awaitsNewLeader() || heartbeat.holdsUpCommits()) {
+    if (heartbeat.awaitsNewLeader() || heartbeat.holdsUpCommits() || !files.isOpen()) {
       return;
     }
-    for (var next = wanted.iterator(); !isReading && files.isOpen() && next.hasNext(); ) {
+    while (!unwritten.isEmpty() && writes < writesAtOnce(unwritten.getFirst().file())) {
+      write(unwritten.remove());
+    }
+    for (var next = wanted.iterator(); !isChecking && next.hasNext(); ) {
       Payload.InFile file = next.next();
-      if (!lacks(file.name()) || writing.contains(file.name())) {
+      if (!lacks(file.name()) || underWay.contains(file.name())) {
         next.remove();
       } else if (files.isUnchecked(file.name())) {
         check(file);
-      } else if (writing.size()
-          >= (file.bytes() <= SMALL_BYTES && !files.isSlow() && fetchFailure.isEmpty()
-              ? SMALL_WRITES_AT_ONCE
-              : 1)) {
+      } else if (!underWay.isEmpty()
+          && (!fetchFailure.isEmpty() || aheadBytes + weightOf(file) > MAX_AHEAD_BYTES)) {
         return;
       } else if (!files.isAtReserve()) {
         next.remove();
@@ -277,14 +293,25 @@ public final class FileKeeper {
     }
   }
 
+  private int writesAtOnce(Payload.InFile next) {
+    if (files.isSlow() || !fetchFailure.isEmpty()) {
+      return 1;
+    }
+    return next.bytes() <= SMALL_BYTES ? SMALL_WRITES_AT_ONCE : 2;
+  }
+
+  private static long weightOf(Payload.InFile file) {
+    return (long) file.bytes() + LocalFiles.OVERHEAD_BYTES;
+  }
+
   private void check(Payload.InFile file) {
-    isReading = true;
+    isChecking = true;
     Futures.whenDone(
         files.check(file.name()),
         () ->
             loop.execute(
                 () -> {
-                  isReading = false;
+                  isChecking = false;
                   got(file);
                 }));
   }
@@ -306,10 +333,12 @@ public final class FileKeeper {
   }
 
   private void fetch(Payload.InFile file) {
-    isReading = true;
+    underWay.add(file.name());
+    aheadBytes += weightOf(file);
     Optional<Cause> startedFor = rejoinedFor;
     Consumer<Throwable> onFailure =
         failure -> {
+          end(file);
           fetchFailure = ": " + failure.getMessage();
           if (rejoinedFor.equals(startedFor) || owed.contains(file.name())) {
             wanted.add(file);
@@ -321,23 +350,29 @@ public final class FileKeeper {
             .read(file.name(), file.bytes())
             .exceptionallyComposeAsync(failure -> unfound(file.name(), failure), loop),
         bytes -> {
-          isReading = false;
-          write(file, bytes, onFailure);
+          unwritten.add(new Fetched(file, bytes, onFailure));
           fetchNext();
         },
-        onFailure.andThen(_ -> isReading = false));
+        onFailure);
   }
 
-  private void write(Payload.InFile file, byte[] bytes, Consumer<Throwable> onFailure) {
-    writing.add(file.name());
+  private void end(Payload.InFile file) {
+    underWay.remove(file.name());
+    aheadBytes -= weightOf(file);
+  }
+
+  private void write(Fetched next) {
+    Payload.InFile file = next.file();
+    writes++;
     Futures.listen(
         loop,
-        files.write(file.name(), bytes),
+        files.write(file.name(), next.bytes()),
         _ -> {
-          writing.remove(file.name());
+          writes--;
+          end(file);
           fetchFailure = "";
           got(file);
         },
-        onFailure.andThen(_ -> writing.remove(file.name())));
+        next.onFailure().andThen(_ -> writes--));
   }
 }

@@ -1,9 +1,12 @@
 package skytile.save.files;
 
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
+import java.util.OptionalInt;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,22 +19,51 @@ import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 
 /**
- * Reads an exposure file from this node, or else from the first peer that says it has it: a voter
- * that has not lately been slow, or failing those any member. The one that answers first may have a
- * disk that hangs. One file crosses the link at a time, and nobody who wants it meanwhile causes a
- * second transfer. Failing to find a file is {@code Unavailable}, and never proof that it is lost.
- * The control thread owns this.
+ * Reads an exposure file from this node, or else from a peer. Failing to find a file is {@code
+ * Unavailable}, and never proof that it is lost. The control thread owns this.
+ *
+ * <p>A search asks the voters that have not lately been slow, or failing those any member. The
+ * first that says it has the file, and so usually the nearest, is for a while the <em>source</em>
+ * of all that are wanted. They are asked for without waiting for each other, as far as the {@link
+ * LinkWindow} allows, and those that alerts wait for go first. Nobody who wants a file meanwhile
+ * causes a second transfer.
  */
 public final class FileReads {
-  private record Wanted(int bytes, CompletableFuture<byte[]> result) {}
+  private static final class Wanted {
+    final FileName name;
+    final long weight;
+    final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    boolean canWait = true;
+
+    /** How many sources have failed to give it. */
+    int misses;
+
+    OptionalInt holder = OptionalInt.empty();
+
+    Wanted(FileName name, int bytes) {
+      this.name = name;
+      this.weight = (long) bytes + LocalFiles.OVERHEAD_BYTES;
+    }
+  }
+
+  private record Source(int node, long foundNanos) {}
+
+  /** After so many, a file gets a search of its own. One may only mean that a source has died. */
+  private static final int MAX_MISSES = 2;
 
   private final Scheduler loop;
   private final Peers peers;
   private final LocalFiles local;
   private final Supplier<Optional<ClusterMap>> map;
-  private final LinkedHashMap<FileName, Wanted> queue = new LinkedHashMap<>();
+  private final LinkWindow window;
+  private final Map<FileName, Wanted> wanted = new HashMap<>();
 
-  private boolean isFetching;
+  // Those that have yet to be asked for.
+  private final SequencedSet<Wanted> urgent = new LinkedHashSet<>();
+  private final SequencedSet<Wanted> refills = new LinkedHashSet<>();
+
+  private Optional<Source> source = Optional.empty();
+  private boolean isSearching;
 
   public FileReads(
       Scheduler loop, Peers peers, LocalFiles local, Supplier<Optional<ClusterMap>> map) {
@@ -39,68 +71,134 @@ public final class FileReads {
     this.peers = peers;
     this.local = local;
     this.map = map;
+    this.window = new LinkWindow(loop);
     local.onArrival(this::arrived);
   }
 
   /** Any thread may call. The future completes on the control thread. */
   public CompletableFuture<byte[]> read(FileName name, int bytes) {
-    return Futures.on(loop, () -> local.read(name).exceptionallyCompose(_ -> enqueue(name, bytes)));
+    return read(name, bytes, false);
   }
 
-  private CompletableFuture<byte[]> enqueue(FileName name, int bytes) {
-    Wanted wanted = queue.computeIfAbsent(name, _ -> new Wanted(bytes, new CompletableFuture<>()));
+  private CompletableFuture<byte[]> read(FileName name, int bytes, boolean canWait) {
+    return Futures.on(
+        loop, () -> local.read(name).exceptionallyCompose(_ -> enqueue(name, bytes, canWait)));
+  }
+
+  /** The same for a file that no alert waits for. */
+  public CompletableFuture<byte[]> refill(FileName name, int bytes) {
+    return read(name, bytes, true);
+  }
+
+  private CompletableFuture<byte[]> enqueue(FileName name, int bytes, boolean canWait) {
+    Wanted file = wanted.get(name);
+    if (file == null) {
+      file = new Wanted(name, bytes);
+      wanted.put(name, file);
+      refills.add(file);
+    }
+    file.canWait &= canWait;
+    if (!canWait && refills.remove(file)) {
+      urgent.add(file);
+    }
     fetchNext();
-    return wanted.result();
+    return file.result;
+  }
+
+  private SequencedSet<Wanted> queueOf(Wanted file) {
+    return file.canWait ? refills : urgent;
   }
 
   private void arrived(FileName name, byte[] bytes) {
-    Optional.ofNullable(queue.remove(name)).ifPresent(wanted -> wanted.result().complete(bytes));
+    Wanted file = wanted.remove(name);
+    if (file != null) {
+      queueOf(file).remove(file);
+      file.result.complete(bytes);
+    }
+  }
+
+  private void fail(Wanted file, Throwable failure) {
+    wanted.remove(file.name, file);
+    queueOf(file).remove(file);
+    file.result.completeExceptionally(failure);
   }
 
   private void fetchNext() {
-    if (isFetching || queue.isEmpty()) {
-      return;
+    while (!urgent.isEmpty() || !refills.isEmpty()) {
+      Wanted next = (urgent.isEmpty() ? refills : urgent).getFirst();
+      source = source.filter(it -> !loop.hasPassed(Timeouts.SILENT, it.foundNanos()));
+      if (next.holder.isEmpty() && (next.misses >= MAX_MISSES || source.isEmpty())) {
+        search(next);
+        return;
+      }
+      int node = next.holder.orElseGet(() -> source.orElseThrow().node());
+      if (!window.hasRoomFor(next.weight, peers.distances().to(node))) {
+        return;
+      }
+      queueOf(next).remove(next);
+      get(node, next);
     }
-    isFetching = true;
-    FileName name = queue.firstEntry().getKey();
-    Wanted wanted = queue.firstEntry().getValue();
-    Futures.whenDone(
-        wanted.result(),
-        () ->
-            loop.execute(
-                () -> {
-                  isFetching = false;
-                  fetchNext();
-                }));
-    Futures.listen(
-        loop,
-        findHolder(name).thenComposeAsync(holder -> get(holder, name, wanted), loop),
-        bytes -> arrived(name, local.remember(name, bytes)),
-        failure -> {
-          queue.remove(name, wanted);
-          wanted.result().completeExceptionally(failure);
-        });
   }
 
   /** The transfer stops if the file arrives some other way. */
-  private CompletableFuture<byte[]> get(int holder, FileName name, Wanted wanted) {
-    if (wanted.result().isDone()) {
-      return wanted.result();
-    }
+  private void get(int node, Wanted file) {
     var call =
         peers.call(
-            holder, new LocalFiles.GetFile(name), QuorumWrites.transferLimit(wanted.bytes()));
-    Futures.whenDone(wanted.result(), () -> call.cancel(false));
+            node,
+            new LocalFiles.GetFile(file.name, file.canWait),
+            QuorumWrites.transferLimit(window.begin(file.weight)));
+    Futures.whenDone(file.result, () -> call.cancel(false));
+    long startNanos = loop.nanoTime();
     Futures.listen(
         loop,
         call,
-        _ -> {},
+        bytes -> {
+          window.end(file.weight, true);
+          arrived(file.name, local.remember(file.name, bytes));
+          fetchNext();
+        },
         failure -> {
-          if (!(failure instanceof CancellationException)) {
-            peers.health().wasSlow(holder);
+          window.end(file.weight, false);
+          if (!file.result.isDone()) {
+            missed(node, file, failure, startNanos);
           }
+          fetchNext();
         });
-    return call;
+  }
+
+  /** A node that says at once that it has a file may have a disk that hangs. */
+  private void missed(int node, Wanted file, Throwable failure, long startNanos) {
+    source = source.filter(it -> it.node() != node);
+    if (file.holder.isPresent() || loop.hasPassed(Timeouts.SILENT, startNanos)) {
+      peers.health().wasSlow(node);
+      fail(file, failure);
+    } else {
+      file.misses++;
+      queueOf(file).addFirst(file);
+    }
+  }
+
+  private void search(Wanted file) {
+    if (isSearching) {
+      return;
+    }
+    isSearching = true;
+    CompletableFuture<Integer> holder = findHolder(file.name);
+    Futures.whenDone(file.result, () -> holder.cancel(false));
+    Futures.listen(
+        loop,
+        holder,
+        node -> {
+          isSearching = false;
+          file.holder = OptionalInt.of(node);
+          source = Optional.of(new Source(node, loop.nanoTime()));
+          fetchNext();
+        },
+        failure -> {
+          isSearching = false;
+          fail(file, failure);
+          fetchNext();
+        });
   }
 
   private CompletableFuture<Integer> findHolder(FileName name) {

@@ -1,6 +1,9 @@
 package skytile.save.files;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -8,7 +11,6 @@ import skytile.cluster.Requester;
 import skytile.cluster.Timeouts;
 import skytile.save.files.LocalFiles.PutFile;
 import skytile.world.Futures;
-import skytile.world.Watch;
 import skytile.world.World;
 
 /**
@@ -27,23 +29,22 @@ public final class FileRelay {
   private final World world;
   private final Peers peers;
   private final LocalFiles files;
-  private final Watch arrivals;
+  private final Map<FileName, CompletableFuture<byte[]>> awaited = new HashMap<>();
 
   public FileRelay(World world, Peers peers, LocalFiles files) {
     this.world = world;
     this.peers = peers;
     this.files = files;
-    this.arrivals = new Watch(world.loop());
-    files.onArrival((_, _) -> arrivals.signal());
+    files.onArrival(
+        (name, bytes) ->
+            Optional.ofNullable(awaited.remove(name)).ifPresent(it -> it.complete(bytes)));
     peers.handleWhileWanted(
         PassFile.class, (pass, asker) -> Futures.on(world.loop(), () -> pass(pass, asker)));
   }
 
   private CompletableFuture<Boolean> pass(PassFile pass, Requester asker) {
     Duration limit = Duration.ofMillis(pass.limitMillis());
-    return arrivals
-        .until(() -> files.canRead(pass.name()) || asker.hasLeft(), limit)
-        .thenCompose(_ -> files.read(pass.name()))
+    return (files.canRead(pass.name()) ? files.read(pass.name()) : arrival(pass.name(), limit))
         .thenComposeAsync(
             bytes -> {
               var call =
@@ -52,6 +53,12 @@ public final class FileRelay {
               return call;
             },
             world.workers());
+  }
+
+  private CompletableFuture<byte[]> arrival(FileName name, Duration limit) {
+    CompletableFuture<byte[]> bytes = awaited.computeIfAbsent(name, _ -> new CompletableFuture<>());
+    Futures.whenDone(bytes, () -> awaited.remove(name, bytes));
+    return Futures.within(world.loop(), limit, bytes, () -> name + " has not come");
   }
 
   /** A slow voter must not gather a queue of files that nobody waits for. */

@@ -36,6 +36,7 @@ import skytile.save.files.FileFolder.Copy;
 import skytile.world.BoundedCache;
 import skytile.world.Disk;
 import skytile.world.Futures;
+import skytile.world.Network.Lane;
 import skytile.world.Unavailable;
 import skytile.world.World;
 
@@ -68,8 +69,17 @@ public final class LocalFiles {
     public static final FoundFiles NONE = new FoundFiles(List.of(), List.of());
   }
 
-  /** Asks a node for a file's bytes. */
-  public record GetFile(FileName name) implements Request.Saving<byte[]> {}
+  /**
+   * Asks a node for a file's bytes.
+   *
+   * @param canWait whether it only refills a voter, so that no alert waits for it
+   */
+  public record GetFile(FileName name, boolean canWait) implements Request<byte[]> {
+    @Override
+    public Lane lane() {
+      return canWait ? Lane.QUERIES : Lane.SAVING;
+    }
+  }
 
   /** A write that is waiting or running, and all who have asked for it. */
   private record Write(CompletableFuture<Boolean> synced, List<Requester> askers) {}
@@ -85,8 +95,8 @@ public final class LocalFiles {
   /** An exposure's two files. A vote, or a file that is needed, waits behind all that has begun. */
   private static final int SLOW_WRITES_AT_ONCE = 2;
 
-  /** What a file costs beside its bytes, in the cache and in the scrub. */
-  private static final int OVERHEAD_BYTES = 4096;
+  /** What a file costs beside its bytes, in the cache, in the scrub and on a link. */
+  public static final int OVERHEAD_BYTES = 4096;
 
   private final int self;
   private final World world;
@@ -148,7 +158,7 @@ public final class LocalFiles {
         PutFile.class, (put, asker) -> Futures.on(world.loop(), () -> put(put, asker)));
     peers.handleOnLoop(
         FindFiles.class, ask -> isOpen ? completedFuture(find(ask.names())) : notOpen());
-    peers.handleOnLoop(GetFile.class, get -> read(get.name()));
+    peers.handleOnLoop(GetFile.class, get -> read(get.name(), !get.canWait()));
   }
 
   /** Calls back with each file that is sent here, before it is synced. */
@@ -334,16 +344,22 @@ public final class LocalFiles {
   }
 
   CompletableFuture<byte[]> read(FileName name) {
+    return read(name, true);
+  }
+
+  private CompletableFuture<byte[]> read(FileName name, boolean caches) {
     byte[] cached = recent.get(name);
     Copy copy = copies.get(name);
     if (cached != null) {
       return completedFuture(cached);
     }
-    return copy == null ? Futures.unavailable("node " + self + " lacks " + name) : readInTime(copy);
+    return copy == null
+        ? Futures.unavailable("node " + self + " lacks " + name)
+        : readInTime(copy, caches);
   }
 
   /** A read that hangs proves nothing about the file, so it only sends the caller to a peer. */
-  private CompletableFuture<byte[]> readInTime(Copy copy) {
+  private CompletableFuture<byte[]> readInTime(Copy copy, boolean caches) {
     String hang = "the disk of node " + self + " does not answer reads";
     if (readsHang()) {
       return Futures.unavailable(hang);
@@ -351,7 +367,7 @@ public final class LocalFiles {
     Object read = new Object();
     readsSinceNanos.put(read, world.loop().nanoTime());
     CompletableFuture<byte[]> bytes =
-        check(copy, world.files()).thenApply(it -> remember(copy.name(), it));
+        check(copy, world.files()).thenApply(it -> caches ? remember(copy.name(), it) : it);
     Futures.whenDone(bytes, () -> readsSinceNanos.remove(read));
     return Futures.within(world.loop(), Timeouts.SLOW, bytes.copy(), () -> hang);
   }
