@@ -78,6 +78,7 @@ public final class Controller {
   private final PublishTimer timer;
   private final Due due;
   private final Due longDue;
+  private final LeadZone leadZone;
   private final List<Consumer<ExposureRecord>> publishListeners = new ArrayList<>();
   private Optional<LeaderDuties> duties = Optional.empty();
   private final IdentityHashMap<ClusterMap, byte[]> lastEncoded = new IdentityHashMap<>();
@@ -102,6 +103,7 @@ public final class Controller {
       Supplier<Founding> founding,
       Replication replication,
       Duration deadAfter,
+      boolean isInLeadZone,
       long slackBytes,
       Supplier<Optional<String>> tooDense) {
     this.peers = peers;
@@ -120,6 +122,7 @@ public final class Controller {
     this.clock = clock;
     this.due = new Due(world.loop(), Timeouts.ANSWER);
     this.longDue = new Due(world.loop(), Timeouts.SLOW);
+    this.leadZone = new LeadZone(world.loop(), isInLeadZone);
     this.timer =
         new PublishTimer(
             clock, exposure -> publishListeners.forEach(listener -> listener.accept(exposure)));
@@ -249,6 +252,7 @@ public final class Controller {
                   timer,
                   due,
                   longDue,
+                  leadZone,
                   replication,
                   deadAfter,
                   slackBytes));

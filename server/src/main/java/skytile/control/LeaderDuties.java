@@ -81,6 +81,7 @@ final class LeaderDuties {
       PublishTimer timer,
       Due due,
       Due longDue,
+      LeadZone leadZone,
       Replication replication,
       Duration deadAfter,
       long slackBytes) {
@@ -95,7 +96,7 @@ final class LeaderDuties {
     this.log = log;
     this.timer = timer;
     this.reports = new NodeReports(world.loop(), peers, due);
-    this.succession = new Succession(world.loop(), peers, files, log, reports, longDue);
+    this.succession = new Succession(world.loop(), peers, files, log, reports, longDue, leadZone);
     this.rebalancer = new Rebalancer(world.background(), reports, deadAfter);
     this.absences = peers.health().absences();
     this.lostFiles = new LostFiles(world.loop(), peers, stateMachine, reports);
@@ -330,7 +331,9 @@ final class LeaderDuties {
         .filter(node -> node != self && reports.isReady(node))
         .min(
             Comparator.comparing((Integer node) -> !reports.isWell(node))
-                .thenComparing(node -> reports.fitness(map(), node)));
+                .thenComparing(node -> reports.fitness(map(), node))
+                .thenComparing(node -> !reports.isInLeadZone(node))
+                .thenComparing(peers.distances()::to));
   }
 
   /** How many shards no replica has just reported that it serves. */

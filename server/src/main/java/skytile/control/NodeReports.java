@@ -86,6 +86,10 @@ final class NodeReports {
         .isPresent();
   }
 
+  boolean isInLeadZone(int node) {
+    return fresh(node).filter(last -> last.report().isInLeadZone()).isPresent();
+  }
+
   /** As it last reported; 0 if it has not. */
   int memoryMib(int node) {
     return Optional.ofNullable(heard.get(node)).map(last -> last.report().memoryMib()).orElse(0);

@@ -24,7 +24,8 @@ import skytile.world.Scheduler;
 
 /**
  * When a leader gives way, and to whom. It hands over only to a voter that has or can do what it
- * cannot, so the lead does not go round in a circle. The control thread owns it.
+ * cannot, or that is in the {@link LeadZone} and can do everything, so the lead does not go round
+ * in a circle. The control thread owns it.
  */
 final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -35,6 +36,7 @@ final class Succession {
   private final ReplicatedLog log;
   private final NodeReports reports;
   private final Due longDue;
+  private final LeadZone leadZone;
 
   Succession(
       Scheduler loop,
@@ -42,7 +44,9 @@ final class Succession {
       LocalFiles files,
       ReplicatedLog log,
       NodeReports reports,
-      Due longDue) {
+      Due longDue,
+      LeadZone leadZone) {
+    this.leadZone = leadZone;
     this.longDue = longDue;
     this.loop = loop;
     this.peers = peers;
@@ -90,7 +94,33 @@ final class Succession {
         .orElse(completedFuture(false))
         .thenComposeAsync(
             done -> done || lacks.isEmpty() ? completedFuture(done) : offer(map, lacks.get()), loop)
-        .thenAccept(_ -> {});
+        .thenComposeAsync(done -> done ? completedFuture(null) : returnToLeadZone(map), loop);
+  }
+
+  /** The heir must pass every test that would make it give the lead away again. */
+  private CompletableFuture<Void> returnToLeadZone(ClusterMap map) {
+    List<Integer> due =
+        leadZone.due(
+            others(map)
+                .filter(it -> reports.isInLeadZone(it) && reports.isWell(it) && isCaughtUp(map, it))
+                .filter(it -> log.voters().contains(it))
+                .toList());
+    if (due.isEmpty()) {
+      return completedFuture(null);
+    }
+    var needs = new Controller.HasAll(List.of(), List.of(), Optional.of(Duty.Kind.OUTPUT), false);
+    leadZone.asked();
+    return firstWilling(map, needs, due::contains)
+        .thenComposeAsync(
+            heir -> {
+              if (heir.isEmpty()) {
+                return completedFuture(null);
+              }
+              LOG.info("handing over to node {}, which is in lead-zone", heir.get());
+              leadZone.offered();
+              return log.handOver(heir.get());
+            },
+            loop);
   }
 
   private CompletableFuture<Boolean> giveWay(ClusterMap map, Duty.Failure failure) {

@@ -73,6 +73,7 @@ public final class Services {
       int maxBacklog,
       FileSettings files,
       Duration deadAfter,
+      boolean isInLeadZone,
       TileSettings tiles,
       StreamLimits streams,
       int memoryMib) {}
@@ -112,6 +113,7 @@ public final class Services {
             clock,
             Version.NUMBER,
             config.replication().wanted(),
+            config.isInLeadZone(),
             config.memoryMib());
     files = new LocalFiles(world, peers, exposures, config.files(), heartbeat::goOns);
     FileReads reads = new FileReads(world.loop(), peers, files, heartbeat::map);
@@ -192,6 +194,7 @@ public final class Services {
             config.founding(),
             config.replication(),
             config.deadAfter(),
+            config.isInLeadZone(),
             config.files().slackBytes(),
             resolver::lackOfMemory);
     new Membership(stateMachine, peers, config.replication(), controller::needFor);

@@ -160,6 +160,7 @@ final class WarmUp {
         new FileSettings(
             FileSettings.USUAL_INLINE_BYTES, Long.MAX_VALUE, 0, 0), // no file is deleted
         LIMIT,
+        /* isInLeadZone= */ false,
         new TileSettings(2 << 20, LIMIT, 1 << 20), // small, so that histories are read from disk
         StreamLimits.at(128),
         MemoryShare.PROCESS_MIB);

@@ -88,6 +88,7 @@ public final class Wiring {
             reserveBytes(settings),
             settings.get(Setting.SCRUB_MIB_PER_SECOND) * MIB / 4),
         Duration.ofSeconds(settings.get(Setting.DEAD_AFTER_SECONDS)),
+        settings.isInLeadZone(),
         new TileSettings(
             settings.get(Setting.FLUSH_MIB) * MIB,
             Duration.ofSeconds(settings.get(Setting.FLUSH_SECONDS)),

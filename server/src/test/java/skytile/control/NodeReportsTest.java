@@ -95,14 +95,53 @@ class NodeReportsTest {
                 IntStream.range(0, 3).mapToObj(id -> new Member(id, "", 0, "", true)).toList());
     nodeReports.add(
         new NodeReport(
-            0, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0, List.of(), true, 3));
+            0,
+            1,
+            "",
+            0,
+            NodeReport.Files.WELL,
+            List.of(),
+            2,
+            "2.0.0",
+            0,
+            0,
+            List.of(),
+            true,
+            3,
+            false));
     nodeReports.add(
         new NodeReport(
-            1, 1, "", 0, NodeReport.Files.WELL, List.of(), 2, "2.0.0", 0, 0, List.of(), true, 3));
+            1,
+            1,
+            "",
+            0,
+            NodeReport.Files.WELL,
+            List.of(),
+            2,
+            "2.0.0",
+            0,
+            0,
+            List.of(),
+            true,
+            3,
+            false));
     assertThat(nodeReports.commonFeatureLevel(map)).isZero();
     nodeReports.add(
         new NodeReport(
-            2, 1, "", 0, NodeReport.Files.WELL, List.of(), 1, "2.0.0", 0, 0, List.of(), true, 3));
+            2,
+            1,
+            "",
+            0,
+            NodeReport.Files.WELL,
+            List.of(),
+            1,
+            "2.0.0",
+            0,
+            0,
+            List.of(),
+            true,
+            3,
+            false));
     assertThat(nodeReports.commonFeatureLevel(map)).isEqualTo(1);
     assertThatThrownBy(() -> map.withFeatureLevel(FeatureLevel.OWN + 1))
         .hasMessageContaining("Upgrade this node");
@@ -131,7 +170,8 @@ class NodeReportsTest {
               0,
               List.of(),
               true,
-              3));
+              3,
+              false));
     }
     assertThat(nodeReports.leastMemoryMib(map)).isEqualTo(4096);
   }
@@ -147,7 +187,20 @@ class NodeReportsTest {
               new NodeReport.Replica(1, 300, 0, false, 0));
       nodeReports.add(
           new NodeReport(
-              0, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "3.0.0", 0, 0, List.of(), true, 3));
+              0,
+              1,
+              "",
+              0,
+              NodeReport.Files.WELL,
+              replicas,
+              1,
+              "3.0.0",
+              0,
+              0,
+              List.of(),
+              true,
+              3,
+              false));
 
       assertThat(nodeReports.node(map, member, 0, 400).waitingFor())
           .contains("2 of its shards", "exposure " + applied + " of 400");
@@ -174,7 +227,8 @@ class NodeReportsTest {
                 .toList();
         var files = new NodeReport.Files("", false, false, false, List.of(), 550, 0, 0);
         nodeReports.add(
-            new NodeReport(node, 1, "", 0, files, replicas, 1, "2.0.0", 0, 0, List.of(), false, 3));
+            new NodeReport(
+                node, 1, "", 0, files, replicas, 1, "2.0.0", 0, 0, List.of(), false, 3, false));
       }
       var _ = nodeReports.noteAbsences(map);
       map = rebalancer.step(map, 0).orElse(map);
@@ -198,10 +252,11 @@ class NodeReportsTest {
     var files = new NodeReport.Files("", false, false, refusesRows, List.of(), 0, 0, 0);
     var held = List.of(new NodeReport.Replica(0, 0, 0, true, 100));
     nodeReports.add(
-        new NodeReport(0, 1, "", 0, NodeReport.Files.WELL, held, 1, "", 0, 0, List.of(), true, 3));
+        new NodeReport(
+            0, 1, "", 0, NodeReport.Files.WELL, held, 1, "", 0, 0, List.of(), true, 3, false));
     nodeReports.add(
         new NodeReport(
-            1, 1, "", 0, files, List.of(), 1, "", 0, 0, List.of(), true, replicasWanted));
+            1, 1, "", 0, files, List.of(), 1, "", 0, 0, List.of(), true, replicasWanted, false));
     return new MoveRoom(map, nodeReports).take(0, List.of(1));
   }
 
@@ -220,7 +275,20 @@ class NodeReportsTest {
             .toList();
     nodeReports.add(
         new NodeReport(
-            node, 1, "", 0, NodeReport.Files.WELL, replicas, 1, "2.0.0", 0, 0, List.of(), true, 3));
+            node,
+            1,
+            "",
+            0,
+            NodeReport.Files.WELL,
+            replicas,
+            1,
+            "2.0.0",
+            0,
+            0,
+            List.of(),
+            true,
+            3,
+            false));
   }
 
   private ClusterMap map(int nodes, int shards) {

@@ -38,6 +38,7 @@ class HeartbeatTest {
             clock,
             "2.0.0",
             3,
+            /* isInLeadZone= */ false,
             4096);
     heartbeat.start(List::of, _ -> NodeReport.Files.WELL, () -> false, () -> Duration.ZERO);
     life.every(Duration.ofMillis(100), heartbeat::reportSoon);

@@ -180,6 +180,7 @@ public final class LeaderLoad {
                 120,
                 new FileSettings(FileSettings.USUAL_INLINE_BYTES, 0, 200, 1 << 20),
                 DEAD_AFTER,
+                /* isInLeadZone= */ false,
                 new TileSettings(1 << 20, Duration.ofSeconds(3), 1 << 20),
                 new StreamLimits(64, 64, 1 << 20, 1 << 14, 0, budget, budget),
                 4096));

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 import skytile.world.Futures;
 import skytile.world.Network;
 
@@ -37,6 +38,12 @@ final class Links {
 
   /** How long any file takes to reach a voter. */
   long fileNanos;
+
+  /** The least time from one node to another, which is long between sites. */
+  ToLongBiFunction<Integer, Integer> wayNanos = (_, _) -> 0;
+
+  /** Of the requests and replies that went from one site to another. */
+  long crossedBytes;
 
   boolean dropsHeartbeats;
   private double mishapRate;
@@ -131,6 +138,7 @@ final class Links {
 
   private void send(
       int from, Life caller, int to, byte[] request, CompletableFuture<byte[]> reply) {
+    count(from, to, request);
     Runnable reset =
         () ->
             caller.execute(() -> reply.completeExceptionally(new IOException("connection reset")));
@@ -149,6 +157,7 @@ final class Links {
               .execute(
                   () -> {
                     CompletableFuture<byte[]> answer = server.handler().apply(request);
+                    Futures.listen(answer, bytes -> count(to, from, bytes), _ -> {});
                     Futures.listen(
                         answer,
                         bytes ->
@@ -168,6 +177,10 @@ final class Links {
         });
   }
 
+  private void count(int from, int to, byte[] message) {
+    crossedBytes += wayNanos.applyAsLong(from, to) > 0 ? message.length : 0;
+  }
+
   private void expectCancelled(Throwable failure) {
     if (!(failure instanceof CancellationException)) {
       timeline.after(
@@ -181,7 +194,8 @@ final class Links {
   /** A lost message is never heard of again across a cut, and otherwise breaks its connection. */
   private void carry(int from, int to, Runnable reset, Runnable arrive) {
     timeline.after(
-        timeline.delay(2 * MILLI + extraNanos[from] + extraNanos[to]),
+        wayNanos.applyAsLong(from, to)
+            + timeline.delay(2 * MILLI + extraNanos[from] + extraNanos[to]),
         () -> {
           if (!cut[from][to]) {
             (timeline.random.nextDouble() < mishapRate ? reset : arrive).run();

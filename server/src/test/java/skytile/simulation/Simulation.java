@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import skytile.alert.Recipe;
 import skytile.association.KnownObjects;
@@ -56,10 +57,11 @@ final class Simulation {
   private Optional<ClusterStatus> status = Optional.empty();
   private Watermarks seen = Watermarks.NONE;
 
-  private Simulation(Timeline timeline, List<Optional<Filter>> filters) {
+  private Simulation(Timeline timeline, List<Optional<Filter>> filters, Consumer<Site> setUp) {
     this.filters = filters;
     this.timeline = timeline;
     site = new Site(timeline);
+    setUp.accept(site);
     telescope = new Telescope(site, UNDER_FAULTS + AFTERWARDS);
     lastId = telescope.exposures.getLast().id();
     verifier = new Verifier(site.first.charter().matchRadiusArcsec());
@@ -69,19 +71,26 @@ final class Simulation {
   }
 
   static Outcome run(long seed) {
-    return run(seed, List.of(Optional.empty()));
+    return run(seed, List.of(Optional.empty()), _ -> {});
+  }
+
+  /** The same with the nodes dealt to three sites, whether or not their zones say so. */
+  static Outcome runSpread(long seed) {
+    return run(seed, List.of(Optional.empty()), Site::spread);
   }
 
   /** The same with filtered streams in place of each whole one. Each alert must pass just one. */
   static Outcome runFiltered(long seed, String... conditions) {
     return run(
-        seed, Stream.of(conditions).map(text -> Optional.<Filter>of(Where.parse(text))).toList());
+        seed,
+        Stream.of(conditions).map(text -> Optional.<Filter>of(Where.parse(text))).toList(),
+        _ -> {});
   }
 
-  private static Outcome run(long seed, List<Optional<Filter>> filters) {
+  private static Outcome run(long seed, List<Optional<Filter>> filters, Consumer<Site> setUp) {
     Timeline timeline = new Timeline(seed);
     try {
-      return NodeLogs.heard(timeline, () -> new Simulation(timeline, filters).run());
+      return NodeLogs.heard(timeline, () -> new Simulation(timeline, filters, setUp).run());
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed " + seed + " failed: " + e.getMessage() + "\n" + timeline.story(), e);

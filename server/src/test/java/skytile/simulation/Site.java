@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -68,6 +69,9 @@ final class Site {
     }
   }
 
+  /** Between the zones of a cluster that is {@link #spread}. */
+  static final Duration ROUND_TRIP = Duration.ofMillis(150);
+
   private static final long CLIENT_PATIENCE = 12 * Timeline.SECOND;
 
   final Timeline timeline;
@@ -88,6 +92,9 @@ final class Site {
 
   /** By node, for those that next start with another memory than this process's. */
   final Map<Integer, Integer> memoryMib = new HashMap<>();
+
+  /** What the settings of a node say when it next starts. */
+  IntPredicate isInLeadZone = _ -> false;
 
   private final Function<Member, Services.Config> config;
 
@@ -158,6 +165,7 @@ final class Site {
                 maxBacklog,
                 files,
                 deadAfter,
+                isInLeadZone.test(self.id()),
                 tiles,
                 streams,
                 memoryMib.getOrDefault(self.id(), MemoryShare.PROCESS_MIB));
@@ -177,6 +185,22 @@ final class Site {
     return LongStream.iterate(1, seed -> seed + 1)
         .mapToObj(seed -> new Site(new Timeline(seed)))
         .filter(fits);
+  }
+
+  boolean hasThreeZones() {
+    return first.members().stream().map(Member::zone).distinct().count() == 3;
+  }
+
+  /** Moves three zones far apart, and starts their nodes anew with the first as the lead zone. */
+  void spread() {
+    links.wayNanos = (from, to) -> from % 3 == to % 3 ? 0 : ROUND_TRIP.toNanos() / 2;
+    isInLeadZone = node -> node % 3 == 0;
+    restartAll();
+  }
+
+  void restartAll() {
+    machines.forEach(machine -> machine.life.kill());
+    machines.forEach(this::start);
   }
 
   Machine any() {

@@ -36,6 +36,8 @@ public record Setting<T>(
       list("nodes", null, "HOST:PORT addresses", Address::parse);
   public static final Setting<Integer> FOUNDERS = whole("founders", null, 1, MAX_NODES);
   public static final Setting<List<String>> ZONES = list("zones", "", "names", zone -> zone);
+  public static final Setting<String> LEAD_ZONE =
+      of("lead-zone", "", "one of the zones", zone -> zone);
   public static final Setting<List<Integer>> REMOVED_NODES =
       list("removed-nodes", "", "node ids", Integer::parseInt);
   public static final Setting<List<Integer>> STREAM_ONLY_NODES =

@@ -101,6 +101,10 @@ public final class Settings {
     return member(nodeId());
   }
 
+  public boolean isInLeadZone() {
+    return !self().zone().isEmpty() && self().zone().equals(get(Setting.LEAD_ZONE));
+  }
+
   /** Of any id that this file lists, even a removed node's. */
   public Member member(int id) {
     return member(id, get(Setting.STREAM_ONLY_NODES));
@@ -256,6 +260,11 @@ public final class Settings {
         !embedsKafka() || isOnThisMachine(),
         "kafka=embedded is for a cluster on one machine: give the addresses of your brokers");
     require(tileOwners() > 0, "stream-only-nodes leaves no node to hold tiles");
+    String leadZone = get(Setting.LEAD_ZONE);
+    require(
+        leadZone.isEmpty() || (!leadZone.equals(NO_ZONE) && get(Setting.ZONES).contains(leadZone)),
+        "lead-zone is '%s', which is not among the zones %s"
+            .formatted(leadZone, get(Setting.ZONES).stream().distinct().toList()));
     long holders = members().stream().filter(Member::holdsTiles).count();
     require(
         find(Setting.REPLICAS).orElse(1) <= holders,

@@ -52,6 +52,7 @@ public final class Heartbeat implements Supervision {
   private final ClusterClock clock;
   private final String version;
   private final int replicasWanted;
+  private final boolean isInLeadZone;
   private final int memoryMib;
   private final Set<Integer> awaited = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
@@ -86,9 +87,11 @@ public final class Heartbeat implements Supervision {
       ClusterClock clock,
       String version,
       int replicasWanted,
+      boolean isInLeadZone,
       int memoryMib) {
     this.memoryMib = memoryMib;
     this.replicasWanted = replicasWanted;
+    this.isInLeadZone = isInLeadZone;
     this.loop = loop;
     this.peers = peers;
     this.log = log;
@@ -345,7 +348,8 @@ public final class Heartbeat implements Supervision {
             alertWait.get().toMillis() / 1e3,
             peers.duties().leftToPeers(),
             log.waitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD, false),
-            replicasWanted);
+            replicasWanted,
+            isInLeadZone);
     CompletableFuture<NodeReport.Bulletin> call = peers.call(node, report, Timeouts.ANSWER);
     if (node == leader) {
       // So that the next leader already knows not to wait for a frozen one's replicas.

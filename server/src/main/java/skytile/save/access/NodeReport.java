@@ -21,6 +21,7 @@ import skytile.save.ledger.Watermarks;
  * @param failing the duties that it leaves to its peers
  * @param couldLead whether its log runs, and it has not lately failed as the leader
  * @param replicasWanted by its settings; 0 from release 3.0.0
+ * @param isInLeadZone by its settings
  */
 public record NodeReport(
     int node,
@@ -35,7 +36,8 @@ public record NodeReport(
     double alertWaitSeconds,
     List<Duty.Failure> failing,
     boolean couldLead,
-    int replicasWanted)
+    int replicasWanted,
+    boolean isInLeadZone)
     implements Request<NodeReport.Bulletin> {
   @Override
   public boolean crossesEpochs() {
