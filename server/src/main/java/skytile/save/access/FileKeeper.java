@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -72,7 +73,8 @@ public final class FileKeeper {
   private final Map<Integer, Long> syncedByShard = new HashMap<>();
   private final Set<Payload.InFile> wanted = new LinkedHashSet<>();
   private final Set<FileName> owed = new HashSet<>();
-  private final Map<FileName, Long> unfoundSinceNanos = new TreeMap<>();
+  private final SortedMap<FileName, Long> unfoundSinceNanos = new TreeMap<>();
+  private final Set<FileName> redoTried = new HashSet<>();
   private Set<FileName> loggedAtRejoin = Set.of();
   private List<Payload.InFile> missedLastTick = List.of();
   private Optional<Cause> rejoinedFor = Optional.empty();
@@ -187,6 +189,7 @@ public final class FileKeeper {
       files.removeThrough(deleteWatermark, loggedAtRejoin::contains);
       owed.removeIf(name -> !lacks(name));
       unfoundSinceNanos.keySet().removeIf(name -> !lacks(name));
+      redoTried.retainAll(unfoundSinceNanos.keySet());
       // A file that was missing only just now is probably on its way here.
       wanted.addAll(missedLastTick);
       noteMissing();
@@ -327,9 +330,13 @@ public final class FileKeeper {
   private CompletableFuture<byte[]> unfound(FileName name, Throwable failure) {
     long since = unfoundSinceNanos.computeIfAbsent(name, _ -> loop.nanoTime());
     CompletableFuture<byte[]> failed = CompletableFuture.failedFuture(failure);
-    return loop.hasPassed(Timeouts.ANSWER, since)
-        ? redo.apply(name).exceptionallyCompose(_ -> failed)
-        : failed;
+    // A decision is worked out from the tiles, which need the earlier ones first.
+    if (!loop.hasPassed(Timeouts.ANSWER, since)
+        || !redoTried.containsAll(unfoundSinceNanos.headMap(name).keySet())) {
+      return failed;
+    }
+    redoTried.add(name);
+    return redo.apply(name).exceptionallyCompose(_ -> failed);
   }
 
   private void fetch(Payload.InFile file) {
@@ -347,7 +354,7 @@ public final class FileKeeper {
     Futures.listen(
         loop,
         reads
-            .read(file.name(), file.bytes())
+            .refill(file.name(), file.bytes())
             .exceptionallyComposeAsync(failure -> unfound(file.name(), failure), loop),
         bytes -> {
           unwritten.add(new Fetched(file, bytes, onFailure));

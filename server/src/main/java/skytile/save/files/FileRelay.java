@@ -11,6 +11,7 @@ import skytile.cluster.Requester;
 import skytile.cluster.Timeouts;
 import skytile.save.files.LocalFiles.PutFile;
 import skytile.world.Futures;
+import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
@@ -64,7 +65,7 @@ public final class FileRelay {
   /** A slow voter must not gather a queue of files that nobody waits for. */
   private void dropOnceLeft(CompletableFuture<?> call, Requester asker) {
     if (asker.hasLeft()) {
-      call.cancel(false);
+      call.completeExceptionally(new Unavailable("its sender has left"));
     } else {
       Futures.unlessDone(world.loop(), Timeouts.HEARTBEAT, call, () -> dropOnceLeft(call, asker));
     }
