@@ -427,6 +427,7 @@ class ExposureFilesTest {
 
   @Test
   void aFileThatAFailedWriteLeftBehindIsDeletedToo() {
+    site.timeline.rest(Duration.ofMillis(100)); // past the disk's probe, whose changes would count
     third.exposures.failAfter(5); // up to the renaming
     for (long id = 1; id <= 3; id++) {
       assertThat(save(Telescope.oneMebibyte(id))).isInstanceOf(Admission.Saved.class);

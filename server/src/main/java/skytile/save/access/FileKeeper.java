@@ -370,6 +370,10 @@ public final class FileKeeper {
 
   private void write(Fetched next) {
     Payload.InFile file = next.file();
+    if (!lacks(file.name())) {
+      end(file);
+      return;
+    }
     writes++;
     Futures.listen(
         loop,
