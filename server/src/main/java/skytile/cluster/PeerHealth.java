@@ -102,6 +102,10 @@ public final class PeerHealth {
         one -> absentSinceNanos.put(one.node(), loop.nanoTime() - one.millis() * 1_000_000));
   }
 
+  public boolean isSilent(int node) {
+    return doubt(node) > 1;
+  }
+
   /** A rank for ordering replicas: the lower, the likelier the node is to answer soon. */
   int doubt(int node) {
     if (silent.contains(node)) {

@@ -3,22 +3,23 @@ package skytile.decide;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
+import skytile.match.Matched;
+import skytile.match.OwnerMatching;
 import skytile.save.files.FileName;
 import skytile.save.ledger.Command;
 import skytile.save.ledger.EarlierRelease;
-import skytile.save.ledger.Lineage;
 import skytile.save.ledger.PayloadWrites;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 
 /**
  * The exposures past {@code after}, up to {@code through}, on their way into one entry of the log.
- * Once they have a ruling it is stored. Once they are saved too, the entry is ready.
+ * Once they are matched, their decisions are stored. Once they are saved too, the entry is ready.
  */
 final class Batch {
   final long after;
@@ -30,10 +31,14 @@ final class Batch {
   /** The rows that it was begun on, if those were still being saved. */
   final Optional<FileName> foreseen;
 
-  /** Completes once the matcher has been asked. */
-  final CompletableFuture<Void> asked = new CompletableFuture<>();
+  /** If it is matched at the owners, the chain that ends with it. */
+  Optional<OwnerMatching.Chain> chain = Optional.empty();
 
+  // Otherwise these complete once it has asked for memory, and once it has been ruled on.
+  final CompletableFuture<Void> asked = new CompletableFuture<>();
   final CompletableFuture<Ruling> ruling = new CompletableFuture<>();
+
+  final CompletableFuture<List<Matched>> matched = new CompletableFuture<>();
   final CompletableFuture<List<ExposureRecord>> saved = new CompletableFuture<>();
 
   /** The digest that the ledger will have after it. */
@@ -56,20 +61,16 @@ final class Batch {
     this.bulk = bulk;
     this.foreseen = foreseen;
     end =
-        ruling.thenCompose(
+        matched.thenCompose(
             made -> follows.thenCombine(saved, (digest, records) -> chain(digest, records, made)));
     entry =
-        ruling
+        matched
             .thenCompose(made -> store(made, follows, cuts, loop, writes))
             .thenCompose(decide -> end.thenApply(_ -> decide));
   }
 
-  Past.Pending pending() {
-    return new Past.Pending(through, ruling, end.thenApply(digest -> Lineage.of(through, digest)));
-  }
-
   private static HistoryDigest chain(
-      HistoryDigest before, List<ExposureRecord> records, Ruling made) {
+      HistoryDigest before, List<ExposureRecord> records, List<Matched> made) {
     HistoryDigest digest = before;
     for (int i = 0; i < records.size(); i++) {
       ExposureRecord decided =
@@ -77,25 +78,24 @@ final class Batch {
               .get(i)
               .decided(
                   EarlierRelease.LAST_RECIPE,
-                  made.hashes().get(i),
-                  made.decisions().get(i).newObjects());
+                  made.get(i).hash(),
+                  OptionalInt.of(made.get(i).newObjects()));
       digest = digest.then(decided);
     }
     return digest;
   }
 
   private CompletableFuture<Command.Decide> store(
-      Ruling made,
+      List<Matched> made,
       CompletableFuture<HistoryDigest> follows,
       int cuts,
       Scheduler loop,
       PayloadWrites writes) {
-    List<byte[]> files = made.decisions().stream().map(ExposureFile::encode).toList();
+    List<byte[]> files = made.stream().map(Matched::file).toList();
     int[] sizes = files.stream().mapToInt(file -> file.length).toArray();
     ByteBuffer joined = ByteBuffer.allocate(IntStream.of(sizes).sum());
     files.forEach(joined::put);
-    int[] newObjects =
-        made.decisions().stream().mapToInt(one -> one.newObjects().orElseThrow()).toArray();
+    int[] newObjects = made.stream().mapToInt(Matched::newObjects).toArray();
     return Futures.on(loop, () -> writes.decisions(through, joined.array()))
         .thenCompose(
             stored ->
@@ -108,7 +108,7 @@ final class Batch {
                             EarlierRelease.LAST_RECIPE,
                             Optional.of(stored),
                             sizes,
-                            made.hashes(),
+                            made.stream().map(Matched::hash).toList(),
                             newObjects,
                             Optional.of(digest))));
   }

@@ -1,15 +1,14 @@
 package skytile.decide;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.cluster.Charter;
 import skytile.exposure.Decision;
+import skytile.match.NearbyObjects;
 import skytile.store.replica.AnchorService.Patches;
 
 /**
@@ -19,22 +18,12 @@ import skytile.store.replica.AnchorService.Patches;
 public final class ExposureBatch {
   private final List<Association> exposures;
   private final SearchArea area;
-  private final Map<Integer, Patches> patches = new TreeMap<>();
+  private final Map<Integer, Patches> patches;
 
   public ExposureBatch(Charter charter, List<Association> exposures) {
     this.exposures = exposures;
     area = SearchArea.union(exposures.stream().map(Association::area).toList());
-    Map<Integer, ShardArea> byShard = new TreeMap<>();
-    for (int first = 0, end = 0; first < area.size(); first = end) {
-      long tile = charter.tileOf(area.start(first));
-      while (end < area.size() && charter.tileOf(area.start(end)) == tile) {
-        end++;
-      }
-      byShard
-          .computeIfAbsent(charter.shardOf(area.start(first)), _ -> new ShardArea())
-          .add(area, first, end);
-    }
-    byShard.forEach((shard, own) -> patches.put(shard, new Patches(shard, own.build())));
+    patches = NearbyObjects.byShard(charter, area);
   }
 
   /** The shards that may hold an object within reach of some detection. */
@@ -44,6 +33,10 @@ public final class ExposureBatch {
 
   public List<Patches> patches(List<Integer> shards) {
     return shards.stream().map(patches::get).toList();
+  }
+
+  Map<Integer, Patches> patches() {
+    return patches;
   }
 
   long detections() {
@@ -77,19 +70,5 @@ public final class ExposureBatch {
       }
     }
     return decisions;
-  }
-
-  private static final class ShardArea {
-    private final LongArrayList ranges = new LongArrayList();
-    private final LongArrayList masks = new LongArrayList();
-
-    void add(SearchArea area, int first, int end) {
-      ranges.addElements(ranges.size(), area.ranges(), 2 * first, 2 * (end - first));
-      masks.addElements(masks.size(), area.masks(), first, end - first);
-    }
-
-    SearchArea build() {
-      return new SearchArea(ranges.toLongArray(), masks.toLongArray());
-    }
   }
 }

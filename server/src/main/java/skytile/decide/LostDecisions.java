@@ -4,7 +4,6 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.Timeouts;
-import skytile.exposure.ExposureFile;
 import skytile.save.files.FileName;
 import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Ledger;
@@ -21,13 +20,13 @@ import skytile.world.World;
 public final class LostDecisions {
   private final World world;
   private final LedgerStateMachine stateMachine;
-  private final Matcher matcher;
+  private final Proposals proposals;
   private long triedNanos;
 
-  public LostDecisions(World world, LedgerStateMachine stateMachine, Matcher matcher) {
+  public LostDecisions(World world, LedgerStateMachine stateMachine, Proposals proposals) {
     this.world = world;
     this.stateMachine = stateMachine;
-    this.matcher = matcher;
+    this.proposals = proposals;
     this.triedNanos = world.loop().nanoTime();
   }
 
@@ -48,16 +47,16 @@ public final class LostDecisions {
     int before = held.indexOf(batch.getFirst());
     long after =
         before == 0 ? ledger.register().start().exposureId() : held.get(before - 1).exposure().id();
-    Past past = new Past(ledger.register().lineage(after), List.of());
+    Precedents past = new Precedents(after, List.of());
     CompletableFuture<byte[]> redone =
         Futures.all(batch.stream().map(stateMachine.payloads()::exposure).toList())
             .thenComposeAsync(
-                rows -> matcher.decide(ledger.map().orElseThrow().charter(), past, rows),
+                rows -> proposals.rule(ledger.map().orElseThrow().charter(), past, rows),
                 world.loop())
             .thenApplyAsync(
-                decisions -> {
+                ruling -> {
                   ByteArrayOutputStream file = new ByteArrayOutputStream();
-                  decisions.forEach(decision -> file.writeBytes(ExposureFile.encode(decision)));
+                  ruling.packed().forEach(one -> file.writeBytes(one.file()));
                   if (!name.matches(file.toByteArray())) {
                     throw new Unavailable(name + " comes out differently now");
                   }

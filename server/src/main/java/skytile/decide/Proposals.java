@@ -1,5 +1,6 @@
 package skytile.decide;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,15 +11,18 @@ import skytile.association.SearchArea;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
 import skytile.cluster.ReplicaCalls;
+import skytile.cluster.ReplicaCalls.Patience;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.limit.BulkWork;
+import skytile.match.Barrier;
+import skytile.match.NearbyObjects;
 import skytile.store.replica.AnchorService.Patches;
 import skytile.store.replica.AnchorService.Propose;
 import skytile.world.World;
 
 /** Asks the tiles which objects they propose for a batch of exposures, and applies the rule. */
-public final class Proposals implements Matcher {
+public final class Proposals {
   private final World world;
   private final FieldIndex index;
   private final ReplicaCalls replicas;
@@ -35,10 +39,14 @@ public final class Proposals implements Matcher {
   }
 
   /** The tiles answer as of the last commit. Only the rule itself waits for the pending rulings. */
-  @Override
-  public CompletableFuture<List<Decision>> decide(
-      Charter charter, Past past, List<Exposure> exposures) {
-    long asOf = past.committed().exposureId();
+  CompletableFuture<Ruling> rule(Charter charter, Precedents past, List<Exposure> exposures) {
+    return decide(charter, past, exposures)
+        .thenApply(decisions -> new Ruling(exposures, decisions));
+  }
+
+  private CompletableFuture<List<Decision>> decide(
+      Charter charter, Precedents past, List<Exposure> exposures) {
+    long asOf = past.committed();
     Optional<ReadyField> ready = index.after(asOf).filter(_ -> past.pending().isEmpty());
     return BulkWork.decide(
         exposures.stream().mapToLong(Exposure::size).sum(),
@@ -59,39 +67,47 @@ public final class Proposals implements Matcher {
   }
 
   private CompletableFuture<List<Decision>> decide(
-      Charter charter, ExposureBatch batch, Past past) {
-    long asOf = past.committed().exposureId();
+      Charter charter, ExposureBatch batch, Precedents past) {
+    long asOf = past.committed();
     CompletableFuture<KnownObjects> added = CompletableFuture.completedFuture(KnownObjects.NONE);
-    for (Past.Pending pending : past.pending()) {
+    for (CompletableFuture<Ruling> pending : past.pending()) {
       added =
           added.thenCombineAsync(
-              pending.ruling(),
-              (sum, ruling) -> sum.plus(batch.within(ruling.added())),
-              world.workers());
+              pending, (sum, ruling) -> sum.plus(batch.within(ruling.added())), world.workers());
     }
     return new NearbyObjects(
             charter,
-            batch,
+            batch::thinned,
             world.workers(),
-            (patches, limit) -> propose(List.copyOf(patches.keySet()), patches::get, asOf, limit),
+            (patches, limit) ->
+                propose(
+                    List.copyOf(patches.keySet()), patches::get, asOf, limit, batch.detections()),
             NearbyObjects.Room.at(memoryMib, batch.detections()))
-        .read()
+        .read(batch.patches())
         .thenCombineAsync(added, batch::decide, world.workers());
   }
 
-  @Override
-  public CompletableFuture<?> probe(long asOf) {
+  /**
+   * Completes once the shards that last failed to answer do so. A decision holds memory that
+   * uploads need while it waits for them, and this does not.
+   */
+  CompletableFuture<?> probe(long asOf) {
     List<Integer> shards = unanswered;
     unanswered = List.of();
     return shards.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : propose(shards, shard -> new Patches(shard, SearchArea.of()), asOf, 1);
+        : propose(shards, shard -> new Patches(shard, SearchArea.of()), asOf, 1, 0);
   }
 
   private CompletableFuture<List<KnownObjects>> propose(
-      List<Integer> shards, Function<Integer, Patches> patches, long asOf, int limit) {
+      List<Integer> shards, Function<Integer, Patches> patches, long asOf, int limit, long rows) {
+    Patience patience =
+        new Patience(
+            Collections.min(List.of(Barrier.graceFor(rows), Patience.USUAL.slow())),
+            Patience.USUAL.limit());
     return replicas
-        .ask(shards, some -> new Propose(asOf, some.stream().map(patches).toList(), limit))
+        .ask(
+            shards, patience, some -> new Propose(asOf, some.stream().map(patches).toList(), limit))
         .whenComplete((_, failure) -> unanswered = failure == null ? List.of() : shards)
         .thenApply(ByShard::join);
   }

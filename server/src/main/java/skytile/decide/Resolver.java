@@ -14,9 +14,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Timeouts;
+import skytile.decide.Venues.AtOwners;
+import skytile.decide.Venues.Venue;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
+import skytile.exposure.ExposureRecord;
 import skytile.limit.MemoryShare;
+import skytile.match.NearbyObjects;
+import skytile.match.OwnerMatching.Chain;
+import skytile.match.OwnerMatching.Job;
+import skytile.match.OwnerMatching.Link;
 import skytile.save.files.FileName;
 import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Ledger;
@@ -29,9 +36,9 @@ import skytile.world.World;
 
 /**
  * Has each detection given its object. It runs beside the leader, as a pipeline of {@link Batch}es:
- * the {@link Matcher} rules, a majority of the voters stores the ruling, and the log records it.
- * Only the rulings wait for each other. Rows that are still being saved are matched too, and count
- * if the ledger then saves those very rows next.
+ * each is matched, a majority of the voters stores its decisions, and the log records them. Only
+ * the matching waits for the batch before. Rows that are still being saved are matched too, and
+ * count if the ledger then saves those very rows next.
  *
  * <p>An entry names the digest of the history that it was worked out on, and is void after any
  * other. So entries may be appended before their predecessors commit, and a change of leader cannot
@@ -57,7 +64,13 @@ public final class Resolver {
   /**
    * One is ruled on while the next ones are read and prepared. Later exposures gather meanwhile.
    */
-  private static final int MAX_BATCHES_MATCHING = 3;
+  private static final int MAX_MATCHING_HERE = 3;
+
+  /** At the owners a batch is one exposure, and more steps overlap. */
+  private static final int MAX_MATCHING_AT_OWNERS = 12;
+
+  /** So many owners carry {@link #MAX_BULK} between them, with room for uneven shares. */
+  private static final int OWNERS_A_BULK = 3;
 
   /** Of all batches together, unless there is only one. A row takes 80 bytes until its commit. */
   private static final int MAX_BULK = MemoryShare.maxDetections(MemoryShare.PROCESS_MIB);
@@ -66,7 +79,8 @@ public final class Resolver {
 
   private final World world;
   private final LedgerStateMachine stateMachine;
-  private final Matcher matcher;
+  private final Venues venues;
+  private final Proposals proposals;
   private final PayloadWrites writes;
 
   /** Consecutive, from the last decided exposure on. Those that are saved come first. */
@@ -86,10 +100,15 @@ public final class Resolver {
   private volatile double lastSeconds = Double.NaN;
 
   public Resolver(
-      World world, LedgerStateMachine stateMachine, Matcher matcher, PayloadWrites writes) {
+      World world,
+      LedgerStateMachine stateMachine,
+      Venues venues,
+      Proposals proposals,
+      PayloadWrites writes) {
     this.world = world;
     this.stateMachine = stateMachine;
-    this.matcher = matcher;
+    this.venues = venues;
+    this.proposals = proposals;
     this.writes = writes;
     stateMachine.onChange(this::advance);
   }
@@ -138,7 +157,7 @@ public final class Resolver {
     if (term != stateMachine.term() || cuts != ledger.cuts()) {
       term = stateMachine.term();
       cuts = ledger.cuts();
-      pipeline.clear();
+      drop(pipeline);
       offers.clear();
     }
     if (stateMachine.leads()) {
@@ -161,7 +180,7 @@ public final class Resolver {
         lastSeconds = (world.loop().nanoTime() - turnNanos) / 1e9;
         turnNanos = world.loop().nanoTime();
       } else {
-        pipeline.clear();
+        drop(pipeline);
       }
     }
   }
@@ -219,89 +238,151 @@ public final class Resolver {
   private void fill(Ledger ledger) {
     offers.headMap(ledger.lastSaved(), true).clear();
     boolean goesOn = !isPaused;
-    while (goesOn
-        && pipeline.stream().filter(it -> !it.ruling.isDone()).count() < MAX_BATCHES_MATCHING) {
+    while (goesOn && matching() < (isAtOwners() ? MAX_MATCHING_AT_OWNERS : MAX_MATCHING_HERE)) {
       long after = pipeline.isEmpty() ? ledger.lastDecided() : pipeline.getLast().through;
-      goesOn = after < ledger.lastSaved() ? beginSaved(ledger, after) : beginOffered(after);
+      goesOn = after < ledger.lastSaved() ? beginSaved(ledger, after) : beginOffered(ledger, after);
     }
+  }
+
+  private long matching() {
+    return pipeline.stream().filter(batch -> !batch.matched.isDone()).count();
+  }
+
+  private boolean isAtOwners() {
+    return !pipeline.isEmpty() && pipeline.getLast().chain.isPresent();
   }
 
   private boolean beginSaved(Ledger ledger, long after) {
-    List<HeldExposure> held = ledger.held(after, Long.MAX_VALUE, MAX_EXPOSURES, MAX_DETECTIONS);
-    long bulk = held.stream().mapToLong(one -> one.exposure().bulk()).sum();
-    if (!ledger.holdsAllAfter(after) || !hasRoomFor(bulk)) {
+    if (!ledger.holdsAllAfter(after)) {
       return false;
     }
-    var rows = Futures.all(held.stream().map(stateMachine.payloads()::exposure).toList());
-    saved(begin(after, held.getLast().exposure().id(), bulk, Optional.empty(), rows), held);
+    List<HeldExposure> next = ledger.held(after, Long.MAX_VALUE, MAX_EXPOSURES, MAX_DETECTIONS);
+    ExposureRecord first = next.getFirst().exposure();
+    Venue venue = venues.next(ledger, pipeline, first.detections());
+    List<HeldExposure> held = venue instanceof AtOwners ? next.subList(0, 1) : next;
+    long bulk = held.stream().mapToLong(one -> one.exposure().bulk()).sum();
+    if (!hasRoomFor(venue, bulk)) {
+      return false;
+    }
+    Batch batch = begin(after, held.getLast().exposure().id(), bulk, Optional.empty());
+    if (venue instanceof AtOwners(Chain chain)) {
+      sendToOwners(batch, chain, Job.of(held.getFirst()));
+    } else {
+      matchHere(batch, Futures.all(held.stream().map(stateMachine.payloads()::exposure).toList()));
+    }
+    saved(batch, held);
     return true;
   }
 
-  /** Files overtake each other, so behind another batch only the very next id is a fair guess. */
-  private boolean beginOffered(long after) {
+  /**
+   * Files overtake each other, so behind another batch only the very next id is a fair guess. Only
+   * this node is sure to have the rows, so owners that are busy get them once they are saved.
+   */
+  private boolean beginOffered(Ledger ledger, long after) {
     var next = offers.higherEntry(after);
-    if (next == null
-        || (!pipeline.isEmpty() && next.getKey() != after + 1)
-        || !hasRoomFor(next.getValue().bulk())) {
+    if (next == null || (!pipeline.isEmpty() && next.getKey() != after + 1)) {
       return false;
     }
     Offer offer = next.getValue();
+    Venue venue = venues.next(ledger, pipeline, offer.bulk());
+    if (!hasRoomFor(venue, offer.bulk()) || (venue instanceof AtOwners && matching() > 0)) {
+      return false;
+    }
     offers.remove(next.getKey());
-    var rows =
-        CompletableFuture.supplyAsync(
-            () -> List.of(ExposureFile.decodeRows(offer.bytes())), world.workers());
-    begin(after, next.getKey(), offer.bulk(), Optional.of(offer.name()), rows);
+    Batch batch = begin(after, next.getKey(), offer.bulk(), Optional.of(offer.name()));
+    if (venue instanceof AtOwners(Chain chain)) {
+      sendToOwners(batch, chain, Job.unsaved(offer.name(), offer.bytes(), (int) offer.bulk()));
+    } else {
+      matchHere(
+          batch,
+          CompletableFuture.supplyAsync(
+              () -> List.of(ExposureFile.decodeRows(offer.bytes())), world.workers()));
+    }
     return true;
   }
 
-  private boolean hasRoomFor(long bulk) {
-    return pipeline.isEmpty()
-        || pipeline.stream().mapToLong(batch -> batch.bulk).sum() + bulk <= MAX_BULK;
+  private boolean hasRoomFor(Venue venue, long bulk) {
+    long after = pipeline.isEmpty() ? 0 : pipeline.stream().mapToLong(one -> one.bulk).sum() + bulk;
+    return switch (venue) {
+      case Venues.NotYet _ -> false;
+      case Venues.AtLeader _ -> after <= MAX_BULK;
+      case AtOwners(Chain chain) ->
+          after <= (long) MAX_BULK * Math.ceilDiv(chain.owners().nodes().size(), OWNERS_A_BULK);
+    };
   }
 
-  private Batch begin(
-      long after,
-      long through,
-      long bulk,
-      Optional<FileName> foreseen,
-      CompletableFuture<List<Exposure>> rows) {
+  private Batch begin(long after, long through, long bulk, Optional<FileName> foreseen) {
     var follows =
         pipeline.isEmpty()
             ? completedFuture(stateMachine.ledger().register().digestAsOf(after).orElseThrow())
             : pipeline.getLast().end;
-    // A batch holds its memory while it waits for the one before, which must so get its own first.
-    var inTurn = pipeline.isEmpty() ? rows : pipeline.getLast().asked.thenCompose(_ -> rows);
     Batch batch = new Batch(after, through, bulk, foreseen, follows, cuts, world.loop(), writes);
     pipeline.add(batch);
-    Futures.listen(world.loop(), inTurn, read -> match(batch, read), why -> failed(batch, why));
-    Futures.listen(world.loop(), batch.ruling, _ -> advance(), _ -> {});
+    Futures.listen(
+        world.loop(),
+        batch.matched,
+        _ -> {
+          venues.matched();
+          advance();
+        },
+        _ -> {});
     Futures.listen(world.loop(), batch.entry, _ -> advance(), why -> failed(batch, why));
     return batch;
   }
 
-  private void match(Batch batch, List<Exposure> exposures) {
+  private void sendToOwners(Batch batch, Chain chain, Job job) {
+    Ledger ledger = stateMachine.ledger();
+    Link link = chain.then(job, ledger.register().lineage(ledger.lastDecided()));
+    batch.chain = Optional.of(link.chain());
+    venues.sentToOwners(job.detections());
+    Futures.listen(
+        link.decision(),
+        one -> batch.matched.complete(List.of(one)),
+        batch.matched::completeExceptionally);
+    Futures.whenDone(batch.matched, () -> link.decision().cancel(false));
+  }
+
+  /**
+   * A batch holds its memory while it waits for the one before, which must so get its own first.
+   */
+  private void matchHere(Batch batch, CompletableFuture<List<Exposure>> rows) {
+    int place = pipeline.indexOf(batch);
+    var inTurn = place == 0 ? rows : pipeline.get(place - 1).asked.thenCompose(_ -> rows);
+    Futures.listen(world.loop(), inTurn, read -> rule(batch, read), why -> failed(batch, why));
+    Futures.listen(
+        batch.ruling.thenApplyAsync(Ruling::packed, world.workers()),
+        batch.matched::complete,
+        batch.matched::completeExceptionally);
+  }
+
+  private void rule(Batch batch, List<Exposure> exposures) {
     int place = pipeline.indexOf(batch);
     if (place < 0) {
       return;
     }
     batch.bulk = Math.max(batch.bulk, exposures.stream().mapToLong(Exposure::size).sum());
     Ledger ledger = stateMachine.ledger();
-    Past past =
-        new Past(
-            ledger.register().lineage(ledger.lastDecided()),
-            pipeline.subList(0, place).stream().map(Batch::pending).toList());
+    Precedents past =
+        new Precedents(
+            ledger.lastDecided(),
+            pipeline.subList(0, place).stream().map(one -> one.ruling).toList());
     Futures.listen(
-        Futures.attempt(() -> matcher.decide(ledger.map().orElseThrow().charter(), past, exposures))
-            .thenApplyAsync(decisions -> new Ruling(exposures, decisions), world.workers()),
+        Futures.attempt(
+            () -> proposals.rule(ledger.map().orElseThrow().charter(), past, exposures)),
         batch.ruling::complete,
         batch.ruling::completeExceptionally);
     batch.asked.complete(null);
   }
 
+  private static void drop(List<Batch> batches) {
+    batches.forEach(batch -> batch.matched.cancel(false));
+    batches.clear();
+  }
+
   private void dropFrom(Batch batch) {
     int place = pipeline.indexOf(batch);
     if (place >= 0) {
-      pipeline.subList(place, pipeline.size()).clear();
+      drop(pipeline.subList(place, pipeline.size()));
     }
   }
 
@@ -316,6 +397,7 @@ public final class Resolver {
         shortage =
             Optional.of(new Shortage(batch.after, cuts, String.valueOf(failure.getMessage())));
       }
+      venues.failed();
       report(batch.after, failure);
       if (!isPaused) {
         isPaused = true;
@@ -340,7 +422,7 @@ public final class Resolver {
     long after = stateMachine.ledger().lastDecided();
     Futures.listen(
         world.loop(),
-        stateMachine.leads() ? matcher.probe(after) : completedFuture(null),
+        stateMachine.leads() ? proposals.probe(after) : completedFuture(null),
         _ -> {
           isPaused = false;
           advance();

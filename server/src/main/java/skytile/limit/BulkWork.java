@@ -43,6 +43,12 @@ public final class BulkWork {
         : TURNS.run(bytes, DECIDING, executor, job);
   }
 
+  /** The same for a coordinator or an owner. A node may be both, and must not wait for itself. */
+  public static <T> CompletableFuture<T> decideInPart(
+      long detections, Executor executor, Supplier<CompletableFuture<T>> job) {
+    return decide(detections / 2, executor, job);
+  }
+
   /** Blocks. A small compressed body may hold as many rows as any. */
   public static <T> T parse(int maxDetections, boolean withExtras, Supplier<T> job) {
     long bytesARow = PARSING_BYTES_A_ROW + (withExtras ? PARSING_EXTRA_BYTES_A_ROW : 0);

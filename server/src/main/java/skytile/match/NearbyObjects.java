@@ -1,5 +1,6 @@
-package skytile.decide;
+package skytile.match;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.cluster.Charter;
@@ -19,36 +21,39 @@ import skytile.world.Unavailable;
  * them all. A denser field is read in pieces, and each is thinned to what the rule could read, so
  * memory follows the detections and not the field.
  */
-final class NearbyObjects {
+public final class NearbyObjects {
   /** Gives, for each of these shards, the first objects of its patches. */
-  interface Tiles {
+  public interface Tiles {
     CompletableFuture<List<KnownObjects>> propose(Map<Integer, Patches> patches, int limit);
   }
 
-  /** How many objects a piece may have, and how many the rule can take at once. */
-  record Room(int piece, long whole) {
+  /**
+   * How many objects a piece may have, and how many the rule can take beside so many detections.
+   */
+  public record Room(int piece, long whole, long detections) {
     private static final long PIECE_BYTES_AN_OBJECT = 288;
     private static final long BYTES_AN_OBJECT = 108;
     private static final long BYTES_A_DETECTION = 200;
 
     /** Rather than leave an exposure waiting, a decision takes most of the heap from the caches. */
-    static Room at(int memoryMib, long detections) {
+    public static Room at(int memoryMib, long detections) {
       long heapBytes = (long) memoryMib << 19;
       return new Room(
           (int) (MemoryShare.BULK_WORK.statedBytes() / PIECE_BYTES_AN_OBJECT),
-          (heapBytes / 5 * 4 - detections * BYTES_A_DETECTION) / BYTES_AN_OBJECT);
+          (heapBytes / 5 * 4 - detections * BYTES_A_DETECTION) / BYTES_AN_OBJECT,
+          detections);
     }
   }
 
   /** Only a node with more memory could decide the batch. */
-  static final class TooDense extends Unavailable {
+  public static final class TooDense extends Unavailable {
     private TooDense(String message) {
       super(message);
     }
   }
 
   private final Charter charter;
-  private final ExposureBatch batch;
+  private final UnaryOperator<KnownObjects> thinning;
   private final Executor workers;
   private final Tiles tiles;
   private final Room room;
@@ -56,21 +61,37 @@ final class NearbyObjects {
   /** One step at a time uses it. */
   private final List<KnownObjects> kept = new ArrayList<>();
 
-  NearbyObjects(Charter charter, ExposureBatch batch, Executor workers, Tiles tiles, Room room) {
+  public NearbyObjects(
+      Charter charter,
+      UnaryOperator<KnownObjects> thinning,
+      Executor workers,
+      Tiles tiles,
+      Room room) {
     this.charter = charter;
-    this.batch = batch;
+    this.thinning = thinning;
     this.workers = workers;
     this.tiles = tiles;
     this.room = room;
   }
 
-  CompletableFuture<KnownObjects> read() {
-    Map<Integer, Patches> all = new TreeMap<>();
-    batch.patches(batch.shards()).forEach(patches -> all.put(patches.shard(), patches));
-    return read(all);
+  /** Cuts an area whose ranges each lie in one tile. */
+  public static Map<Integer, Patches> byShard(Charter charter, SearchArea area) {
+    Map<Integer, ShardArea> parts = new TreeMap<>();
+    for (int first = 0, end = 0; first < area.size(); first = end) {
+      long tile = charter.tileOf(area.start(first));
+      while (end < area.size() && charter.tileOf(area.start(end)) == tile) {
+        end++;
+      }
+      parts
+          .computeIfAbsent(charter.shardOf(area.start(first)), _ -> new ShardArea())
+          .add(area, first, end);
+    }
+    Map<Integer, Patches> patches = new TreeMap<>();
+    parts.forEach((shard, own) -> patches.put(shard, new Patches(shard, own.build())));
+    return patches;
   }
 
-  private CompletableFuture<KnownObjects> read(Map<Integer, Patches> unread) {
+  public CompletableFuture<KnownObjects> read(Map<Integer, Patches> unread) {
     int limit = Math.max(1, room.piece() / Math.max(1, unread.size()));
     return tiles
         .propose(unread, limit)
@@ -95,11 +116,11 @@ final class NearbyObjects {
       }
     }
     KnownObjects piece = KnownObjects.sum(answers);
-    kept.add(kept.isEmpty() && rest.isEmpty() ? piece : batch.thinned(piece));
+    kept.add(kept.isEmpty() && rest.isEmpty() ? piece : thinning.apply(piece));
     if (kept.stream().mapToLong(KnownObjects::size).sum() > room.whole()) {
       throw new TooDense(
           "%s detections lie near over %s objects, which is more than memory-mib=%s can decide. Start the voters with more"
-              .formatted(batch.detections(), room.whole(), MemoryShare.PROCESS_MIB));
+              .formatted(room.detections(), room.whole(), MemoryShare.PROCESS_MIB));
     }
     return rest;
   }
@@ -108,5 +129,19 @@ final class NearbyObjects {
     KnownObjects all = kept.size() == 1 ? kept.getFirst() : KnownObjects.sum(kept);
     kept.clear();
     return all;
+  }
+
+  private static final class ShardArea {
+    private final LongArrayList ranges = new LongArrayList();
+    private final LongArrayList masks = new LongArrayList();
+
+    void add(SearchArea area, int first, int end) {
+      ranges.addElements(ranges.size(), area.ranges(), 2 * first, 2 * (end - first));
+      masks.addElements(masks.size(), area.masks(), first, end - first);
+    }
+
+    SearchArea build() {
+      return new SearchArea(ranges.toLongArray(), masks.toLongArray());
+    }
   }
 }

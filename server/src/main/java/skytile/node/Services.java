@@ -14,10 +14,14 @@ import skytile.control.Controller;
 import skytile.control.Membership;
 import skytile.decide.FieldIndex;
 import skytile.decide.LostDecisions;
-import skytile.decide.Matcher;
 import skytile.decide.Proposals;
 import skytile.decide.Resolver;
+import skytile.decide.Venues;
 import skytile.follow.SurveyFollower;
+import skytile.match.Coordinator;
+import skytile.match.MatchSizes;
+import skytile.match.OwnerMatching;
+import skytile.match.ShareService;
 import skytile.publish.feed.Feed;
 import skytile.publish.feed.LogFiles;
 import skytile.publish.send.StreamSender;
@@ -76,6 +80,7 @@ public final class Services {
       boolean isInLeadZone,
       TileSettings tiles,
       StreamLimits streams,
+      MatchSizes matching,
       int memoryMib) {}
 
   private final World world;
@@ -138,8 +143,10 @@ public final class Services {
         new PayloadWrites(
             world, stateMachine, files, writes, peers.duties(), config.files().inlineBytes());
     FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
-    Matcher matcher = new Proposals(world, replicas, fieldIndex, config.memoryMib());
-    resolver = new Resolver(world, stateMachine, matcher, payloads);
+    Proposals proposals = new Proposals(world, replicas, fieldIndex, config.memoryMib());
+    Venues venues =
+        new Venues(new OwnerMatching(world.loop(), peers, replicas), fieldIndex, config.matching());
+    resolver = new Resolver(world, stateMachine, venues, proposals, payloads);
     files.onArrival(resolver::foresee);
     OutlookService outlook = new OutlookService(world.loop(), stateMachine, peers, log);
     new SaveRequests(
@@ -170,6 +177,8 @@ public final class Services {
             config.tiles(),
             config.streams());
     var _ = follower.pointings().listen(fieldIndex::announce);
+    new ShareService(world, peers, follower.tiles().shards(), config.memoryMib());
+    Coordinator.serve(world, peers, stateMachine.payloads(), config.matching());
     keeper =
         new FileKeeper(
             world.loop(),
@@ -179,7 +188,7 @@ public final class Services {
             stateMachine,
             files,
             reads,
-            new LostDecisions(world, stateMachine, matcher)::redo,
+            new LostDecisions(world, stateMachine, proposals)::redo,
             follower.tiles());
     controller =
         new Controller(

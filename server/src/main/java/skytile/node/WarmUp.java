@@ -28,6 +28,7 @@ import skytile.exposure.Heading;
 import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.limit.MemoryShare;
+import skytile.match.MatchSizes;
 import skytile.owner.StreamPart;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
@@ -163,6 +164,7 @@ final class WarmUp {
         /* isInLeadZone= */ false,
         new TileSettings(2 << 20, LIMIT, 1 << 20), // small, so that histories are read from disk
         StreamLimits.at(128),
+        MatchSizes.USUAL,
         MemoryShare.PROCESS_MIB);
   }
 

@@ -11,6 +11,7 @@ import skytile.cluster.Member;
 import skytile.cluster.Placement;
 import skytile.control.Controller;
 import skytile.limit.MemoryShare;
+import skytile.match.MatchSizes;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.node.settings.SettingsFile;
@@ -94,6 +95,7 @@ public final class Wiring {
             Duration.ofSeconds(settings.get(Setting.FLUSH_SECONDS)),
             settings.get(Setting.SCRUB_MIB_PER_SECOND) * MIB),
         StreamLimits.at(MemoryShare.PROCESS_MIB),
+        MatchSizes.USUAL,
         MemoryShare.PROCESS_MIB);
   }
 

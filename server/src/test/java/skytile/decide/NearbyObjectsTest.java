@@ -20,6 +20,7 @@ import skytile.cluster.Charter;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
+import skytile.match.NearbyObjects;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.store.replica.AnchorService.Patches;
@@ -50,7 +51,7 @@ class NearbyObjectsTest {
     ExposureBatch batch = batchOf(exposures);
     KnownObjects between = seen(stars.subList(20, 900), random);
 
-    KnownObjects read = read(batch, field, new NearbyObjects.Room(600, Long.MAX_VALUE));
+    KnownObjects read = read(batch, field, new NearbyObjects.Room(600, Long.MAX_VALUE, DETECTIONS));
 
     assertThat(encoded(batch.decide(read, between)))
         .containsExactlyElementsOf(encoded(batch.decide(field, between)));
@@ -65,7 +66,8 @@ class NearbyObjectsTest {
     ExposureBatch batch =
         batchOf(List.of(Scenes.exposure(scattered(PLACES[0], DETECTIONS, random), _ -> 9)));
 
-    assertThatThrownBy(() -> read(batch, field, new NearbyObjects.Room(600, DETECTIONS)))
+    assertThatThrownBy(
+            () -> read(batch, field, new NearbyObjects.Room(600, DETECTIONS, DETECTIONS)))
         .cause()
         .isInstanceOf(Unavailable.class)
         .hasMessageContaining("memory-mib");
@@ -82,7 +84,9 @@ class NearbyObjectsTest {
           pieces.add(answers.stream().mapToInt(KnownObjects::size).sum());
           return CompletableFuture.completedFuture(answers);
         };
-    return new NearbyObjects(CHARTER, batch, Runnable::run, tiles, room).read().join();
+    return new NearbyObjects(CHARTER, batch::thinned, Runnable::run, tiles, room)
+        .read(batch.patches())
+        .join();
   }
 
   private static ExposureBatch batchOf(List<Exposure> exposures) {

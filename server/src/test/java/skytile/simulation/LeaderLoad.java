@@ -19,6 +19,7 @@ import skytile.cluster.Replication;
 import skytile.control.Controller;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.match.MatchSizes;
 import skytile.node.Services;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.files.FileSettings;
@@ -183,6 +184,7 @@ public final class LeaderLoad {
                 /* isInLeadZone= */ false,
                 new TileSettings(1 << 20, Duration.ofSeconds(3), 1 << 20),
                 new StreamLimits(64, 64, 1 << 20, 1 << 14, 0, budget, budget),
+                MatchSizes.USUAL,
                 4096));
     services.start();
     timeline.after(

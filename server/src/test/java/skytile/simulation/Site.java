@@ -25,6 +25,7 @@ import skytile.control.Controller;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
 import skytile.limit.MemoryShare;
+import skytile.match.MatchSizes;
 import skytile.node.Services;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.files.FileSettings;
@@ -84,6 +85,7 @@ final class Site {
   final Duration deadAfter;
   FileSettings files;
   StreamLimits streams;
+  MatchSizes matching;
   final TileSettings tiles;
   final int pageRows;
 
@@ -155,6 +157,9 @@ final class Site {
     pageRows =
         List.of(2, 5, RegisterStore.PAGE_ROWS)
             .get(Long.numberOfTrailingZeros(tiles.flushBytes()) % 3);
+    // All exposures go to the owners, or some, or none.
+    int draw = (int) tiles.flushPeriod().toMillis();
+    matching = new MatchSizes(List.of(0, 0, 6, Integer.MAX_VALUE).get(draw % 4), 1 + draw % 7);
     config =
         self ->
             new Services.Config(
@@ -168,6 +173,7 @@ final class Site {
                 isInLeadZone.test(self.id()),
                 tiles,
                 streams,
+                matching,
                 memoryMib.getOrDefault(self.id(), MemoryShare.PROCESS_MIB));
     timeline.note(
         "%s of %s machines found %s, backlog %s, dead after %s"

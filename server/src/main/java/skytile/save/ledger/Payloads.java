@@ -39,12 +39,15 @@ public final class Payloads {
 
   /** It is unavailable on a node that has too little memory for it. */
   public CompletableFuture<Exposure> exposure(HeldExposure held) {
-    Optional<String> lack =
-        MemoryShare.tooLittleFor(held.exposure().id(), held.exposure().detections());
+    return exposure(held.exposure().id(), held.exposure().detections(), held.detections());
+  }
+
+  /** The same on a node that has no ledger. */
+  public CompletableFuture<Exposure> exposure(long id, int detections, Payload rows) {
+    Optional<String> lack = MemoryShare.tooLittleFor(id, detections);
     if (lack.isPresent()) {
       return Futures.unavailable(lack.get());
     }
-    Payload rows = held.detections();
     return read(rows, 0, rows.bytes())
         .thenApplyAsync(
             rows instanceof Payload.InLog ? Payloads::rowsOfFormat1 : ExposureFile::decodeRows,

@@ -126,6 +126,14 @@ public final class Shards {
     }
   }
 
+  /** The last exposure that a shard can be read as of without waiting. Any thread may ask. */
+  public long applied(int shard) {
+    return Optional.ofNullable(replicas.get(shard))
+        .flatMap(Replica::provedStore)
+        .map(ShardStore::applied)
+        .orElse(0L);
+  }
+
   /** It has every exposure that a shard is read as of. */
   public RegisterStore register() {
     return register.store();

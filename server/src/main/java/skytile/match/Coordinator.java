@@ -1,0 +1,160 @@
+package skytile.match;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import skytile.association.Association;
+import skytile.association.KnownObjects;
+import skytile.association.Seam;
+import skytile.association.Split;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.cluster.Requester;
+import skytile.exposure.Exposure;
+import skytile.limit.BulkWork;
+import skytile.match.ShareService.Conclude;
+import skytile.match.ShareService.Measure;
+import skytile.match.ShareService.MeasureAgain;
+import skytile.match.ShareService.Settle;
+import skytile.save.ledger.Payload;
+import skytile.save.ledger.Payloads;
+import skytile.world.Futures;
+import skytile.world.World;
+
+/**
+ * Leads one exposure through its owners: it splits the rows, fits the calibration, decides the seam
+ * and packs the decision. Any node can, so the nodes take turns.
+ */
+public final class Coordinator {
+  /** Asks for an exposure's decision. */
+  public record Coordinate(Mandate mandate, Payload rows, int detections)
+      implements Request.Saving<Outcome> {}
+
+  /** The decision, or whom to do without next time. */
+  public sealed interface Outcome permits Matched, OwnerLapsed {}
+
+  /** An owner refused, fell silent or lagged. */
+  public record OwnerLapsed(int node, String why) implements Outcome {}
+
+  private final World world;
+  private final Peers peers;
+  private final Mandate mandate;
+  private final Requester requester;
+  private final Exposure exposure;
+  private final List<Integer> owners;
+  private final Split.Tiling tiling;
+  private final Split split;
+  private final List<Integer> withPieces;
+  private final Barrier barrier;
+
+  private Coordinator(
+      World world,
+      Peers peers,
+      MatchSizes sizes,
+      Mandate mandate,
+      Requester requester,
+      Exposure exposure) {
+    this.world = world;
+    this.peers = peers;
+    this.mandate = mandate;
+    this.requester = requester;
+    this.exposure = exposure;
+    owners = mandate.owners().nodes();
+    tiling = mandate.owners().tiling();
+    split =
+        Association.prepare(exposure, mandate.owners().charter().matchRadiusArcsec())
+            .split(tiling, sizes.pieceRows());
+    withPieces = owners.stream().filter(node -> rowsOf(node) > 0).toList();
+    barrier =
+        new Barrier(
+            world.loop(), peers.health(), owners.stream().mapToInt(this::rowsOf).max().orElse(0));
+  }
+
+  public static void serve(World world, Peers peers, Payloads payloads, MatchSizes sizes) {
+    peers.handleWhileWanted(
+        Coordinate.class,
+        (call, requester) ->
+            BulkWork.decideInPart(
+                call.detections(),
+                Runnable::run,
+                () -> {
+                  Mandate mandate = call.mandate();
+                  var begun =
+                      payloads
+                          .exposure(mandate.turn().exposureId(), call.detections(), call.rows())
+                          .thenApplyAsync(
+                              rows ->
+                                  new Coordinator(world, peers, sizes, mandate, requester, rows)
+                                      .run(),
+                              world.workers());
+                  return inTime(world, call.detections(), begun).thenCompose(Function.identity());
+                }));
+  }
+
+  /** The leader cannot tell a slow coordinator from a cold field, so each times its own steps. */
+  private static <T> CompletableFuture<T> inTime(World world, int rows, CompletableFuture<T> step) {
+    return Futures.within(
+        world.loop(),
+        Barrier.graceFor(rows).multipliedBy(2),
+        step,
+        () -> "it is slow to coordinate");
+  }
+
+  private int rowsOf(int node) {
+    return split.rowsOf(owners.indexOf(node));
+  }
+
+  private CompletableFuture<Outcome> run() {
+    return askPieces(
+            node -> new Measure(mandate, split.piecesOf(owners.indexOf(node))),
+            measured -> calibrate(split.seam(measured)))
+        .exceptionallyCompose(
+            failure ->
+                Futures.cause(failure) instanceof Barrier.Lapsed lapse
+                    ? CompletableFuture.completedFuture(
+                        new OwnerLapsed(lapse.node, String.valueOf(lapse.getMessage())))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Outcome> calibrate(Seam seam) {
+    return askPieces(
+        _ -> new MeasureAgain(mandate.turn(), seam.trial()),
+        shifted -> settle(seam, new Settle(mandate.turn(), seam.fit(shifted))));
+  }
+
+  private CompletableFuture<Outcome> settle(Seam seam, Settle call) {
+    return askPieces(_ -> call, settled -> conclude(seam.settle(call.fit(), settled)));
+  }
+
+  /** The next exposure waits only for these calls, so they leave before the decision is packed. */
+  private CompletableFuture<Outcome> conclude(Seam.Outcome outcome) {
+    List<KnownObjects> added = tiling.byOwner(outcome.addedBySeam());
+    var told =
+        ask(
+            owners,
+            node ->
+                new Conclude(mandate.turn(), rowsOf(node) > 0, added.get(owners.indexOf(node))));
+    Matched matched = Matched.of(exposure, outcome.decision());
+    return told.thenApply(_ -> matched);
+  }
+
+  /** Gives the next step an answer for each piece, in the order of the split. */
+  private <A> CompletableFuture<Outcome> askPieces(
+      IntFunction<Request<List<A>>> request, Function<List<A>, CompletableFuture<Outcome>> next) {
+    return ask(withPieces, request)
+        .thenApply(answers -> answers.stream().flatMap(List::stream).toList())
+        .thenCompose(
+            answers ->
+                inTime(
+                    world,
+                    exposure.size(),
+                    CompletableFuture.supplyAsync(() -> next.apply(answers), world.workers())))
+        .thenCompose(Function.identity());
+  }
+
+  private <R> CompletableFuture<List<R>> ask(List<Integer> nodes, IntFunction<Request<R>> request) {
+    return requester.awaits(
+        world.loop(), barrier.ask(nodes, node -> peers.call(node, request.apply(node))));
+  }
+}

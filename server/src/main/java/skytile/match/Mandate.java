@@ -1,0 +1,19 @@
+package skytile.match;
+
+import java.util.List;
+import skytile.exposure.Footprint;
+import skytile.save.ledger.Lineage;
+
+/**
+ * Which exposure is to be matched, by whom, and on what history.
+ *
+ * @param committed every owner's shards must hold this
+ * @param after the exposure just before, committed or not
+ * @param overlapping those past {@code committed} that may change what this one reads. The same
+ *     owners match them
+ */
+public record Mandate(
+    Turn turn, Owners owners, Lineage committed, long after, List<Earlier> overlapping) {
+  /** An exposure that is still being decided. */
+  public record Earlier(Turn turn, Footprint footprint) {}
+}

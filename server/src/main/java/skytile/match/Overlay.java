@@ -1,0 +1,37 @@
+package skytile.match;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import skytile.association.KnownObjects;
+import skytile.cluster.Timeouts;
+import skytile.world.Scheduler;
+
+/**
+ * What decisions add to this owner's objects, until its shards have them. Only matching reads it,
+ * so nothing is shown before its commit. Any thread may use it.
+ */
+final class Overlay {
+  /** Each completes when it is known here, which may be never. */
+  record Added(CompletableFuture<KnownObjects> byOwner, CompletableFuture<KnownObjects> bySeam) {}
+
+  private final Scheduler loop;
+  private final Map<Turn, Added> entries = new ConcurrentHashMap<>();
+
+  Overlay(Scheduler loop) {
+    this.loop = loop;
+  }
+
+  Added of(Turn turn) {
+    return entries.computeIfAbsent(
+        turn,
+        _ -> {
+          loop.schedule(Timeouts.LASTING, () -> entries.remove(turn));
+          return new Added(new CompletableFuture<>(), new CompletableFuture<>());
+        });
+  }
+
+  void dropThrough(long exposureId) {
+    entries.keySet().removeIf(turn -> turn.exposureId() <= exposureId);
+  }
+}

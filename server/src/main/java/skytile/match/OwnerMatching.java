@@ -1,0 +1,200 @@
+package skytile.match;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.Peers;
+import skytile.cluster.ReplicaCalls;
+import skytile.cluster.Timeouts;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.Footprint;
+import skytile.match.Coordinator.Coordinate;
+import skytile.match.Coordinator.Outcome;
+import skytile.match.Coordinator.OwnerLapsed;
+import skytile.match.Mandate.Earlier;
+import skytile.save.files.FileName;
+import skytile.save.ledger.HeldExposure;
+import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Payload;
+import skytile.sky.Vector;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+import skytile.world.Unavailable;
+
+/**
+ * The leader's side of matching at the owners: it gives each exposure to a {@link Coordinator}, and
+ * reads none of its rows. The control thread owns this.
+ */
+public final class OwnerMatching {
+  /**
+   * An exposure to match.
+   *
+   * @param hash of its rows
+   */
+  public record Job(long id, String hash, Payload rows, int detections, Footprint footprint) {
+    public static Job of(HeldExposure held) {
+      ExposureRecord saved = held.exposure();
+      return new Job(
+          saved.id(),
+          saved.hash().toString(),
+          held.detections(),
+          saved.detections(),
+          saved.footprint());
+    }
+
+    /** Until it is decoded, it may lie anywhere. */
+    public static Job unsaved(FileName name, byte[] file, int detections) {
+      return new Job(
+          name.exposureId(),
+          name.toString(),
+          new Payload.Inline(file),
+          detections,
+          new Footprint(0, 0, 180));
+    }
+  }
+
+  /**
+   * Two exposures share an object only if it is within reach of both, which is 15 arcsec at most.
+   */
+  private static final double MARGIN_ARCSEC = 60;
+
+  private final Scheduler loop;
+  private final Peers peers;
+  private final OwnerChoice choice;
+  private int sharedOut;
+
+  public OwnerMatching(Scheduler loop, Peers peers, ReplicaCalls replicas) {
+    this.loop = loop;
+    this.peers = peers;
+    choice = new OwnerChoice(loop, peers.health(), replicas);
+  }
+
+  /** Those that could match now, if every shard has one. */
+  public Optional<Owners> owners(ClusterMap map) {
+    return choice.of(map);
+  }
+
+  /** A chain with no exposure yet. */
+  public Chain start(Lineage committed, int cuts, Owners owners) {
+    return new Chain(
+        owners,
+        Turn.root(committed, cuts, owners),
+        List.of(),
+        CompletableFuture.completedFuture(null));
+  }
+
+  /**
+   * A chain's next exposure. Cancelling the decision stops its work, and that of all later ones.
+   */
+  public record Link(Chain chain, CompletableFuture<Matched> decision) {}
+
+  /**
+   * Consecutive exposures that the same owners match. Those that do not overlap go side by side.
+   */
+  public final class Chain {
+    private final Owners owners;
+    private final Turn last;
+    private final List<Earlier> uncommitted;
+    private final CompletableFuture<?> allMatched;
+
+    private Chain(
+        Owners owners, Turn last, List<Earlier> uncommitted, CompletableFuture<?> allMatched) {
+      this.owners = owners;
+      this.last = last;
+      this.uncommitted = uncommitted;
+      this.allMatched = allMatched;
+    }
+
+    public Owners owners() {
+      return owners;
+    }
+
+    /**
+     * Starts the next exposure.
+     *
+     * @param committed the chain's start, or one of its exposures
+     */
+    public Link then(Job job, Lineage committed) {
+      List<Earlier> open =
+          uncommitted.stream()
+              .filter(one -> one.turn().exposureId() > committed.exposureId())
+              .toList();
+      Mandate mandate =
+          new Mandate(
+              last.then(job.id(), job.hash()),
+              owners,
+              committed,
+              last.exposureId(),
+              open.stream().filter(one -> overlap(one.footprint(), job.footprint())).toList());
+      CompletableFuture<Matched> decision = send(mandate, job, allMatched);
+      Earlier own = new Earlier(mandate.turn(), job.footprint());
+      return new Link(
+          new Chain(
+              owners, own.turn(), Stream.concat(open.stream(), Stream.of(own)).toList(), decision),
+          decision);
+    }
+  }
+
+  private static boolean overlap(Footprint a, Footprint b) {
+    return Vector.of(a.ra(), a.dec()).separationArcsec(Vector.of(b.ra(), b.dec()))
+        <= (a.radiusDeg() + b.radiusDeg()) * 3600 + MARGIN_ARCSEC;
+  }
+
+  /** An exposure that is alone stays here, where its rows are. A backlog is shared out. */
+  private CompletableFuture<Matched> send(Mandate mandate, Job job, CompletableFuture<?> before) {
+    List<Integer> owners = mandate.owners().nodes();
+    int node =
+        before.isDone() || job.rows() instanceof Payload.InLog
+            ? peers.self()
+            : owners.get(Math.floorMod(sharedOut++, owners.size()));
+    CompletableFuture<Outcome> call =
+        peers.call(node, new Coordinate(mandate, job.rows(), job.detections()));
+    Runnable giveUp = () -> call.completeExceptionally(new Unavailable("it is silent or slow"));
+    peers.health().watch(node, call, Timeouts.LASTING, giveUp);
+    CompletableFuture<Matched> decision = new CompletableFuture<>();
+    // Only now is a delay or a failure this exposure's own, and not an earlier one's.
+    Futures.listen(
+        loop,
+        before,
+        _ -> {
+          Duration patience =
+              Timeouts.SLOW.plus(Barrier.graceFor(job.detections()).multipliedBy(2));
+          Futures.unlessDone(loop, patience, call, giveUp);
+          Futures.listen(
+              loop,
+              call,
+              outcome -> end(decision, outcome),
+              failure ->
+                  end(decision, new OwnerLapsed(node, String.valueOf(failure.getMessage()))));
+        },
+        decision::completeExceptionally);
+    Futures.listen(
+        decision,
+        _ -> {},
+        _ -> {
+          call.cancel(false);
+          owners.forEach(owner -> abandon(owner, mandate.turn()));
+        });
+    return decision;
+  }
+
+  private void end(CompletableFuture<Matched> decision, Outcome outcome) {
+    switch (outcome) {
+      case Matched matched -> decision.complete(matched);
+      case OwnerLapsed(int node, String why) -> {
+        if (!decision.isDone()) {
+          choice.rest(node);
+          decision.completeExceptionally(
+              new Unavailable("matching goes on without node " + node + " for a while: " + why));
+        }
+      }
+    }
+  }
+
+  private void abandon(int owner, Turn turn) {
+    var _ = peers.call(owner, new ShareService.Abandon(turn), Timeouts.ANSWER);
+  }
+}

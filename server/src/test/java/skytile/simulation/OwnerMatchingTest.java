@@ -1,0 +1,293 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.simulation.Timeline.MILLI;
+import static skytile.simulation.Timeline.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import skytile.association.Association;
+import skytile.association.KnownObjects;
+import skytile.cluster.Charter;
+import skytile.cluster.FeatureLevel;
+import skytile.cluster.Placement;
+import skytile.exposure.Band;
+import skytile.exposure.Decision;
+import skytile.exposure.DecisionHash;
+import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
+import skytile.exposure.Ids;
+import skytile.match.Mandate;
+import skytile.match.MatchSizes;
+import skytile.match.Owners;
+import skytile.match.ShareService;
+import skytile.match.Turn;
+import skytile.save.ledger.Admission;
+import skytile.save.ledger.Lineage;
+import skytile.simulation.Site.Machine;
+import skytile.world.SimulatedDisk;
+
+/** A backlog of overlapping fields is matched at the owners, and gets the whole-sky decisions. */
+class OwnerMatchingTest {
+  private record Call(int from, String name) {}
+
+  private static final List<String> CALLS =
+      List.of("Coordinate", "Measure", "MeasureAgain", "Settle", "Conclude");
+  private static final int EXPOSURES = 30;
+
+  @Test
+  void decisionsStayExactThroughAFaultBetweenAnyTwoCalls() {
+    List<Boolean> hadSeveral =
+        sites(FeatureLevel.OWN).limit(90).toList().parallelStream()
+            .map(site -> Backlog.of(site, OwnerMatchingTest::strike))
+            .toList();
+
+    assertThat(hadSeveral).filteredOn(it -> it).hasSizeGreaterThan(70);
+  }
+
+  private static boolean strike(Backlog backlog) {
+    Site site = backlog.site;
+    SplittableRandom random = site.timeline.random;
+    String name = CALLS.get(random.nextInt(CALLS.size()));
+    int count = random.nextInt(4, 12) * (name.equals("Coordinate") ? 1 : 2);
+    List<SimulatedDisk> old = site.machines.stream().map(one -> one.disk.copy()).toList();
+    backlog.send();
+    backlog.await(() -> backlog.callsOf(name).count() >= count);
+    site.timeline.rest(Duration.ofNanos(random.nextLong(3 * MILLI)));
+    boolean hasSeveral = backlog.savedThrough - backlog.decidedThrough() > 2;
+    Machine victim =
+        List.of(backlog.leader(), site.machines.get(backlog.calls.getLast().from()), site.any())
+            .get(random.nextInt(3));
+    long away = random.nextBoolean() ? 0 : random.nextLong(5 * SECOND);
+    int fault = random.nextInt(3);
+    if (fault == 0) {
+      victim.life.pause(true);
+      site.timeline.after(300 * MILLI + away, () -> victim.life.pause(false));
+    } else {
+      victim.life.kill();
+      if (fault == 2) {
+        victim.disk.restore(old.get(victim.member.id()));
+      }
+      site.timeline.after(away, () -> site.start(victim));
+    }
+    backlog.verify();
+    return hasSeveral;
+  }
+
+  @Test
+  void withoutAFaultEveryOwnerCoordinatesAndNoObjectsAreProposed() {
+    sites(FeatureLevel.OWN)
+        .limit(6)
+        .forEach(
+            site ->
+                Backlog.of(
+                    site,
+                    backlog -> {
+                      backlog.send();
+                      backlog.verify();
+                      assertThat(backlog.callsOf("Propose")).isEmpty();
+                      return assertThat(backlog.callsOf("Settle").map(Call::from).distinct())
+                          .hasSizeGreaterThanOrEqualTo(3);
+                    }));
+  }
+
+  @Test
+  void anOwnerThatDiesFreezesOrIsSlowCostsUnderASecondAndAHalf() {
+    List<BiConsumer<Site, Machine>> faults =
+        List.of(
+            (_, owner) -> owner.life.kill(),
+            (_, owner) -> owner.life.pause(true),
+            (_, owner) -> owner.life.hangReads(),
+            (_, owner) -> owner.life.slowDisk(20 * SECOND),
+            (site, owner) -> site.links.slow(owner.member.id(), 5 * SECOND));
+    for (var fault : faults) {
+      assertThat(sites(FeatureLevel.OWN).limit(5).map(site -> longestStall(site, fault)))
+          .as("fault %s", faults.indexOf(fault))
+          .allMatch(nanos -> nanos < 1500 * MILLI);
+    }
+  }
+
+  private static long longestStall(Site site, BiConsumer<Site, Machine> fault) {
+    return Backlog.of(
+        site,
+        backlog -> {
+          backlog.send();
+          backlog.await(() -> backlog.savedThrough == EXPOSURES);
+          assertThat(backlog.decidedThrough()).isLessThan(EXPOSURES - 3);
+          fault.accept(site, site.machines.get((backlog.leader().member.id() + 1) % 3));
+          long start = site.timeline.now();
+          long longest = 0;
+          while (backlog.decidedThrough() < EXPOSURES) {
+            long before = backlog.decidedThrough();
+            backlog.await(() -> backlog.decidedThrough() > before);
+            longest = Math.max(longest, site.timeline.now() - start);
+            start = site.timeline.now();
+          }
+          return longest;
+        });
+  }
+
+  @Test
+  void besideAMemberOfAnEarlierReleaseTheLeaderMatches() {
+    Site old = sites(1).filter(site -> site.machines.size() == 3).findFirst().orElseThrow();
+    old.machines.getFirst().life.kill(); // so it never reports the new level
+    Backlog.of(
+        old,
+        backlog -> {
+          backlog.send();
+          backlog.verify();
+          return assertThat(backlog.calls).noneMatch(call -> CALLS.contains(call.name()));
+        });
+  }
+
+  @Test
+  void anOwnerRefusesAHistoryThatItDoesNotHold() {
+    Site site = sites(FeatureLevel.OWN).findFirst().orElseThrow();
+    Charter charter = site.first.charter();
+    Mandate mandate =
+        new Mandate(
+            new Turn(EXPOSURES + 1, 0, 0),
+            new Owners(charter, Collections.nCopies(charter.shards(), 0)),
+            Lineage.of(EXPOSURES, new HistoryDigest(1, 2)),
+            EXPOSURES,
+            List.of());
+    List<Throwable> refusals = new ArrayList<>();
+    Backlog.of(
+        site,
+        backlog -> {
+          backlog.send();
+          backlog.verify();
+          site.ask(
+              site.any(),
+              node -> node.peers().call(0, new ShareService.Measure(mandate, List.of())),
+              _ -> {},
+              refusals::add);
+          backlog.await(() -> !refusals.isEmpty());
+          return assertThat(refusals.getFirst()).hasMessageContaining("another history");
+        });
+  }
+
+  /** With tiles of 26 arcsec, so that a small field has many edges. */
+  private static Stream<Site> sites(int level) {
+    return LongStream.iterate(1, seed -> seed + 1)
+        .mapToObj(
+            seed ->
+                new Site(
+                    new Timeline(seed),
+                    map ->
+                        Placement.found(
+                                new Charter(13, 2, 12, map.charter().replicas()), map.members())
+                            .withFeatureLevel(level)))
+        .filter(site -> site.first.voters().size() >= 3 && site.maxBacklog > EXPOSURES);
+  }
+
+  /** Three fields in a row, of which neighbours overlap, with a thin chip that is off. */
+  private static Exposure exposure(long id, SplittableRandom random) {
+    int field = random.nextInt(3);
+    Exposure exposure = Exposure.blank(id, 61_000 + id / 100.0, Band.R, 80);
+    for (int row = 0; row < exposure.size(); row++) {
+      int chip = row / 70;
+      double east = 160 * field + 10 * random.nextInt(20) + chip + random.nextGaussian(0, 0.2);
+      exposure.keys()[row] = Ids.key(chip, row);
+      exposure.ra()[row] = 45 + east / 3600;
+      exposure.dec()[row] = (2 * random.nextInt(5) + random.nextGaussian(0, 0.2)) / 3600;
+      exposure.fluxErr()[row] = 10;
+    }
+    return exposure;
+  }
+
+  private static final class Backlog {
+    final Site site;
+    final List<Call> calls = new ArrayList<>();
+    long savedThrough;
+    private final List<Optional<DecisionHash>> expected = new ArrayList<>();
+
+    private Backlog(Site site) {
+      this.site = site;
+      site.matching = new MatchSizes(0, 10);
+      for (Machine machine : site.machines) {
+        if (machine.life.isRunning()) {
+          machine.life.kill();
+          site.start(machine);
+        }
+      }
+      site.timeline.rest(Duration.ofSeconds(20));
+      site.links.onCall =
+          (from, request) ->
+              Stream.concat(CALLS.stream(), Stream.of("Propose"))
+                  .filter(name -> Links.isNamed(request, name))
+                  .forEach(name -> calls.add(new Call(from, name)));
+    }
+
+    static <T> T of(Site site, Function<Backlog, T> story) {
+      try {
+        return NodeLogs.heard(site.timeline, () -> story.apply(new Backlog(site)));
+      } finally {
+        site.close();
+      }
+    }
+
+    Machine leader() {
+      return site.machines.get(site.log.leader().orElseThrow());
+    }
+
+    long decidedThrough() {
+      return leader().services.shards().register().end().exposureId();
+    }
+
+    Stream<Call> callsOf(String name) {
+      return calls.stream().filter(call -> call.name().equals(name));
+    }
+
+    void send() {
+      KnownObjects known = KnownObjects.NONE;
+      for (long id = 1; id <= EXPOSURES; id++) {
+        Exposure exposure = exposure(id, site.timeline.random);
+        Decision decision = Association.prepare(exposure, 2).decide(known);
+        known = known.plus(KnownObjects.addedBy(exposure, decision));
+        expected.add(Optional.of(DecisionHash.of(exposure, decision)));
+        site.timeline.after(id * MILLI, () -> send(exposure));
+      }
+    }
+
+    private void send(Exposure exposure) {
+      site.insist(
+          node -> node.ledger().save(exposure, exposure.id() - 1, false),
+          answer -> {
+            if (answer instanceof Admission.Saved || answer instanceof Admission.AlreadySaved) {
+              savedThrough = Math.max(savedThrough, exposure.id());
+            } else {
+              site.timeline.after(MILLI, () -> send(exposure));
+            }
+          });
+    }
+
+    void verify() {
+      await(() -> site.log.leader().isPresent() && decidedThrough() == EXPOSURES);
+      List<ExposureRecord> decided = new ArrayList<>();
+      site.insist(node -> node.ledger().exposures(1, 0, EXPOSURES), decided::addAll);
+      await(() -> !decided.isEmpty());
+      assertThat(decided)
+          .as(site.timeline::story)
+          .map(ExposureRecord::decision)
+          .isEqualTo(expected);
+    }
+
+    void await(BooleanSupplier condition) {
+      assertThat(site.timeline.runUntil(condition, Duration.ofMinutes(1)))
+          .as(site.timeline::story)
+          .isTrue();
+    }
+  }
+}
