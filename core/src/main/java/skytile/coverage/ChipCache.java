@@ -21,7 +21,7 @@ final class ChipCache {
   /** A map costs as much to make as this many tests without it, of visits on an open page. */
   private static final int MAP_COST = 24;
 
-  /** A test that must first open a page. */
+  /** A test that must first open a page. Those that a pose leaves are too rare to count so. */
   private static final int LONE_TEST_COST = 12;
 
   /** Every search passes these, so they get their maps at once. */
@@ -98,7 +98,7 @@ final class ChipCache {
         if (summary == null && visits.costs[at] == 0) {
           poses.learn(visits.ids[at], coverage);
         }
-        visits.costs[at] += (byte) (isInRun ? 1 : LONE_TEST_COST);
+        visits.costs[at] += (byte) (isInRun || summary != null ? 1 : LONE_TEST_COST);
       }
     }
     return coverage.limitAt(direction).orElse(0);

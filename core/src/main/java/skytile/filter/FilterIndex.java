@@ -10,8 +10,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skytile.filter.Gate.Check;
+import skytile.filter.Keys.Probe;
 import skytile.filter.Ladder.Rung;
-import skytile.filter.Term.Whole;
 import skytile.world.Invariants;
 
 /**
@@ -79,7 +79,7 @@ public final class FilterIndex {
   private final BitSet slots = new BitSet();
   private final BitSet keyedSlots = new BitSet();
   private final Map<Ladder.Side, Ladder> ladders = new HashMap<>();
-  private final Counted<Form, Whole> probes = new Counted<>();
+  private final Counted<Form, Probe> probes = new Counted<>();
   private final Counted<Form, Form> passes = new Counted<>();
   private final List<@Nullable Member> members = new ArrayList<>();
   private KeyTable table = new KeyTable(LEAST_KEYS);
@@ -173,9 +173,9 @@ public final class FilterIndex {
       file(check);
       Keys keys = check.keys();
       if (keys != null) {
-        keyCount += keys.hashes().length;
-        if (keys.hashes().length <= table.room()) {
-          table.add(keys.hashes(), check.slot());
+        keyCount += keys.size();
+        if (keys.size() <= table.room()) {
+          table.add(keys, check.slot());
         } else {
           renewTable();
         }
@@ -186,7 +186,7 @@ public final class FilterIndex {
 
   private void release(Check check) {
     if (checks.remove(check.condition().form())) {
-      keyCount -= check.keys() == null ? 0 : check.keys().hashes().length;
+      keyCount -= check.keys() == null ? 0 : check.keys().size();
       unfile(check);
     }
   }
@@ -224,7 +224,7 @@ public final class FilterIndex {
   private static Stream<Form> passesOf(Check check) {
     Keys keys = check.keys();
     if (keys != null) {
-      return keys.probes().stream().map(Whole::form);
+      return keys.probes().stream().map(Probe::form);
     }
     return Stream.of(check.rung() == null ? check.condition().form() : check.rung().value().form());
   }
@@ -235,7 +235,7 @@ public final class FilterIndex {
     checks
         .values()
         .filter(check -> check.keys() != null)
-        .forEach(check -> fresh.add(Objects.requireNonNull(check.keys()).hashes(), check.slot()));
+        .forEach(check -> fresh.add(Objects.requireNonNull(check.keys()), check.slot()));
     synchronized (this) {
       table = fresh;
       sieve = null;

@@ -1,73 +1,91 @@
 package skytile.filter;
 
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Files the slots of checks by their {@link Keys}. One thread at a time adds, while any may read.
  * Nothing is ever taken out, so many sieves share a table, and it may name slots in vain.
  *
- * <p>Each bucket is a chain of links, newest first. A link is a hash, a slot and the place of the
- * next link, or 0. It is written before its bucket names it, and never again.
+ * <p>A link is a hash, marks, a slot and the place of the next link, or 0. It is written before its
+ * bucket names it, and after that it only gains marks. A bucket's low half is its newest link. Its
+ * high half has a bit for each hash in the chain, which spares most rows the links' memory.
  */
 final class KeyTable {
-  private static final int SLOT = 1;
-  private static final int NEXT = 2;
-  private static final int STRIDE = 3;
+  private static final int MARKS = 1;
+  private static final int SLOT = 2;
+  private static final int NEXT = 3;
+  private static final int STRIDE = 4;
 
-  private final AtomicIntegerArray buckets;
+  /** Takes a slot, and a run of rows whose key it has. */
+  interface Finder {
+    void found(int slot, int fromRow, int toRow);
+  }
+
+  private final AtomicLongArray buckets;
   private final int[] links;
   private int size;
 
   KeyTable(int capacity) {
-    buckets = new AtomicIntegerArray(capacity);
+    buckets = new AtomicLongArray(Math.ceilDiv(capacity, 2));
     links = new int[Math.multiplyExact(STRIDE, capacity + 1)];
   }
 
   int capacity() {
-    return buckets.length();
+    return links.length / STRIDE - 1;
   }
 
   int room() {
     return capacity() - size;
   }
 
-  /** A pair is filed once, so a subscriber who keeps coming back lengthens no chain. */
-  void add(int[] hashes, int slot) {
-    for (int hash : hashes) {
-      int link = first(hash);
-      while (link != 0 && slot(link) != slot) {
-        link = next(link);
+  /** A slot has one link for a hash, so a subscriber who keeps coming back lengthens no chain. */
+  void add(Keys keys, int slot) {
+    for (long key : keys.keys()) {
+      int hash = Keys.hashOf(key);
+      int link = chain(hash);
+      while (link != 0 && (links[link] != hash || links[link + SLOT] != slot)) {
+        link = links[link + NEXT];
       }
       if (link == 0) {
+        long old = buckets.getPlain(bucket(hash));
         link = STRIDE * ++size;
         links[link] = hash;
         links[link + SLOT] = slot;
-        links[link + NEXT] = buckets.getPlain(bucket(hash));
-        buckets.setRelease(bucket(hash), link);
+        links[link + NEXT] = (int) old;
+        buckets.setRelease(bucket(hash), (old - (int) old + link) | (1L << bit(hash)));
+      }
+      links[link + MARKS] |= Keys.marksOf(key);
+    }
+  }
+
+  /** Looks up each row's key. A run of equal keys counts as one, so wide cones cost little. */
+  void find(long[] keys, Finder finder) {
+    // In a loop of their own, the reads of many buckets wait for memory together.
+    int[] chains = new int[keys.length];
+    for (int row = 0; row < keys.length; row++) {
+      chains[row] = chain(Keys.hashOf(keys[row]));
+    }
+    for (int from = 0, to = 0; from < keys.length; from = to) {
+      long key = keys[from];
+      while (to < keys.length && keys[to] == key) {
+        to++;
+      }
+      for (int link = chains[from]; link != 0; link = links[link + NEXT]) {
+        if (links[link] == Keys.hashOf(key) && (Keys.marksOf(key) & ~links[link + MARKS]) == 0) {
+          finder.found(links[link + SLOT], from, to);
+        }
       }
     }
   }
 
-  /** A link with this hash, or 0. */
-  int first(int hash) {
-    return seek(buckets.getAcquire(bucket(hash)), hash);
+  /** The first link of the chain that may have this hash, or 0. */
+  private int chain(int hash) {
+    long bucket = buckets.getAcquire(bucket(hash));
+    return (int) (bucket & -((bucket >>> bit(hash)) & 1));
   }
 
-  /** The next with the same hash, or 0. */
-  int next(int link) {
-    return seek(links[link + NEXT], links[link]);
-  }
-
-  int slot(int link) {
-    return links[link + SLOT];
-  }
-
-  private int seek(int from, int hash) {
-    int link = from;
-    while (link != 0 && links[link] != hash) {
-      link = links[link + NEXT];
-    }
-    return link;
+  private static int bit(int hash) {
+    return Integer.SIZE + (hash & (Integer.SIZE - 1));
   }
 
   private int bucket(int hash) {

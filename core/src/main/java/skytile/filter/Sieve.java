@@ -13,7 +13,7 @@ import skytile.alert.AlertField;
 import skytile.filter.FilterIndex.Entry;
 import skytile.filter.FilterIndex.Member;
 import skytile.filter.Gate.Check;
-import skytile.filter.Term.Whole;
+import skytile.filter.Keys.Probe;
 
 /**
  * Runs the filters that a {@link FilterIndex} had at one moment, with the results of {@link
@@ -32,7 +32,7 @@ public final class Sieve {
   private final int slots;
   private final BitSet keyedSlots;
   private final Map<Ladder.Side, Ladder> ladders;
-  private final List<Whole> probes;
+  private final List<Probe> probes;
   private final KeyTable table;
   private final long fields;
 
@@ -47,7 +47,7 @@ public final class Sieve {
       int slots,
       BitSet keyedSlots,
       Map<Ladder.Side, Ladder> ladders,
-      List<Whole> probes,
+      List<Probe> probes,
       KeyTable table) {
     this.version = version;
     this.members = members;
@@ -179,26 +179,24 @@ public final class Sieve {
       return false;
     }
 
-    /** A run of rows with one value is looked up once, so wide cones and regions cost little. */
-    private void lookUp(Whole probe) {
-      long[] values = probe.values().apply(batch);
+    private void lookUp(Probe probe) {
+      long[] values = probe.value().values().apply(batch);
       int rowMask = Comparison.rowMask(values.length);
-      for (int from = 0, to = 0; from < batch.size(); from = to) {
-        long value = values[from & rowMask];
-        while (to < batch.size() && values[to & rowMask] == value) {
-          to++;
+      long[] keys = new long[batch.size()];
+      for (int row = 0; row < keys.length; row++) {
+        keys[row] = probe.keyOf(values[row & rowMask]);
+      }
+      table.find(keys, this::addCandidates);
+    }
+
+    private void addCandidates(int slot, int from, int to) {
+      if (keyedSlots.get(slot)) {
+        BitSet rows = most[slot];
+        if (rows == null) {
+          rows = most[slot] = new BitSet(batch.size());
+          idle.clear(slot);
         }
-        for (int link = table.first(Keys.hash(probe, value)); link != 0; link = table.next(link)) {
-          int slot = table.slot(link);
-          if (keyedSlots.get(slot)) {
-            BitSet rows = most[slot];
-            if (rows == null) {
-              rows = most[slot] = new BitSet(batch.size());
-              idle.clear(slot);
-            }
-            rows.set(from, to);
-          }
-        }
+        rows.set(from, to);
       }
     }
 
