@@ -16,6 +16,7 @@ public final class Slab {
 
   private final ByteBuffer memory;
   private final AtomicInteger references = new AtomicInteger(1);
+  private final AtomicInteger queued = new AtomicInteger();
 
   private Slab(ByteBuffer memory) {
     this.memory = memory;
@@ -51,6 +52,21 @@ public final class Slab {
   public Slab retain() {
     Invariants.check(references.getAndIncrement() > 0, "only a slab that is held is retained");
     return this;
+  }
+
+  /** Retains it unless its last release has come. */
+  public boolean tryRetain() {
+    return references.getAndUpdate(held -> held > 0 ? held + 1 : held) > 0;
+  }
+
+  /** Notes a block that waits to be sent from it, and says whether that is the only one. */
+  public boolean enqueue() {
+    return queued.getAndIncrement() == 0;
+  }
+
+  /** Undoes that, and says whether none is left. */
+  public boolean dequeue() {
+    return queued.decrementAndGet() == 0;
   }
 
   public void release() {

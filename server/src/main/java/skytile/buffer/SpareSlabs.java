@@ -1,44 +1,53 @@
 package skytile.buffer;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import skytile.limit.MemoryShare;
 
 /**
- * The process's memory of released {@link Slab}s. It is kept because the first touch of new memory
- * costs more than building the alerts in it.
+ * The process's memory of released {@link Slab}s, in powers of two. It is kept because the first
+ * touch of new memory costs more than building the alerts in it.
  */
 final class SpareSlabs {
   private static final int LEAST_BYTES = 1 << 10;
+  private static final long SHARE_BYTES =
+      MemoryShare.LIVE_ALERTS.bytes() + MemoryShare.REPLAY_ALERTS.bytes();
 
-  private static final Map<Integer, Deque<ByteBuffer>> BY_SIZE = new HashMap<>();
-  private static long spareBytes;
+  private static final List<Deque<ByteBuffer>> BY_POWER =
+      Stream.<Deque<ByteBuffer>>generate(ConcurrentLinkedDeque::new).limit(Integer.SIZE).toList();
+
+  /** Spare or in use. */
+  private static final AtomicLong ALL_BYTES = new AtomicLong();
 
   private SpareSlabs() {}
 
   static ByteBuffer take(int bytes) {
-    int size = Integer.highestOneBit(Math.max(bytes, LEAST_BYTES) - 1) << 1;
-    synchronized (SpareSlabs.class) {
-      ByteBuffer spare = ofSize(size).pollLast();
-      if (spare != null) {
-        spareBytes -= size;
-        return spare;
+    int power = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(bytes, LEAST_BYTES) - 1);
+    ByteBuffer spare = BY_POWER.get(power).pollLast();
+    if (spare != null) {
+      return spare;
+    }
+    ALL_BYTES.addAndGet(1L << power);
+    dropExcess(Math.max(Slab.USUAL_BYTES, 2L << power));
+    return ByteBuffer.allocateDirect(1 << power);
+  }
+
+  static void keep(ByteBuffer memory) {
+    BY_POWER.get(Integer.numberOfTrailingZeros(memory.capacity())).addLast(memory);
+  }
+
+  /** Past the alerts' share, spares of sizes that nobody asks for make way for a new slab. */
+  private static void dropExcess(long mostBytes) {
+    long left = Math.min(mostBytes, ALL_BYTES.get() - SHARE_BYTES);
+    for (Deque<ByteBuffer> spares : BY_POWER.reversed()) {
+      for (ByteBuffer spare; left > 0 && (spare = spares.pollFirst()) != null; ) {
+        left -= spare.capacity();
+        ALL_BYTES.addAndGet(-spare.capacity());
       }
     }
-    return ByteBuffer.allocateDirect(size);
-  }
-
-  static synchronized void keep(ByteBuffer memory) {
-    if (spareBytes < MemoryShare.LIVE_ALERTS.bytes() / 2) {
-      spareBytes += memory.capacity();
-      ofSize(memory.capacity()).addLast(memory);
-    }
-  }
-
-  private static Deque<ByteBuffer> ofSize(int size) {
-    return BY_SIZE.computeIfAbsent(size, _ -> new ArrayDeque<>());
   }
 }

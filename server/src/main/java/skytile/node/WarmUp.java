@@ -3,6 +3,7 @@ package skytile.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ import skytile.match.MatchSizes;
 import skytile.owner.StreamPart;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
-import skytile.publish.send.StreamConnection;
+import skytile.publish.send.StreamSocket;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
@@ -170,18 +171,32 @@ final class WarmUp {
 
   /** A connection that takes everything at once. */
   private record Drain(Consumer<ByteBuf> reader, CompletableFuture<Void> closed)
-      implements StreamConnection {
+      implements StreamSocket {
     Drain(Consumer<ByteBuf> reader) {
       this(reader, new CompletableFuture<>());
     }
 
     @Override
-    public CompletableFuture<?> write(List<ByteBuf> buffers) {
-      for (ByteBuf buffer : buffers) {
-        reader.accept(buffer);
-        buffer.release();
-      }
-      return completedFuture(true);
+    public int offer(List<ByteBuffer> bytes) {
+      int length = bytes.stream().mapToInt(ByteBuffer::remaining).sum();
+      bytes.forEach(some -> reader.accept(Unpooled.wrappedBuffer(some)));
+      return length;
+    }
+
+    @Override
+    public CompletableFuture<?> writable() {
+      return completedFuture(null);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    /** No mark is put off, since all streams here that have marks have checkpoints. */
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+      throw new UnsupportedOperationException();
     }
 
     @Override

@@ -2,6 +2,8 @@ package skytile.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static skytile.simulation.SimulatedSocket.NEVER;
+import static skytile.simulation.SimulatedSocket.STALL_NANOS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
@@ -34,110 +36,15 @@ import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
-import skytile.publish.send.StreamConnection;
 import skytile.publish.stream.Selection;
 import skytile.world.KnownBug;
 
 /** Many readers on a node whose budgets hold one listing, and less than one full block. */
 class CrowdedStreamsTest {
-  private static final long STALL_NANOS = 3 * Timeline.SECOND;
-  private static final long NEVER = -1;
-
   private final Site site =
       Site.where(each -> each.machines.size() == 1 && each.streams.chunkBytes() == 32_768);
   private final Site.Machine machine = site.machines.getFirst();
   private long last;
-
-  /** A client and its connection, which takes each write after a pause. */
-  private final class Reader implements StreamConnection, Holder {
-    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    final CompletableFuture<Void> closed = new CompletableFuture<>();
-    final List<CompletableFuture<?>> unsent = new ArrayList<>();
-    LongSupplier pauseNanos;
-    String address = "one address";
-    long sinceNanos;
-    boolean isEnding;
-    boolean wasCut;
-
-    Reader(LongSupplier pauseNanos) {
-      this.pauseNanos = pauseNanos;
-    }
-
-    @Override
-    public CompletableFuture<?> write(List<ByteBuf> buffers) {
-      buffers.forEach(buffer -> bytes.writeBytes(ByteBufUtil.getBytes(buffer)));
-      buffers.forEach(ByteBuf::release);
-      CompletableFuture<?> sent = new CompletableFuture<>();
-      unsent.add(sent);
-      if (wasCut) {
-        evict();
-      } else if (unsent.size() == 1) {
-        pause();
-      }
-      return sent;
-    }
-
-    private void pause() {
-      sinceNanos = machine.life.nanoTime();
-      long pause = pauseNanos.getAsLong();
-      if (pause != NEVER) {
-        site.timeline.after(pause, this::take);
-      }
-    }
-
-    private void take() {
-      if (!unsent.isEmpty()) {
-        unsent.removeFirst().complete(null);
-      }
-      if (!unsent.isEmpty()) {
-        pause();
-      } else if (isEnding) {
-        closed.complete(null);
-      }
-    }
-
-    @Override
-    public void end() {
-      isEnding = true;
-      if (unsent.isEmpty()) {
-        closed.complete(null);
-      }
-    }
-
-    @Override
-    public void abort() {
-      evict();
-    }
-
-    @Override
-    public CompletableFuture<Void> closed() {
-      return closed;
-    }
-
-    @Override
-    public Origin origin() {
-      return new Origin(address, "");
-    }
-
-    @Override
-    public State state() {
-      return waitedNanos() >= STALL_NANOS ? State.STALLED : State.ACTIVE;
-    }
-
-    @Override
-    public long waitedNanos() {
-      return unsent.isEmpty() ? 0 : machine.life.nanoTime() - sinceNanos;
-    }
-
-    @Override
-    public void evict() {
-      wasCut = true;
-      while (!unsent.isEmpty()) {
-        unsent.removeFirst().complete(null);
-      }
-      closed.complete(null);
-    }
-  }
 
   @AfterEach
   void close() {
@@ -149,7 +56,7 @@ class CrowdedStreamsTest {
   void aReaderIsNeverCutForThoseThatDoNotReadWhetherOrNotTheirStreamsAreOver(int rows) {
     expose(rows);
     byte[] alone = finish(open(1, "", () -> 0));
-    List<Reader> stalled = IntStream.range(0, 10).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
+    List<SimulatedSocket> stalled = IntStream.range(0, 10).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     assertThat(finish(open(1, "", () -> 0))).isEqualTo(alone);
     assertThat(stalled).noneMatch(reader -> reader.wasCut);
   }
@@ -157,8 +64,8 @@ class CrowdedStreamsTest {
   @Test
   void aReaderFromElsewhereNeedNotOutlastThoseThatDoNotRead() {
     expose(6000);
-    List<Reader> stalled = IntStream.range(0, 40).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
-    Reader prompt = open(1, "", () -> 0);
+    List<SimulatedSocket> stalled = IntStream.range(0, 40).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
+    SimulatedSocket prompt = open(1, "", () -> 0);
     prompt.address = "another";
     site.timeline.rest(Duration.ofSeconds(15));
     assertThat(prompt.closed).isCompleted();
@@ -175,7 +82,7 @@ class CrowdedStreamsTest {
       AtomicBoolean isFirst = new AtomicBoolean(true);
       open(1, "", () -> isFirst.getAndSet(false) ? 0 : NEVER);
     }
-    Reader prompt = open(1, "", () -> 0);
+    SimulatedSocket prompt = open(1, "", () -> 0);
     site.timeline.rest(Duration.ofSeconds(15));
     assertThat(prompt.closed).isCompleted();
     assertThat(finish(prompt)).isEqualTo(alone);
@@ -187,11 +94,11 @@ class CrowdedStreamsTest {
   void nobodyIsCutForTheMemoryThatSlowAndStalledReadersWouldHold(int rows) {
     expose(rows);
     byte[] alone = finish(open(1, "", () -> 0));
-    List<Reader> slow =
+    List<SimulatedSocket> slow =
         IntStream.range(0, 5).mapToObj(_ -> open(1, "", () -> 3 * STALL_NANOS)).toList();
-    List<Reader> stalled = IntStream.range(0, 30).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
+    List<SimulatedSocket> stalled = IntStream.range(0, 30).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     slow.forEach(reader -> assertThat(finish(reader)).isEqualTo(alone));
-    for (Reader reader : stalled) {
+    for (SimulatedSocket reader : stalled) {
       reader.pauseNanos = () -> 0;
       reader.take();
       assertThat(finish(reader)).isEqualTo(alone);
@@ -216,7 +123,7 @@ class CrowdedStreamsTest {
     peers.handle(
         BuildAlerts.class, request -> gate.thenCompose(_ -> owner.call(owner.self(), request)));
 
-    List<Reader> readers = new ArrayList<>();
+    List<SimulatedSocket> readers = new ArrayList<>();
     for (long id = 1; id <= last; id++) {
       readers.add(open(id, id, "", () -> 0));
     }
@@ -233,8 +140,8 @@ class CrowdedStreamsTest {
     SplittableRandom random = new SplittableRandom(seed);
     IntStream.range(0, 7)
         .forEach(_ -> expose(random.nextInt(3) == 0 ? 40 : random.nextInt(1001, 3000)));
-    Map<Reader, byte[]> expected = new HashMap<>();
-    List<Reader> crowd = new ArrayList<>();
+    Map<SimulatedSocket, byte[]> expected = new HashMap<>();
+    List<SimulatedSocket> crowd = new ArrayList<>();
     List<Runnable> starts = new ArrayList<>();
     for (int reader = 0; reader < 12; reader++) {
       long from = random.nextLong(1, last);
@@ -257,7 +164,7 @@ class CrowdedStreamsTest {
   @KnownBug(value = "slow-outward-link-starves-stock-readers", fails = "Expecting all elements of")
   void aNodeWhoseWritesAllCrawlSendsItsReadersAwayWithinTheMinute() {
     expose(1100);
-    List<Reader> readers =
+    List<SimulatedSocket> readers =
         IntStream.range(0, 2)
             .mapToObj(_ -> open(1, "alertId % 97 = 0", () -> 100 * Timeline.SECOND))
             .toList();
@@ -275,18 +182,18 @@ class CrowdedStreamsTest {
     site.timeline.rest(Duration.ofSeconds(30));
   }
 
-  private Reader open(long from, String where, LongSupplier pauseNanos) {
+  private SimulatedSocket open(long from, String where, LongSupplier pauseNanos) {
     return open(from, last, where, pauseNanos);
   }
 
-  private Reader open(long from, long until, String where, LongSupplier pauseNanos) {
+  private SimulatedSocket open(long from, long until, String where, LongSupplier pauseNanos) {
     Selection selection =
         new Selection(
             Selection.Bounds.between(from, until),
             StreamPart.WHOLE,
             Optional.of(where).filter(text -> !text.isEmpty()).map(Where::parse),
             true);
-    Reader reader = new Reader(pauseNanos);
+    SimulatedSocket reader = new SimulatedSocket(machine.life, pauseNanos);
     var format = new AvroContainer("null", false, false);
     site.insist(
         node -> node.streams().open(selection, reader),
@@ -299,7 +206,7 @@ class CrowdedStreamsTest {
     return reader;
   }
 
-  private byte[] finish(Reader reader) {
+  private byte[] finish(SimulatedSocket reader) {
     for (int second = 0; second < 1000 && !reader.closed.isDone(); second++) {
       site.timeline.rest(Duration.ofSeconds(1));
     }

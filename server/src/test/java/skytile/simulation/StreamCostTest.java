@@ -40,7 +40,6 @@ import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
-import skytile.publish.send.StreamConnection;
 import skytile.publish.stream.Selection;
 
 /** What a stream costs a node, and its reader, beside the alerts that it is sent. */
@@ -58,20 +57,13 @@ class StreamCostTest {
   private CompletableFuture<?> gate = CompletableFuture.completedFuture(true);
 
   /** A connection that takes everything at once. */
-  private record Reader(ByteArrayOutputStream bytes, CompletableFuture<Void> closed)
-      implements StreamConnection {
-    @Override
-    public CompletableFuture<?> write(List<ByteBuf> buffers) {
-      for (ByteBuf buffer : buffers) {
-        bytes.writeBytes(ByteBufUtil.getBytes(buffer));
-        buffer.release();
-      }
-      return CompletableFuture.completedFuture(true);
+  private final class Reader extends SimulatedSocket {
+    Reader() {
+      super(site.machines.getFirst().life, () -> 0);
     }
 
-    @Override
-    public void end() {
-      closed.complete(null);
+    ByteArrayOutputStream bytes() {
+      return bytes;
     }
 
     @Override
@@ -278,7 +270,7 @@ class StreamCostTest {
     Selection selection =
         new Selection(
             Selection.Bounds.between(1, until), StreamPart.WHOLE, Optional.of(filter), true);
-    Reader reader = new Reader(new ByteArrayOutputStream(), new CompletableFuture<>());
+    Reader reader = new Reader();
     var format = new AvroContainer(codec, true, filter.toMatch().isPresent());
     site.insist(
         node ->

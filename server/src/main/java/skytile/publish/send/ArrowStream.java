@@ -1,5 +1,7 @@
 package skytile.publish.send;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,9 @@ public record ArrowStream(
     implements StreamFormat {
   public static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
 
+  /** A survey has a handful of schemas. */
+  private static final Map<ArrowStream, ArrowEncoder> ENCODERS = new ConcurrentHashMap<>();
+
   @Override
   public String mediaType() {
     return MEDIA_TYPE;
@@ -38,8 +43,8 @@ public record ArrowStream(
   }
 
   @Override
-  public byte[] block(int count, byte[] alerts, int length) {
-    return encoder().batch(alerts, length, Map.of());
+  public byte[] render(byte[] alerts) {
+    return encoder().batch(alerts, alerts.length, Map.of());
   }
 
   /** Arrow is columnar, so the history is read once for each of its buffers. */
@@ -71,18 +76,13 @@ public record ArrowStream(
   }
 
   @Override
-  public int growth() {
-    return 2;
-  }
-
-  @Override
-  public byte[] progress(ProgressMark mark, boolean isPadded) {
+  public List<ByteBuffer> progress(ProgressMark mark, boolean isPadded) {
     Map<String, String> metadata =
         Map.of(
             "completeThrough", Long.toString(mark.completeThrough()),
             "digest", mark.digest().toString(),
             "isLast", Boolean.toString(mark.isLast()));
-    return encoder().batch(new byte[0], 0, metadata);
+    return List.of(ByteBuffer.wrap(encoder().batch(new byte[0], 0, metadata)));
   }
 
   @Override
@@ -91,7 +91,7 @@ public record ArrowStream(
   }
 
   private ArrowEncoder encoder() {
-    return new ArrowEncoder(schema(), isCompressed);
+    return ENCODERS.computeIfAbsent(this, _ -> new ArrowEncoder(schema(), isCompressed));
   }
 
   private Schema schema() {

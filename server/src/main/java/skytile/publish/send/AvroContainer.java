@@ -2,6 +2,7 @@ package skytile.publish.send;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,18 +52,16 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
           .booleanDefault(false)
           .endRecord();
 
-  /** Java's reader holds a block back until this many more bytes come. Noise does not compress. */
-  private static final byte[] PADDING = new byte[8192];
+  /** Java's reader holds a block back until this many more bytes come. */
+  private static final int PADDING_BYTES = 8192;
 
-  static {
-    new Random(1).nextBytes(PADDING);
-  }
+  private static final ByteBuffer PADDING = ByteBuffer.allocateDirect(PADDING_BYTES);
 
   /** A whole container that holds one alert. */
   public static byte[] single(AlertSchema schema, byte[] alert) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     out.writeBytes(PLAIN.header(schema));
-    out.writeBytes(PLAIN.block(1, alert, alert.length));
+    out.writeBytes(PLAIN.block(1, alert));
     return out.toByteArray();
   }
 
@@ -91,26 +90,27 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   }
 
   @Override
-  public Optional<Frame> frame(int count, int length) {
-    return codec.equals("null")
-        ? Optional.of(new Frame(opening(count, length), SYNC))
-        : Optional.empty();
+  public boolean isRendered() {
+    return !codec.equals("null");
   }
 
   @Override
-  public byte[] block(int count, byte[] alerts, int length) {
-    ByteBuffer body = compress(ByteBuffer.wrap(alerts, 0, length));
-    byte[] opening = opening(count, body.remaining());
-    return ByteBuffer.allocate(opening.length + body.remaining() + SYNC.length)
-        .put(opening)
-        .put(body)
-        .put(SYNC)
-        .array();
+  public Frame frame(int count, int length) {
+    return new Frame(opening(count, length), SYNC);
+  }
+
+  @Override
+  public byte[] render(byte[] alerts) {
+    return switch (codec) {
+      case "deflate" -> deflate(alerts);
+      case "zstandard" -> zstandard(alerts);
+      default -> alerts;
+    };
   }
 
   @Override
   public List<LongAlert.Section> sections(LongAlert alert) {
-    StoredCodec stored = StoredCodec.valueOf(codec.toUpperCase(Locale.ROOT));
+    StoredCodec stored = stored();
     byte[] tagged = ArrayUtils.addAll(new byte[hasProgress ? 1 : 0], alert.head());
     byte[] head = ArrayUtils.addAll(stored.opening, stored.store(tagged));
     byte[] tail = ArrayUtils.addAll(stored.store(alert.tail()), stored.closing);
@@ -121,24 +121,32 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
         new LongAlert.Bytes(ArrayUtils.addAll(tail, SYNC)));
   }
 
+  /** It is stored, since it must keep its length, and a compressor is dear to start. */
   @Override
-  public int growth() {
-    return 1;
+  public List<ByteBuffer> progress(ProgressMark mark, boolean isPadded) {
+    int padding = isPadded ? PADDING_BYTES : 0;
+    byte[] digest = mark.digest().toString().getBytes(US_ASCII);
+    byte[] fields = new byte[digest.length + 24];
+    int before = BinaryData.encodeInt(1, fields, 0);
+    before += BinaryData.encodeLong(mark.completeThrough(), fields, before);
+    before += BinaryData.encodeInt(padding, fields, before);
+    int end = before + BinaryData.encodeInt(digest.length, fields, before);
+    System.arraycopy(digest, 0, fields, end, digest.length);
+    end += digest.length + BinaryData.encodeBoolean(mark.isLast(), fields, end + digest.length);
+
+    StoredCodec stored = stored();
+    byte[] start = stored.startOfOneBlock(end + padding);
+    byte[] opening = opening(1, (long) start.length + end + padding + stored.closing.length);
+    ByteBuffer head = ByteBuffer.allocate(opening.length + start.length + before);
+    ByteBuffer tail = ByteBuffer.allocate(end - before + stored.closing.length + SYNC.length);
+    return List.of(
+        head.put(opening).put(start).put(fields, 0, before).flip(),
+        PADDING.slice(0, padding),
+        tail.put(fields, before, end - before).put(stored.closing).put(SYNC).flip());
   }
 
-  @Override
-  public byte[] progress(ProgressMark mark, boolean isPadded) {
-    byte[] padding = isPadded ? PADDING : new byte[0];
-    byte[] digest = mark.digest().toString().getBytes(US_ASCII);
-    byte[] record = new byte[padding.length + digest.length + 24];
-    int at = BinaryData.encodeInt(1, record, 0);
-    at += BinaryData.encodeLong(mark.completeThrough(), record, at);
-    for (byte[] field : List.of(padding, digest)) {
-      at += BinaryData.encodeInt(field.length, record, at);
-      System.arraycopy(field, 0, record, at, field.length);
-      at += field.length;
-    }
-    return block(1, record, at + BinaryData.encodeBoolean(mark.isLast(), record, at));
+  private StoredCodec stored() {
+    return StoredCodec.valueOf(codec.toUpperCase(Locale.ROOT));
   }
 
   private static byte[] opening(int count, long length) {
@@ -148,24 +156,21 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   }
 
   /** Avro's own codec leaves its native memory for the collector to free, which is far too late. */
-  private static ByteBuffer deflate(ByteBuffer raw) throws IOException {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+  private static byte[] deflate(byte[] raw) {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream(raw.length);
     try (Deflater deflater = new Deflater(1, true);
         DeflaterOutputStream out = new DeflaterOutputStream(packed, deflater, 8192)) {
-      out.write(raw.array(), raw.arrayOffset() + raw.position(), raw.remaining());
-    }
-    return ByteBuffer.wrap(packed.toByteArray());
-  }
-
-  private ByteBuffer compress(ByteBuffer raw) {
-    try {
-      return switch (codec) {
-        case "deflate" -> deflate(raw);
-        case "zstandard" -> new ZstandardCodec(1, false, true).compress(raw);
-        default -> raw;
-      };
+      out.write(raw);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    return packed.toByteArray();
+  }
+
+  /** In one call, which sizes the compressor's tables to the block, as Avro's codec does not. */
+  private static byte[] zstandard(byte[] raw) {
+    try (ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1)) {
+      return zstd.compress(raw);
     }
   }
 }

@@ -1,9 +1,5 @@
 package skytile.publish.send;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,26 +10,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.alert.AlertSchema;
 import skytile.alert.MatchedAlert;
+import skytile.buffer.AlertBytes;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.filter.Watchlist;
 import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.LongAlert;
-import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /**
- * Writes a subscription to a connection. A block ends with the alert that fills it, or with its
- * exposure, and a long alert is a block by itself, so the bytes depend on the alerts and the format
- * alone.
- *
- * <p>A stream carries one schema, and is cut before the first alert of another. One that starts
- * among older exposures keeps its header back until it has an alert to send, so that a reader who
- * resumes after the last old alert that it wants gets the new schema, and is not cut again.
+ * Cuts a subscription's alerts into blocks, for its {@link Outbox}. A block ends with the alert
+ * that fills it, or with its exposure, and a long alert is a block by itself. Only while unfinished
+ * blocks hold too much memory does one end sooner, and never on a stripe.
  */
 final class BlockWriter implements Subscriber {
   private static final Logger LOG = LoggerFactory.getLogger(BlockWriter.class);
@@ -44,79 +36,76 @@ final class BlockWriter implements Subscriber {
    */
   private static final int MATCHES_DIVISOR = 64;
 
-  /** A reader that has had this many marks can resume from them. */
-  private static final int MAX_HELD_MARKS = 64;
+  private static final int MUCH_BYTES = 16 << 10;
 
   private final StreamSender sender;
-  private final OpenStream subscription;
-  private final Function<AlertSchema, StreamFormat> formats;
-  private final StreamConnection connection;
-  private final Outbox outbox;
-  private final Executor executor;
-  private final OpenBlock block;
-  private final int tagBytes;
+  private final OpenStream stream;
+  private final StreamSocket socket;
   private final Framing framing;
   private final Optional<Watchlist> toMatch;
-  private final ProgressTracker progress;
-  private final List<ProgressMark> heldMarks = new ArrayList<>();
-  private CompletableFuture<?> longAlertSent = CompletableFuture.completedFuture(null);
-  private StreamFormat format;
+  private final boolean isTagged;
+  private final Executor executor;
+  private final Outbox outbox;
+  private final ProgressWriter progress;
 
-  /** Null until the header is sent. */
-  private @Nullable AlertSchema schema;
-
-  private boolean isAtOtherSchema;
-  private long blocks;
+  // The unfinished block. Another stripe's has a count and a length, but nothing is gathered.
+  private @Nullable OpenBlock gathered;
+  private long firstObjectId;
+  private long firstAlertId;
   private int count;
-
-  /** What the block counts as, on every stripe alike. */
   private long length;
+  private long unfinishedBytes;
 
-  private BlockWriter(
+  /** Whether its last block was large and had to be rendered. */
+  private volatile boolean rendersMuch;
+
+  private long blocks;
+  private long lastAlertId;
+  private boolean isAtOtherSchema;
+  private boolean hasEnded;
+  private boolean awaitsRewind;
+  private @Nullable Refill refill;
+
+  BlockWriter(
       StreamSender sender,
-      OpenStream subscription,
+      OpenStream stream,
       Function<AlertSchema, StreamFormat> formats,
       Framing framing,
-      StreamConnection connection) {
+      StreamSocket socket) {
     this.sender = sender;
-    this.subscription = subscription;
-    this.formats = formats;
-    this.format = formats.apply(subscription.start().schema());
-    this.connection = connection;
-    executor =
-        subscription.newExecutor(
-            why -> {
-              LOG.error("writing a stream failed", why);
-              connection.abort();
-            });
-    outbox = new Outbox(connection, sender, executor);
-    block = new OpenBlock(sender.memory(), sender.shelf());
-    tagBytes = format.isTagged() ? 1 : 0;
+    this.stream = stream;
+    this.socket = socket;
     this.framing = framing;
-    toMatch = subscription.selection().filter().flatMap(Filter::toMatch);
-    progress = new ProgressTracker(subscription.start());
+    toMatch = stream.selection().filter().flatMap(Filter::toMatch);
+    StreamFormat format = formats.apply(stream.start().schema());
+    isTagged = format.isTagged();
+    executor = stream.newExecutor(() -> rendersMuch, this::cut);
+    outbox = new Outbox(socket, sender.memory, sender.clock, () -> executor.execute(this::rewind));
+    progress =
+        new ProgressWriter(
+            outbox,
+            stream.start(),
+            formats,
+            framing.hasCheckpoints(),
+            sender.clock,
+            (delay, task) -> socket.schedule(delay, () -> executor.execute(task)));
   }
 
-  /** Streams until the subscription ends or fails, or the connection closes. */
-  static void connect(
-      StreamSender sender,
-      OpenStream subscription,
-      Function<AlertSchema, StreamFormat> formats,
-      Framing framing,
-      StreamConnection connection) {
-    BlockWriter writer = new BlockWriter(sender, subscription, formats, framing, connection);
-    subscription.keepUntil(connection.closed());
-    Futures.whenDone(connection.closed(), () -> writer.executor.execute(writer.block::discard));
-    writer.executor.execute(
+  void start() {
+    stream.keepUntil(socket.closed());
+    sender.lateness.watch(stream, progress.format().isRendered(), outbox::readerNanos);
+    Futures.whenDone(socket.closed(), () -> executor.execute(this::discard));
+    executor.execute(
         () -> {
-          writer.sendProgress(false);
-          subscription.deliverTo(writer, writer.executor);
+          progress.mark();
+          outbox.flush();
+          stream.deliverTo(this, executor);
         });
   }
 
   @Override
   public CompletableFuture<?> room() {
-    return longAlertSent.isDone() ? outbox.room() : longAlertSent;
+    return outbox.room();
   }
 
   @Override
@@ -125,200 +114,198 @@ final class BlockWriter implements Subscriber {
   }
 
   @Override
+  public int take(ChunkBytes chunk, int from, int to) {
+    if (awaitsRewind || socket.closed().isDone()) {
+      return to;
+    }
+    if (refill != null && !refill.isDone()) {
+      return refill.take(chunk, from, to);
+    }
+    beginAlert(chunk.schema(), chunk.alertId(from));
+    if (count == 0) {
+      firstObjectId = chunk.objectId(from);
+      firstAlertId = chunk.alertId(from);
+      gathered = framing.carries(blocks) ? newBlock() : null;
+    }
+    int blockBytes = progress.format().blockBytes();
+    int end = from;
+    while (end < to && length < blockBytes) {
+      gather(chunk, end++);
+    }
+    lastAlertId = chunk.alertId(end - 1);
+    if (length >= blockBytes || !pause()) {
+      finishBlock();
+      outbox.flush();
+    }
+    return end;
+  }
+
+  private void gather(ChunkBytes chunk, int row) {
+    count++;
+    if (gathered != null) {
+      gathered.add(chunk.alerts(), row, chunk.alertId(row));
+    }
+    if (gathered != null && framing.stripes() == 1) {
+      length = gathered.length();
+    } else {
+      length += (isTagged ? AlertBytes.TAG_BYTES : 0) + chunk.alerts().length(row);
+      length += toMatch.isPresent() ? toMatch.get().memoryBytes() / MATCHES_DIVISOR : 0;
+    }
+  }
+
+  /** Says whether there is memory for the block to stay unfinished. */
+  private boolean pause() {
+    if (gathered == null) {
+      return true;
+    }
+    gathered.pause();
+    double filled = countUnfinished(gathered.bytes().weight());
+    if (framing.stripes() > 1 && filled > 2) {
+      throw new Unavailable("the unfinished blocks of stripes hold too much memory");
+    }
+    return framing.stripes() > 1 || filled <= 1;
+  }
+
+  private double countUnfinished(long bytes) {
+    long more = bytes - unfinishedBytes;
+    unfinishedBytes = bytes;
+    return sender.memory.countUnfinished(more);
+  }
+
+  @Override
   public void take(LongAlert alert) {
+    if (awaitsRewind) {
+      return;
+    }
+    if (refill != null && !refill.isDone()) {
+      refill.pass(alert.alertId());
+      return;
+    }
     beginAlert(alert.schema(), alert.alertId());
-    flush();
+    finishBlock();
+    progress.beforeBlock();
+    lastAlertId = alert.alertId();
     if (framing.carries(blocks++)) {
       LongAlert whole =
           toMatch
               .map(list -> alert.extendedTo(MatchedAlert.encode(alert.light(), list::matches)))
               .orElse(alert);
-      longAlertSent = new CompletableFuture<>();
-      sendParts(subscription.longHistories().parts(whole, format.sections(whole)));
+      outbox.add(
+          new Unsent.Paged(stream.longHistories().parts(whole, progress.format().sections(whole))));
     }
+    outbox.flush();
   }
 
-  /** Takes one part at a time, as the outbox has room. Nothing else is sent meanwhile. */
-  private void sendParts(LongHistories.Parts parts) {
-    Futures.listen(
-        outbox.room().thenCompose(_ -> sendPart(parts)),
-        _ -> {},
-        why -> {
-          LOG.info("a stream is cut inside a long alert: {}", why.getMessage());
-          connection.abort();
-        });
-  }
-
-  /**
-   * A part takes its turn before it is read, since any number of streams may be waiting for one.
-   */
-  private CompletableFuture<?> sendPart(LongHistories.Parts parts) {
-    return parts
-        .next()
-        .thenAcceptAsync(
-            part -> {
-              part.filter(_ -> !subscription.isStopped()).ifPresent(this::send);
-              if (part.isEmpty()) {
-                longAlertSent.complete(null);
-              } else if (!subscription.isStopped()) {
-                sendParts(parts);
-              }
-            },
-            executor);
-  }
-
-  private void beginAlert(AlertSchema itsSchema, long alertId) {
-    begin(itsSchema);
-    if (!itsSchema.equals(schema)) {
+  private void beginAlert(AlertSchema schema, long alertId) {
+    if (!progress.beginAlert(schema, Ids.exposureOf(alertId))) {
       isAtOtherSchema = true;
       throw new Unavailable("the alert schema changes here");
     }
-    if (progress.begin(Ids.exposureOf(alertId)) && framing.hasCheckpoints()) {
-      sendProgress(false);
-    }
-  }
-
-  @Override
-  public int take(ChunkBytes alerts, int from, int to) {
-    beginAlert(alerts.schema(), alerts.alertId(from));
-    int end = toMatch.isPresent() ? gather(alerts, from, toMatch.get()) : gather(alerts, from, to);
-    count += end - from;
-    if (length >= format.blockBytes()) {
-      flush();
-    } else {
-      block.pause();
-    }
-    return end;
-  }
-
-  /** Returns the row after the last that the block takes. */
-  private int gather(ChunkBytes alerts, int from, int to) {
-    int end = from;
-    int added;
-    do {
-      end++;
-      added = alerts.length(from, end) + tagBytes * (end - from);
-    } while (end < to && length + added < format.blockBytes());
-    if (framing.carries(blocks)) {
-      block.add(alerts, from, end, tagBytes);
-    }
-    length += added;
-    return end;
-  }
-
-  /** Matches count towards a block, so any number of them is within bounds. */
-  private int gather(ChunkBytes alerts, int row, Watchlist watchlist) {
-    long counted = alerts.length(row, row + 1) + watchlist.memoryBytes() / MATCHES_DIVISOR;
-    if (framing.carries(blocks)) {
-      byte[] matched = MatchedAlert.encode(alerts.bytes(row), watchlist::matches);
-      block.add(matched, tagBytes);
-      counted = framing.stripes() == 1 ? matched.length : counted;
-    }
-    length += tagBytes + counted;
-    return row + 1;
   }
 
   @Override
   public void completed(long exposureId) {
-    flush();
-    progress.complete(exposureId);
-    sendProgress(false);
+    if (!awaitsRewind && progress.isNews(exposureId)) {
+      finishBlock();
+      progress.complete(exposureId);
+      outbox.flush();
+    }
   }
 
   @Override
   public void heartbeat() {
-    if (format.hasProgress() && room().isDone()) {
-      begin(progress.likelySchema());
-      sendProgress(false);
+    if (room().isDone() && !hasEnded) {
+      progress.heartbeat();
+      outbox.flush();
     }
   }
 
   @Override
   public void ended() {
-    begin(progress.likelySchema());
-    if (framing.hasCheckpoints()) {
-      sendProgress(true);
+    if (!awaitsRewind && !hasEnded) {
+      hasEnded = true;
+      progress.end();
+      outbox.finish(socket::end);
     }
-    send(format.trailer());
-    outbox.end();
   }
 
   @Override
   public void failed(Throwable why) {
     if (isAtOtherSchema) {
-      outbox.cutOnceSent();
+      progress.settle();
+      outbox.finish(socket::abort);
     } else {
-      connection.abort();
+      socket.abort();
     }
   }
 
-  /** Sends the header, and the marks that waited for it, unless that has been done. */
-  private void begin(AlertSchema withSchema) {
-    if (schema == null) {
-      schema = withSchema;
-      format = formats.apply(withSchema);
-      send(format.header(withSchema));
-      heldMarks.forEach(this::send);
-      heldMarks.clear();
-    }
-  }
-
-  private void sendProgress(boolean isLast) {
-    if (progress.likelySchema().equals(progress.liveSchema())
-        || heldMarks.size() == MAX_HELD_MARKS) {
-      begin(progress.likelySchema());
-    }
-    if (!format.hasProgress()) {
+  private void rewind() {
+    List<Unsent.Block> dropped = outbox.beginRefill();
+    if (isAtOtherSchema) {
+      socket.abort(); // It was about to be cut, and its reader resumes from wherever it is.
       return;
     }
-    if (schema == null) {
-      heldMarks.add(progress.mark(isLast));
-    } else {
-      send(progress.mark(isLast));
-    }
+    refill = new Refill(outbox, dropped, lastAlertId, this::newBlock, this::fill);
+    awaitsRewind = true;
+    stream.rewind(dropped.getFirst().firstObjectId, dropped.getFirst().firstAlertId);
   }
 
-  private void flush() {
+  @Override
+  public void rewound() {
+    awaitsRewind = false;
+  }
+
+  private OpenBlock newBlock() {
+    return new OpenBlock(isTagged, toMatch);
+  }
+
+  private void finishBlock() {
     if (count == 0) {
       return;
     }
-    if (framing.carries(blocks++)) {
-      sendBlock();
+    progress.beforeBlock();
+    if (gathered != null) {
+      OpenBlock source = takeGathered(gathered);
+      var block = new Unsent.Block(progress.format(), firstObjectId, firstAlertId, count);
+      outbox.add(block, source);
+      fill(block, source);
     }
+    blocks++;
     count = 0;
     length = 0;
   }
 
-  private void sendBlock() {
-    OpenBlock.Body body = block.take();
-    List<ByteBuf> slices = body.slices();
-    int bytes = slices.stream().mapToInt(ByteBuf::readableBytes).sum();
-    Optional<StreamFormat.Frame> frame = format.frame(count, bytes);
-    if (frame.isPresent()) {
-      slices.addFirst(Unpooled.wrappedBuffer(frame.get().opening()));
-      slices.add(Unpooled.wrappedBuffer(frame.get().closing()));
-      outbox.add(slices, body.weight());
+  private OpenBlock takeGathered(OpenBlock block) {
+    double _ = countUnfinished(0);
+    gathered = null;
+    block.finish();
+    return block;
+  }
+
+  private void fill(Unsent.Block block, OpenBlock source) {
+    if (!block.format.isRendered()) {
+      outbox.fill(block, source, source.bytes());
       return;
     }
-    StreamFormat its = format;
-    int alerts = count;
-    CompletableFuture<byte[]> rendered =
-        sender.render(subscription.origin(), () -> its.block(alerts, join(slices, bytes), bytes));
-    Futures.whenDone(rendered, () -> slices.forEach(ByteBuf::release));
-    outbox.add(rendered, Math.max(body.weight(), (long) format.growth() * bytes));
+    rendersMuch = source.length() >= MUCH_BYTES;
+    CompletableFuture<?> filled =
+        sender
+            .renderer
+            .render(block.format, stream.selection().history(), stream.origin(), source)
+            .thenAccept(bytes -> outbox.fill(block, source, bytes));
+    if (filled.state() != CompletableFuture.State.SUCCESS) {
+      Futures.listen(filled, _ -> outbox.flush(), this::cut);
+    }
   }
 
-  static byte[] join(List<ByteBuf> slices, int length) {
-    ByteBuffer joined = ByteBuffer.allocate(length);
-    slices.forEach(slice -> joined.put(slice.nioBuffer()));
-    return joined.array();
+  private void discard() {
+    if (gathered != null) {
+      takeGathered(gathered).bytes().release();
+    }
   }
 
-  private void send(ProgressMark mark) {
-    outbox.addMark(isPadded -> format.progress(mark, isPadded));
-  }
-
-  private void send(byte[] bytes) {
-    outbox.add(List.of(Unpooled.wrappedBuffer(bytes)), bytes.length);
+  private void cut(Throwable why) {
+    LOG.error("writing a stream failed", why);
+    socket.abort();
   }
 }

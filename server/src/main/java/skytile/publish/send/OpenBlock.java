@@ -1,120 +1,74 @@
 package skytile.publish.send;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import skytile.publish.stream.ChunkBytes;
+import java.util.Optional;
+import skytile.alert.MatchedAlert;
+import skytile.buffer.AlertBytes;
+import skytile.buffer.SlabRanges;
+import skytile.filter.Watchlist;
 
-/**
- * The alerts that one connection has gathered for its next block. A long run of them is slices of
- * its chunk's pages, and anything else is copied.
- */
+/** The Avro alerts that are being gathered for one block. */
 final class OpenBlock {
-  /**
-   * A block's alerts, for the receiver to release.
-   *
-   * @param weight the memory that they keep alive
-   */
-  record Body(List<ByteBuf> slices, long weight) {}
+  /** An alert's ids and position lie within so many bytes of its start. */
+  private static final int POSITION_BYTES = 96;
 
-  /** A shorter run of alerts is cheaper to copy than to send as a buffer of its own. */
-  private static final int LEND_BYTES = 16 << 10;
+  private final int tagBytes;
+  private final Optional<Watchlist> toMatch;
+  private final LongList alertIds = new LongArrayList();
+  private final IntList ends = new IntArrayList();
+  private final SlabRanges bytes = new SlabRanges();
 
-  private final int pageBytes;
-  private final Pages copies;
-  private final BlockShelf shelf;
-  private List<ByteBuf> slices = new ArrayList<>();
-  private int copiesLent;
-  private long weight;
+  /** Those since the last pause, uncopied. */
+  private final SlabRanges latest = new SlabRanges();
 
-  /** What the shelf knows it to hold. */
-  private long heldBytes;
-
-  /** Has what comes before the slices. */
-  private BlockShelf.@Nullable Place shelved;
-
-  OpenBlock(PagePool pool, BlockShelf shelf) {
-    this.shelf = shelf;
-    pageBytes = pool.pageBytes();
-    copies = new Pages(pool);
+  OpenBlock(boolean isTagged, Optional<Watchlist> toMatch) {
+    tagBytes = isTagged ? AlertBytes.TAG_BYTES : 0;
+    this.toMatch = toMatch;
   }
 
-  /** Adds a range of rows, each after so many bytes of tag. */
-  void add(ChunkBytes alerts, int from, int to, int tagBytes) {
-    for (int row = from; row < to; row++) {
-      add(alerts.bytes(row), tagBytes);
+  void add(AlertBytes alerts, int row, long alertId) {
+    latest.share(alerts.slab(row), alerts.start(row) - tagBytes, tagBytes + alerts.length(row));
+    if (toMatch.isPresent()) {
+      byte[] start = new byte[Math.min(POSITION_BYTES, alerts.length(row))];
+      alerts.view(row).get(start);
+      latest.copy(
+          ByteBuffer.wrap(MatchedAlert.encode(start, toMatch.get()::matches))
+              .position(start.length));
     }
+    alertIds.add(alertId);
+    ends.add(length());
   }
 
-  void add(byte[] alert, int tagBytes) {
-    copies.append(Pages.ZERO, 0, tagBytes);
-    copies.append(alert);
-  }
-
-  /** Says that the block stays unfinished for now. If memory is short, it then holds none. */
+  /** Copies its alerts, which would each keep a whole slab alive while it waits for more. */
   void pause() {
-    long more = weight + copies.capacity() - heldBytes;
-    heldBytes += more;
-    if (more > 0 && !shelf.hold(more)) {
-      shelved = shelved == null ? shelf.takePlace() : shelved;
-      List<ByteBuf> held = takeHeld().slices();
-      try {
-        shelved.append(held);
-      } finally {
-        held.forEach(ByteBuf::release);
-      }
-    }
+    bytes.copy(latest);
+    latest.release();
   }
 
-  /** Gives what was added, and starts again. */
-  Body take() {
-    if (shelved == null) {
-      return takeHeld();
-    }
-    byte[] start = shelved.read(0, shelved.length());
-    leaveShelf();
-    Body rest = takeHeld();
-    rest.slices().addFirst(Unpooled.wrappedBuffer(start));
-    return new Body(rest.slices(), rest.weight() + start.length);
+  void finish() {
+    bytes.share(latest);
+    latest.release();
   }
 
-  void discard() {
-    takeHeld().slices().forEach(ByteBuf::release);
-    leaveShelf();
+  /** What it had at the last pause, or when it was finished. */
+  SlabRanges bytes() {
+    return bytes;
   }
 
-  private void leaveShelf() {
-    try (var _ = shelved) {
-      shelved = null;
-    }
+  int length() {
+    return bytes.length() + latest.length();
   }
 
-  private Body takeHeld() {
-    shelf.hold(-heldBytes);
-    heldBytes = 0;
-    if (slices.isEmpty() && copies.length() < LEND_BYTES) {
-      // A page for each small block would let a crowd of narrow filters fill a small node.
-      ByteBuffer small = ByteBuffer.allocate(copies.length());
-      copies.copy(0, copies.length(), small);
-      slices.add(Unpooled.wrappedBuffer(small.array()));
-      weight = copies.length();
-    } else {
-      lendCopies();
-      weight += copies.capacity();
-    }
-    Body body = new Body(slices, weight);
-    copies.release();
-    copiesLent = 0;
-    slices = new ArrayList<>();
-    weight = 0;
-    return body;
+  LongList alertIds() {
+    return alertIds;
   }
 
-  private void lendCopies() {
-    copies.lend(copiesLent, copies.length(), slices::add);
-    copiesLent = copies.length();
+  /** Where an alert starts in the bytes, or where the last one ends. */
+  int start(int index) {
+    return index == 0 ? 0 : ends.getInt(index - 1);
   }
 }

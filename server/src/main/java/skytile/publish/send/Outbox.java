@@ -1,195 +1,375 @@
 package skytile.publish.send;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.publish.stream.OpenStream;
+import skytile.buffer.SlabRanges;
 import skytile.world.Futures;
 
 /**
- * One connection's blocks that are being rendered or sent, in order, on its executor. It always has
- * room for one. While the node has memory, it takes enough to keep the socket busy, and to render
- * on many cores for a reader that is waiting. While it has little, they go through the {@link
- * Overflow}.
+ * What one stream has yet to give to its socket, in order. The stream's executor adds to it, the
+ * socket's thread takes from it, and the {@link SendMemory} may drop its blocks' bytes at any time.
+ * A dropped block keeps its place, so the stream goes on with the very byte at which it stopped.
  */
 final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
-  private static final int OWN_BYTES = 32 << 10;
-  private static final int LEAST_UNSENT_BYTES = 256 << 10;
-  private static final int MOST_UNSENT_BYTES = 4 << 20;
-  private static final int MOST_BYTES = 12 << 20;
+  private static final int LEAST_WINDOW_BYTES = 256 << 10;
+  private static final int MOST_WINDOW_BYTES = 4 << 20;
+  private static final int MOST_ITEMS = 64;
 
-  /** What a progress mark counts as, its padding aside. */
-  private static final int MARK_BYTES = 256;
+  /** After so many bytes the socket's thread turns to its other connections. */
+  private static final int TURN_BYTES = 512 << 10;
 
-  /** Makes a progress mark's bytes. */
-  interface Mark {
-    byte[] bytes(boolean isPadded);
+  private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
+
+  final long number;
+  private final StreamSocket socket;
+  private final SendMemory memory;
+  private final LongSupplier clock;
+  private final Runnable askForRefill;
+  private final Queue<Unsent> items = new ArrayDeque<>();
+  private volatile CompletableFuture<?> room = CompletableFuture.completedFuture(null);
+
+  /** It grows with what the socket takes without delay, so a slow reader holds little. */
+  private long windowBytes = LEAST_WINDOW_BYTES;
+
+  private long blockBytes;
+  private int sentOfFirst;
+  private int longAlerts;
+  private Unsent.@Nullable Mark lastMark;
+  private @Nullable Runnable whenEmpty;
+  private boolean isSendDue;
+  private boolean isClosed;
+  private Blocks blocks = Blocks.AT_HAND;
+
+  // Since when the socket has been full, or has had nothing to take; and for how long it was full.
+  private boolean isFull;
+  private long sinceNanos;
+  private long fullNanos;
+
+  private enum Blocks {
+    AT_HAND,
+    DROPPED,
+    ASKED_FOR,
+    REFILLING
   }
 
-  /** A mark has its bytes only once it is written. */
-  private record Item(
-      CompletableFuture<List<ByteBuf>> bytes, long weight, boolean wasReady, @Nullable Mark mark) {}
-
-  private final StreamConnection connection;
-  private final StreamSender sender;
-  private final Executor executor;
-  private final Overflow overflow;
-  private final Queue<Item> items = new ArrayDeque<>();
-  private CompletableFuture<?> room = CompletableFuture.completedFuture(null);
-
-  /** It grows with what the socket takes at once, so a stalled reader holds little. */
-  private long mostUnsent = LEAST_UNSENT_BYTES;
-
-  private int marks;
-  private long held;
-  private long unsent;
-  private int writes;
-  private boolean isSendDue;
-  private boolean ending;
-  private boolean cutting;
-
-  Outbox(StreamConnection connection, StreamSender sender, Executor executor) {
-    this.executor = executor;
-    this.connection = connection;
-    this.sender = sender;
-    overflow = new Overflow(connection, sender, executor, this::settle);
+  /**
+   * Makes one.
+   *
+   * @param askForRefill has {@link #beginRefill} called soon
+   */
+  Outbox(StreamSocket socket, SendMemory memory, LongSupplier clock, Runnable askForRefill) {
+    this.socket = socket;
+    this.memory = memory;
+    this.clock = clock;
+    this.askForRefill = askForRefill;
+    sinceNanos = clock.getAsLong();
+    number = memory.enter(this);
+    Futures.whenDone(socket.closed(), this::close);
   }
 
   CompletableFuture<?> room() {
     return room;
   }
 
-  /** Adds bytes that count as this much memory. What one step adds is written together. */
-  void add(List<ByteBuf> bytes, long weight) {
-    addReady(new Item(CompletableFuture.completedFuture(bytes), weight, true, null));
-  }
-
-  /** Of the marks that are queued together only the last is padded, which covers the others. */
-  void addMark(Mark mark) {
-    marks++;
-    addReady(new Item(CompletableFuture.completedFuture(List.of()), MARK_BYTES, true, mark));
-  }
-
-  /** Adds a block that is being rendered, and will take about this much memory. */
-  void add(CompletableFuture<byte[]> rendered, long weight) {
-    CompletableFuture<List<ByteBuf>> bytes =
-        rendered.thenApply(block -> List.of(Unpooled.wrappedBuffer(block)));
-    add(new Item(bytes, weight, false, null));
-    Futures.whenDone(bytes, () -> executor.execute(this::send));
-  }
-
-  void end() {
-    ending = true;
-    send();
-  }
-
-  /** Closes so that the reader sees a cut, but only after all that was added. */
-  void cutOnceSent() {
-    cutting = true;
-    settle();
-  }
-
-  private void add(Item item) {
+  /** Queues something. It goes out at the next {@link #flush}, with all else in one write. */
+  synchronized void add(Unsent item) {
     items.add(item);
-    hold(item.weight());
-    checkRoom();
+    longAlerts += item instanceof Unsent.Paged ? 1 : 0;
+    if (item instanceof Unsent.Mark mark) {
+      if (lastMark != null) {
+        lastMark.cover();
+      }
+      lastMark = mark;
+    }
   }
 
-  private void addReady(Item item) {
-    unsent += item.weight();
-    add(item);
-    if (!isSendDue) {
-      isSendDue = true;
-      executor.execute(this::send);
+  /** Queues a block that is about to be {@linkplain #fill filled} from these alerts. */
+  synchronized void add(Unsent.Block block, OpenBlock source) {
+    block.source = source;
+    recount(block, source.length());
+    items.add(block);
+  }
+
+  /** Gives a block its bytes, or releases them if it has been dropped meanwhile. */
+  synchronized void fill(Unsent.Block block, OpenBlock source, SlabRanges bytes) {
+    if (source.equals(block.source) && !isClosed) {
+      block.source = null;
+      hold(block, bytes);
+      recount(block, bytes.length());
+    } else {
+      bytes.release();
     }
+  }
+
+  /** Runs the task once the socket has taken everything. */
+  void finish(Runnable task) {
+    synchronized (this) {
+      whenEmpty = task;
+    }
+    flush();
+  }
+
+  void flush() {
+    wake();
+    memory.trim();
+  }
+
+  /** Has the socket's thread look at what is queued, unless it is going to. */
+  void wake() {
+    boolean starts;
+    synchronized (this) {
+      closeRoomIfFull();
+      starts = !isSendDue && (!items.isEmpty() || whenEmpty != null || !room.isDone());
+      isSendDue |= starts;
+    }
+    if (starts) {
+      socket.execute(this::send);
+    }
+  }
+
+  /** For how long its reader has kept the node waiting, in all. */
+  synchronized long readerNanos() {
+    return fullNanos + (isFull ? clock.getAsLong() - sinceNanos : 0);
+  }
+
+  /**
+   * The lowest goes first: that whose socket has been full for the longest. Of those that wait for
+   * the node, the one that has waited the longest goes last, so that some block always gets out.
+   */
+  synchronized long rankToDrop() {
+    long waitedNanos = clock.getAsLong() - sinceNanos;
+    return isFull ? -1 - waitedNanos : waitedNanos;
+  }
+
+  /** Lets go of all its memory, and returns how many blocks that drops. */
+  synchronized int drop() {
+    int dropped = 0;
+    for (Unsent item : items) {
+      dropped += item instanceof Unsent.Block block && !block.isDropped() ? 1 : 0;
+      letGo(item);
+    }
+    if (dropped > 0) {
+      blocks = blocks == Blocks.ASKED_FOR ? blocks : Blocks.DROPPED;
+      windowBytes = LEAST_WINDOW_BYTES;
+      closeRoomIfFull();
+    }
+    return dropped;
+  }
+
+  /** Returns all its blocks, to be {@linkplain #regather gathered again} in order. */
+  List<Unsent.Block> beginRefill() {
+    List<Unsent.Block> all = new ArrayList<>();
+    CompletableFuture<?> opened;
+    synchronized (this) {
+      int _ = drop();
+      blocks = Blocks.REFILLING;
+      for (Unsent item : items) {
+        if (item instanceof Unsent.Block block) {
+          all.add(block);
+        }
+      }
+      opened = room;
+    }
+    opened.complete(null);
+    return all;
+  }
+
+  /**
+   * Adds alerts to what has been gathered of a dropped block. Once it has them all, it is the
+   * caller's to {@link #fill}.
+   *
+   * @return false if the blocks have been dropped again, so that another refill will begin
+   */
+  synchronized boolean regather(Unsent.Block block, OpenBlock source, Consumer<OpenBlock> adder) {
+    if (blocks != Blocks.REFILLING || isClosed) {
+      return false;
+    }
+    memory.uncount(source.bytes());
+    block.held = null;
+    block.source = source;
+    adder.accept(source);
+    if (source.alertIds().size() == block.count) {
+      source.finish();
+      recount(block, source.length());
+    } else {
+      source.pause();
+      hold(block, source.bytes());
+    }
+    return true;
+  }
+
+  synchronized void endRefill() {
+    blocks = blocks == Blocks.REFILLING ? Blocks.AT_HAND : blocks;
   }
 
   private void send() {
-    isSendDue = false;
-    List<ByteBuf> ready = new ArrayList<>();
-    long weight = 0;
-    while (!items.isEmpty() && items.element().bytes().isDone()) {
-      Item item = items.remove();
-      if (item.bytes().isCompletedExceptionally()) {
-        // The connection closes before anything that follows the gap is written.
-        LOG.error("rendering a block failed", item.bytes().exceptionNow());
-        connection.abort();
-      } else if (item.mark() != null) {
-        byte[] mark = item.mark().bytes(--marks == 0);
-        ready.add(Unpooled.wrappedBuffer(mark));
-        hold(mark.length);
-        unsent += mark.length;
-        weight += mark.length;
-      } else {
-        ready.addAll(item.bytes().resultNow());
+    Runnable next;
+    CompletableFuture<?> opened;
+    try {
+      synchronized (this) {
+        next = isClosed ? () -> {} : sendSome();
+        // Not as soon as one block fits, which would wake the stream's executor for each.
+        opened = hasRoom(2) ? room : null;
       }
-      weight += item.weight();
-      unsent += item.wasReady() ? 0 : item.weight();
-    }
-    if (!ready.isEmpty() || weight > 0) {
-      write(ready, weight);
-    }
-    settle();
-  }
-
-  private void write(List<ByteBuf> bytes, long weight) {
-    boolean overflows = overflow.isBusy() || sender.memory().isShort();
-    if (overflows && overflow.take(bytes)) {
-      mostUnsent = LEAST_UNSENT_BYTES;
-      unsent -= weight;
-      hold(-weight);
+      next.run();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      LOG.error("sending a stream failed", failure);
+      socket.abort();
       return;
     }
-    long startNanos = sender.nanoTime();
-    writes++;
-    CompletableFuture<?> written = connection.write(bytes);
-    Futures.whenDone(written, () -> executor.execute(() -> sent(weight, startNanos)));
-  }
-
-  private void sent(long weight, long startNanos) {
-    mostUnsent =
-        sender.nanoTime() - startNanos < OpenStream.SLOW_NANOS
-            ? Math.min(MOST_UNSENT_BYTES, mostUnsent + weight / 8)
-            : LEAST_UNSENT_BYTES;
-    writes--;
-    unsent -= weight;
-    hold(-weight);
-    settle();
-  }
-
-  private void settle() {
-    if (ending && items.isEmpty() && !overflow.isBusy()) {
-      ending = false;
-      connection.end();
+    if (opened != null) {
+      opened.complete(null);
     }
-    // Not by what is held: a block that lies in its forerunner's page counts as no memory.
-    if (cutting && items.isEmpty() && writes == 0 && !overflow.isBusy()) {
-      connection.abort();
+  }
+
+  /** Makes at most one write, and returns what is to be done outside the lock. */
+  private Runnable sendSome() {
+    if (isFull) {
+      long waitedNanos = clock.getAsLong() - sinceNanos;
+      windowBytes = waitedNanos < SLOW_NANOS ? windowBytes : LEAST_WINDOW_BYTES;
+      fullNanos += waitedNanos;
+      sinceNanos += waitedNanos;
+      isFull = false;
     }
-    checkRoom();
+    if (write()) {
+      sinceNanos = clock.getAsLong();
+      CompletableFuture<?> writable = socket.writable();
+      isFull = !writable.isDone();
+      if (isFull || !items.isEmpty()) {
+        return () -> Futures.whenDone(writable, () -> socket.execute(this::send));
+      }
+    }
+    isSendDue = false;
+    if (items.isEmpty() && whenEmpty != null) {
+      Runnable last = whenEmpty;
+      whenEmpty = null;
+      return last;
+    }
+    if (items.peek() instanceof Unsent.Paged alert && !alert.isReading) {
+      alert.isReading = true;
+      return () -> read(alert);
+    }
+    if (items.peek() instanceof Unsent.Block && blocks == Blocks.DROPPED) {
+      blocks = Blocks.ASKED_FOR;
+      return askForRefill;
+    }
+    return () -> {};
   }
 
-  private void hold(long more) {
-    held += more;
-    sender.memory().queue(more);
+  /** Offers what is at hand, and says whether there was anything. */
+  private boolean write() {
+    List<ByteBuffer> views = new ArrayList<>();
+    IntList ends = new IntArrayList();
+    int end = 0;
+    for (Unsent item : items) {
+      int first = views.size();
+      if (!item.show(views)) {
+        break;
+      }
+      for (ByteBuffer view : views.subList(first, views.size())) {
+        int length = view.remaining();
+        view.position(view.position() + Math.clamp((long) sentOfFirst - end, 0, length));
+        end += length;
+      }
+      ends.add(end);
+      if (end - sentOfFirst >= TURN_BYTES || item instanceof Unsent.Paged) {
+        break;
+      }
+    }
+    int taken = end > sentOfFirst ? socket.offer(views) : 0;
+    windowBytes = Math.min(MOST_WINDOW_BYTES, windowBytes + taken / 4);
+    int sent = sentOfFirst + taken;
+    sentOfFirst = sent;
+    for (int at = 0; at < ends.size() && ends.getInt(at) <= sent; at++) {
+      sentOfFirst = sent - ends.getInt(at);
+      letGo(items.element());
+      if (items.element() instanceof Unsent.Paged alert) {
+        alert.isInPart = false;
+      } else {
+        items.remove();
+      }
+    }
+    return !ends.isEmpty();
   }
 
-  private void checkRoom() {
-    if (!overflow.isBusy()
-        && (held < OWN_BYTES
-            || (unsent < mostUnsent && held < MOST_BYTES && !sender.memory().isTight()))) {
-      room.complete(null);
-    } else if (room.isDone()) {
+  private void read(Unsent.Paged alert) {
+    Futures.listen(
+        (alert.isInPart ? alert.parts.again() : alert.parts.next())
+            .thenAccept(part -> receive(alert, part)),
+        _ -> flush(),
+        why -> {
+          LOG.info("a stream is cut inside a long alert: {}", why.getMessage());
+          socket.abort();
+        });
+  }
+
+  private synchronized void receive(Unsent.Paged alert, Optional<byte[]> part) {
+    alert.isReading = false;
+    alert.isInPart = true;
+    if (part.isEmpty()) {
+      items.remove();
+      longAlerts--;
+    } else if (!isClosed) {
+      hold(alert, SlabRanges.copyOf(part.get()));
+    }
+  }
+
+  private void hold(Unsent item, SlabRanges bytes) {
+    item.held = bytes;
+    memory.count(bytes);
+  }
+
+  private void letGo(Unsent item) {
+    if (item.held != null) {
+      memory.uncount(item.held);
+      item.held.release();
+      item.held = null;
+    }
+    if (item instanceof Unsent.Block block) {
+      block.source = null;
+      recount(block, 0);
+    }
+  }
+
+  private void recount(Unsent.Block block, int bytes) {
+    blockBytes += bytes - block.countedBytes;
+    block.countedBytes = bytes;
+  }
+
+  /** Whether it holds less than its bounds over this divisor. */
+  private boolean hasRoom(int divisor) {
+    return blockBytes < windowBytes / divisor
+        && !isClosed
+        && switch (blocks) {
+          case AT_HAND -> items.size() < MOST_ITEMS / divisor && longAlerts == 0;
+          case DROPPED, ASKED_FOR -> false;
+          case REFILLING -> true;
+        };
+  }
+
+  private void closeRoomIfFull() {
+    if (room.isDone() && !hasRoom(1)) {
       room = new CompletableFuture<>();
     }
+  }
+
+  private synchronized void close() {
+    isClosed = true;
+    items.forEach(this::letGo);
+    memory.leave(this);
   }
 }

@@ -58,6 +58,13 @@ enum StoredCodec implements LongAlert.PageFormat {
     return store(records, BLOCKS_A_PAGE);
   }
 
+  /** What comes before a body that is one block of this length. */
+  byte[] startOfOneBlock(int length) {
+    ByteBuffer out = ByteBuffer.allocate(opening.length + headerBytes).order(ByteOrder.LITTLE_ENDIAN);
+    putHeader(length, out.put(opening));
+    return out.array();
+  }
+
   byte[] store(byte[] bytes) {
     return store(bytes, Math.ceilDiv(bytes.length, BLOCK_BYTES));
   }

@@ -1,5 +1,7 @@
 package skytile.publish.send;
 
+import java.nio.ByteBuffer;
+import org.apache.commons.lang3.ArrayUtils;
 import java.util.List;
 import java.util.Optional;
 import skytile.alert.AlertSchema;
@@ -21,9 +23,19 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
     return false;
   }
 
-  /** What comes before and after a block's alerts, if those are sent just as they were gathered. */
-  default Optional<Frame> frame(int count, int length) {
-    return Optional.empty();
+  boolean hasMatches();
+
+  /** If not, a block's alerts are sent just as they were gathered. */
+  default boolean isRendered() {
+    return true;
+  }
+
+  /** Turns Avro alerts, which lie end to end, into the body of a block. */
+  byte[] render(byte[] alerts);
+
+  /** What comes before and after a body of this length. */
+  default Frame frame(int count, int length) {
+    return new Frame(new byte[0], new byte[0]);
   }
 
   /** A block ends with the alert that brings its gathered bytes to this. */
@@ -31,17 +43,18 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
     return 128 << 10;
   }
 
-  /** Turns some Avro alerts, which lie end to end, into the stream's next bytes. */
-  byte[] block(int count, byte[] alerts, int length);
+  /** A whole block of some Avro alerts. */
+  default byte[] block(int count, byte[] alerts) {
+    byte[] body = render(alerts);
+    Frame frame = frame(count, body.length);
+    return ArrayUtils.addAll(ArrayUtils.addAll(frame.opening(), body), frame.closing());
+  }
 
   /** The same for one alert that is too long to hold. It is not compressed. */
   List<LongAlert.Section> sections(LongAlert alert);
 
-  /** About how many times its alerts' length a block takes. */
-  int growth();
-
   /** It may go unpadded if a later mark is queued behind it. */
-  byte[] progress(ProgressMark mark, boolean isPadded);
+  List<ByteBuffer> progress(ProgressMark mark, boolean isPadded);
 
   /** What follows the last block of a stream that is complete. */
   default byte[] trailer() {

@@ -1,28 +1,40 @@
 package skytile.publish.send;
 
-import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import skytile.alert.AlertSchema;
-import skytile.limit.Holder;
-import skytile.limit.Limiter;
-import skytile.limit.Origin;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.StreamLimits;
 import skytile.world.World;
 
-/** Takes a node's streams from their alerts' bytes to their connections. Any thread may use it. */
+/** Takes a node's streams from their alerts' bytes to their sockets. Any thread may use it. */
 public final class StreamSender {
-  private final World world;
-  private final PagePool memory;
-  private final BlockShelf shelf;
-  private final Limiter renders;
+  /** Several of the largest blocks fit. */
+  private static final long LEAST_BUDGET_BYTES = 24 << 20;
+
+  final LongSupplier clock;
+  final SendMemory memory;
+  final Renderer renderer;
+  final Lateness lateness;
 
   public StreamSender(World world, StreamLimits limits) {
-    this.world = world;
-    memory = new PagePool(limits.chunkBytes() / 32, limits.live().alertCacheBytes() / 4);
-    shelf = new BlockShelf(24 << 20, limits.spillReserveBytes());
-    renders = new Limiter("renderings", limits.live().renders());
+    this(
+        world,
+        Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 4),
+        limits.live().renders());
+  }
+
+  /**
+   * Makes one.
+   *
+   * @param budgetBytes for unsent blocks. Unfinished and cached ones may each take half as much
+   */
+  public StreamSender(World world, long budgetBytes, int renders) {
+    clock = world.loop()::nanoTime;
+    memory = new SendMemory(budgetBytes);
+    renderer = new Renderer(world.senders(), renders, budgetBytes / 2);
+    lateness = new Lateness(world.loop(), world.senders());
   }
 
   /** Streams until the subscription ends or fails, or the connection closes. */
@@ -30,28 +42,17 @@ public final class StreamSender {
       OpenStream stream,
       Function<AlertSchema, StreamFormat> formats,
       Framing framing,
-      StreamConnection connection) {
-    BlockWriter.connect(this, stream, formats, framing, connection);
+      StreamSocket socket) {
+    new BlockWriter(this, stream, formats, framing, socket).start();
   }
 
-  CompletableFuture<byte[]> render(Origin client, Supplier<byte[]> work) {
-    return renders.run(
-        Holder.pinned(client),
-        1,
-        0,
-        world.senders(),
-        () -> CompletableFuture.completedFuture(work.get()));
+  /** How late this node itself is in handing alerts to readers that keep up. */
+  public Duration lateness() {
+    return lateness.latest();
   }
 
-  PagePool memory() {
-    return memory;
-  }
-
-  BlockShelf shelf() {
-    return shelf;
-  }
-
-  long nanoTime() {
-    return world.loop().nanoTime();
+  /** The memory that unsent blocks keep alive. */
+  public long unsentBytes() {
+    return memory.unsentBytes();
   }
 }

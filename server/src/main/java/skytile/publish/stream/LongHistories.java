@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +95,8 @@ public final class LongHistories {
     private int row;
     private long afterId;
 
+    private Supplier<CompletableFuture<byte[]>> last = CompletableFuture::new;
+
     private Parts(LongAlert alert, List<LongAlert.Section> sections) {
       this.alert = alert;
       this.sections = sections;
@@ -107,14 +110,22 @@ public final class LongHistories {
       return switch (sections.get(section)) {
         case LongAlert.Bytes(byte[] bytes) -> {
           section++;
+          last = () -> CompletableFuture.completedFuture(bytes);
           yield CompletableFuture.completedFuture(Optional.of(bytes));
         }
         case LongAlert.Pages(PageFormat format) -> {
           long through = Ids.exposureOf(alert.alertId()) - 1;
-          yield page(new Key(format, alert.objectId(), through, afterId), row)
-              .thenApply(this::pass);
+          Key key = new Key(format, alert.objectId(), through, afterId);
+          int firstRow = row;
+          last = () -> page(key, firstRow).thenApply(Page::bytes);
+          yield page(key, firstRow).thenApply(this::pass);
         }
       };
+    }
+
+    /** The last part once more. */
+    public CompletableFuture<Optional<byte[]>> again() {
+      return last.get().thenApply(Optional::of);
     }
 
     private Optional<byte[]> pass(Page page) {

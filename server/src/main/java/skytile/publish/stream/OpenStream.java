@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -98,9 +99,13 @@ public final class OpenStream {
     Objects.requireNonNull(cursor).rewind(StreamPoint.at(objectId, alertId));
   }
 
-  /** An executor that runs one task at a time, in this client's share of the senders. */
-  public Executor newExecutor(Consumer<Throwable> onFailure) {
-    return new SerialExecutor(task -> senders().execute(task), onFailure);
+  /**
+   * An executor that runs one task at a time, in this client's share of the senders.
+   *
+   * @param isCostly says when its tasks may take long, and so get only some of those threads
+   */
+  public Executor newExecutor(BooleanSupplier isCostly, Consumer<Throwable> onFailure) {
+    return new SerialExecutor(task -> streams.senders(isLive() && !isCostly.getAsBoolean()).shareOf(origin()).execute(task), onFailure);
   }
 
   /** Streams that are behind get only some of the threads. */

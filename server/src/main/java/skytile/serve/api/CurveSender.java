@@ -17,7 +17,7 @@ import skytile.coverage.UpperLimit;
 import skytile.exposure.DetectionCodec;
 import skytile.limit.Limiter;
 import skytile.publish.lookup.CurveBatches;
-import skytile.publish.send.StreamConnection;
+import skytile.serve.http.StreamConnection;
 import skytile.publish.stream.LongHistories;
 import skytile.serve.http.Call;
 import skytile.world.Unavailable;

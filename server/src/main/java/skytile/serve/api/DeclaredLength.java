@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import skytile.publish.send.StreamConnection;
+import skytile.serve.http.StreamConnection;
 import skytile.serve.http.Call;
 
 /**

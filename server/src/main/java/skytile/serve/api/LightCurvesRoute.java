@@ -28,7 +28,7 @@ import skytile.publish.lookup.CurveBatches;
 import skytile.publish.lookup.Lookups;
 import skytile.publish.lookup.WatchedObjects;
 import skytile.publish.send.ArrowStream;
-import skytile.publish.send.StreamConnection;
+import skytile.serve.http.StreamConnection;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
 import skytile.serve.http.Part;

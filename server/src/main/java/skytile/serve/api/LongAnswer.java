@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import skytile.publish.send.StreamConnection;
+import skytile.serve.http.StreamConnection;
 import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.LongHistories.Page;
 import skytile.serve.http.Call;

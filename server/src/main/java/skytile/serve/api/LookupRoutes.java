@@ -19,7 +19,7 @@ import skytile.limit.MemoryShare;
 import skytile.publish.lookup.Lookups;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.JsonLines;
-import skytile.publish.send.StreamConnection;
+import skytile.serve.http.StreamConnection;
 import skytile.publish.send.StreamFormat;
 import skytile.publish.stream.LongAlert;
 import skytile.publish.stream.LongHistories;

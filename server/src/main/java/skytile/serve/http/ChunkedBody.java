@@ -1,5 +1,12 @@
 package skytile.serve.http;
 
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import skytile.limit.MemoryShare;
+import io.netty.channel.unix.UnixChannel;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
@@ -13,19 +20,33 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import skytile.publish.send.StreamConnection;
+import skytile.publish.send.StreamSocket;
 
 /**
  * The body of a streamed response. Any thread may call it, and calls take effect in the order in
  * which they were made. Futures complete on an event loop, so what follows them must be light.
  */
-public final class ChunkedBody implements StreamConnection {
+public final class ChunkedBody implements StreamConnection, StreamSocket {
   private static final int LOOKS_A_STALL = 6;
+  private static final byte[] CRLF = {'\r', '\n'};
+
+  /** What Netty is given when the kernel is full, so that it tells when there is room again. */
+  private static final int PROBE_BYTES = 256;
+
+  /** What is offered must be copied for TLS, and stays so while the reader stalls. */
+  private static final int MOST_COPIED_BYTES = 256 << 10;
+
+  /** The size of a copy once stalled readers hold {@link #MOST_STUCK_BYTES} of them together. */
+  private static final int LEAST_COPIED_BYTES = 8000;
+
+  private static final long MOST_STUCK_BYTES = MemoryShare.LIVE_ALERTS.bytes() / 16;
+  private static final AtomicLong STUCK_BYTES = new AtomicLong();
 
   private final ChannelHandlerContext socket;
   private final Caller caller;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final boolean isChunked;
+  private final boolean hasTls;
   private int unsentChunks;
   private boolean isWatching;
   private long acknowledgedBytes;
@@ -33,10 +54,19 @@ public final class ChunkedBody implements StreamConnection {
   /** Of a declared length, which takes the place of the chunks' framing. */
   private long bytesLeft;
 
+  /** Of the chunk that {@link #offer} has begun. */
+  private int chunkBytesLeft;
+
+  /** Whether the response's head is known to have left Netty. */
+  private boolean isHeadSent;
+
+  private CompletableFuture<?> writable = CompletableFuture.completedFuture(null);
+
   /** Writes to this context pass below the HTTP encoder, so that a chunk can be many buffers. */
   ChunkedBody(ChannelHandlerContext socket, Caller caller, OptionalLong length) {
     isChunked = length.isEmpty();
     bytesLeft = length.orElse(Long.MAX_VALUE);
+    hasTls = socket.pipeline().get(SslHandler.class) != null;
     this.caller = caller;
     this.socket = socket;
     socket.channel().closeFuture().addListener(_ -> closed.complete(null));
@@ -75,21 +105,102 @@ public final class ChunkedBody implements StreamConnection {
           for (ByteBuf buffer : buffers) {
             var _ = socket.write(buffer, socket.voidPromise());
           }
-          if (unsentChunks++ == 0) {
-            caller.isAwaited(true);
-          }
-          flush("\r\n")
-              .addListener(
-                  write -> {
-                    caller.hasRead();
-                    caller.isAwaited(--unsentChunks > 0);
-                    caller.sent(write.isSuccess() ? bytes : 0);
-                    sent.complete(write.isSuccess());
-                  });
-          watchReader();
+          follow(flush("\r\n"), bytes, sent);
         },
         discard);
     return sent;
+  }
+
+  @Override
+  public int offer(List<ByteBuffer> bytes) {
+    boolean isDirect = isHeadSent && socket.channel() instanceof UnixChannel && !hasTls;
+    int mostCopied = STUCK_BYTES.get() < MOST_STUCK_BYTES ? MOST_COPIED_BYTES : LEAST_COPIED_BYTES;
+    int offered = 0;
+    for (ByteBuffer some : bytes) {
+      offered += some.remaining();
+    }
+    offered = isDirect ? offered : Math.min(offered, mostCopied);
+    GatheredWrite write = new GatheredWrite();
+    if (chunkBytesLeft == 0) {
+      chunkBytesLeft = offered;
+      write.add(ByteBuffer.wrap((Integer.toHexString(offered) + "\r\n").getBytes(US_ASCII)));
+    }
+    int start = write.length();
+    int end = start + Math.min(offered, chunkBytesLeft);
+    for (ByteBuffer some : bytes) {
+      write.add(some.limit(some.position() + Math.min(some.remaining(), end - write.length())));
+    }
+    if (end - start == chunkBytesLeft) {
+      write.add(ByteBuffer.wrap(CRLF));
+    }
+    int sent = isDirect ? writeDirectly(write) : 0;
+    if (sent < write.length()) {
+      // The copy never ends inside the chunk's framing.
+      int to = isDirect && sent + PROBE_BYTES < end ? sent + PROBE_BYTES : write.length();
+      writeCopy(write.copy(sent, to, socket.alloc()));
+      sent = to;
+    }
+    int taken = Math.min(sent, end) - start;
+    chunkBytesLeft -= taken;
+    caller.sent(taken);
+    return taken;
+  }
+
+  /** After a failure, the copy that follows fails too, and Netty closes the connection. */
+  private int writeDirectly(GatheredWrite write) {
+    try {
+      return write.writeTo((UnixChannel) socket.channel());
+    } catch (IOException reset) {
+      return 0;
+    }
+  }
+
+  private void writeCopy(ByteBuf copy) {
+    int bytes = copy.readableBytes();
+    CompletableFuture<Boolean> sent = new CompletableFuture<>();
+    STUCK_BYTES.addAndGet(bytes);
+    writable =
+        sent.thenAccept(
+            isSent -> {
+              STUCK_BYTES.addAndGet(-bytes);
+              isHeadSent = true;
+              if (!isSent) {
+                abort();
+              }
+            });
+    follow(socket.writeAndFlush(copy), 0, sent);
+  }
+
+  @Override
+  public CompletableFuture<?> writable() {
+    return writable;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    inOrder(task, () -> {});
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    execute(
+        () -> {
+          var _ = socket.executor().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+        });
+  }
+
+  private void follow(ChannelFuture written, long bytes, CompletableFuture<Boolean> sent) {
+    if (unsentChunks++ == 0) {
+      caller.isAwaited(true);
+    }
+    written.addListener(
+        write -> {
+          caller.hasRead();
+          caller.isAwaited(--unsentChunks > 0);
+          caller.sent(write.isSuccess() ? bytes : 0);
+          sent.complete(write.isSuccess());
+        });
+    watchReader();
   }
 
   /**

@@ -2,6 +2,7 @@ package skytile.publish.send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Random;
@@ -14,12 +15,12 @@ class AvroContainerTest {
   @CsvSource({"1, 256", "8200, 256", "8200, 4", "3000000, 256", "3000000, 16", "3000000, 1"})
   void aDeflatedBlockHasTheBytesThatAvrosOwnCodecGives(int length, int values) throws IOException {
     Random random = new Random(1);
-    byte[] alerts = new byte[length + 9];
+    byte[] alerts = new byte[length];
     for (int at = 0; at < alerts.length; at++) {
       alerts[at] = (byte) random.nextInt(values);
     }
     ByteBuffer avros = new DeflateCodec(1).compress(ByteBuffer.wrap(alerts, 0, length));
-    assertThat(new AvroContainer("deflate", false, false).block(7, alerts, length))
-        .isEqualTo(AvroContainer.PLAIN.block(7, avros.array(), avros.remaining()));
+    assertThat(new AvroContainer("deflate", false, false).block(7, alerts))
+        .isEqualTo(AvroContainer.PLAIN.block(7, Arrays.copyOf(avros.array(), avros.remaining())));
   }
 }

@@ -106,7 +106,7 @@ class LongHistoryEndToEndTest {
     byte[] batches = arrow.header(Recipe.of(Recipe.NEWEST).schema());
     byte[] lines = {};
     for (byte[] alert : expected) {
-      batches = ArrayUtils.addAll(batches, arrow.block(1, alert, alert.length));
+      batches = ArrayUtils.addAll(batches, arrow.block(1, alert));
       lines =
           ArrayUtils.addAll(
               lines, AlertJson.lines(Recipe.of(Recipe.NEWEST).schema(), alert, alert.length));

@@ -92,19 +92,6 @@ class SlowReadersTest {
     assertThat(drain(open.get(98))).isEqualTo(prompt);
   }
 
-  private static List<String> spillFiles() throws IOException {
-    long pid = cluster.local().node(0).process().orElseThrow().pid();
-    List<String> targets = new ArrayList<>();
-    for (File descriptor : new File("/proc/" + pid + "/fd").listFiles()) {
-      try {
-        targets.add(Files.readSymbolicLink(descriptor.toPath()).toString());
-      } catch (NoSuchFileException closedMeanwhile) {
-        // It was not the spill file, which the stalled readers keep open.
-      }
-    }
-    return targets.stream().filter(file -> file.matches(".*/spill-.* \\(deleted\\)")).toList();
-  }
-
   /** They share their chunks, but encryption gives each a copy of its own. */
   @Test
   void readersThatStallAtOnePlaceHoldNobodyUpAndLoseNothing() throws IOException {
@@ -114,9 +101,6 @@ class SlowReadersTest {
     }
     Sum prompt = drain(connect(query));
     assertThat(prompt.bytes()).isGreaterThan(3L * TWINS * TWINS * 38);
-    assertThat(spillFiles())
-        .hasSizeBetween(https ? 1 : 0, 1)
-        .allMatch(file -> file.startsWith(cluster.dataDir(0) + "/"));
     assertThat(drain(open.getFirst())).isEqualTo(prompt);
     assertThat(drain(open.getLast())).isEqualTo(prompt);
   }

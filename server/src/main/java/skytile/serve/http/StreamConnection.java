@@ -1,10 +1,10 @@
-package skytile.publish.send;
+package skytile.serve.http;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The connection that a stream's bytes go to. Any thread may use it. */
+/** The connection that a long answer goes to. Any thread may use it. */
 public interface StreamConnection {
   /**
    * Sends and releases the buffers. The future ends once they are gone, with false if they were not

@@ -1,0 +1,109 @@
+package skytile.publish.send;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import skytile.filter.Filter;
+import skytile.publish.stream.OpenStream;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/**
+ * Measures, each second, how late the node itself is. That is a live stream's lag, less the time
+ * for which its own reader kept it waiting. Any thread may use it.
+ */
+final class Lateness {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  private static final class Watched {
+    final OpenStream stream;
+    final boolean isRendered;
+    final LongSupplier readerNanos;
+    long lastReaderNanos;
+
+    /** The part of the lag that the reader may have caused. */
+    long excusedNanos;
+
+    boolean counts;
+
+    Watched(OpenStream stream, boolean isRendered, LongSupplier readerNanos) {
+      this.stream = stream;
+      this.isRendered = isRendered;
+      this.readerNanos = readerNanos;
+    }
+
+    long measure() {
+      long lagNanos = stream.lag().toNanos();
+      long waitedNanos = readerNanos.getAsLong();
+      excusedNanos = Math.min(lagNanos, excusedNanos + waitedNanos - lastReaderNanos);
+      lastReaderNanos = waitedNanos;
+      // One that is behind is served last, so it counts only if the node made it fall behind.
+      counts = stream.isLive() || (counts && excusedNanos <= lagNanos / 2);
+      return counts ? lagNanos - excusedNanos : 0;
+    }
+  }
+
+  private final Scheduler loop;
+  private final Executor executor;
+  private final Set<Watched> watched = new LinkedHashSet<>();
+  private boolean isMeasuring;
+  private volatile long latestNanos;
+
+  Lateness(Scheduler loop, Executor executor) {
+    this.loop = loop;
+    this.executor = executor;
+  }
+
+  Duration latest() {
+    return Duration.ofNanos(latestNanos);
+  }
+
+  /** A costly filter delays only itself, so its stream says nothing of the node. */
+  synchronized void watch(OpenStream stream, boolean isRendered, LongSupplier readerNanos) {
+    if (stream.selection().filter().filter(Filter::isCostly).isEmpty()) {
+      Watched one = new Watched(stream, isRendered, readerNanos);
+      watched.add(one);
+      Futures.whenDone(stream.closed(), () -> forget(one));
+      if (!isMeasuring) {
+        measureLater(0);
+      }
+    }
+  }
+
+  private synchronized void forget(Watched one) {
+    watched.remove(one);
+  }
+
+  private synchronized List<Watched> all() {
+    return List.copyOf(watched);
+  }
+
+  private synchronized void measureLater(long foundNanos) {
+    isMeasuring = !watched.isEmpty();
+    latestNanos = isMeasuring ? foundNanos : 0;
+    if (isMeasuring) {
+      loop.schedule(PERIOD, () -> executor.execute(this::measure));
+    }
+  }
+
+  /**
+   * The worst of the plain streams counts, and the median of the rendered ones: one that asks for
+   * everything as JSON may be late on a node that has time for all others.
+   */
+  private void measure() {
+    List<Watched> all = all();
+    long[] rendered = measure(all, true).sorted().toArray();
+    measureLater(
+        Math.max(
+            measure(all, false).max().orElse(0),
+            rendered.length == 0 ? 0 : rendered[(rendered.length - 1) / 2]));
+  }
+
+  private static LongStream measure(List<Watched> all, boolean areRendered) {
+    return all.stream().filter(it -> it.isRendered == areRendered).mapToLong(Watched::measure);
+  }
+}

@@ -1,0 +1,139 @@
+package skytile.publish.send;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import skytile.buffer.SlabRanges;
+import skytile.buffer.SlabRanges.Range;
+import skytile.cluster.SharedCache;
+import skytile.limit.Limiter;
+import skytile.limit.Origin;
+import skytile.world.Futures;
+import skytile.world.SharedPool;
+
+/**
+ * Compresses blocks or turns them into JSON or Arrow, once for all streams that have the same
+ * alerts in a block. A line of JSON is also shared among different blocks. Any thread may use it.
+ */
+final class Renderer {
+  /** What a cached block takes of the heap, in all and for each alert. */
+  private static final long BLOCK_BYTES = 1024;
+
+  private static final long ALERT_BYTES = 128;
+
+  private record BlockKey(StreamFormat format, boolean history, LongList alertIds) {}
+
+  private record LineKey(long alertId, boolean history) {}
+
+  /** A block's bytes, and the lines that were rendered for it. */
+  private record Rendered(SlabRanges bytes, List<LineKey> ownLines) {}
+
+  private final SharedPool threads;
+  private final Limiter turns;
+  private final Semaphore places;
+  private final SharedCache<BlockKey, Rendered> blocks;
+  private final Map<LineKey, Range> lines = new ConcurrentHashMap<>();
+  private final Counter jsonBytes =
+      Counter.builder("skytile.stream.json.bytes")
+          .description("Bytes of JSON lines that were rendered for this node's streams")
+          .register(Metrics.globalRegistry);
+
+  Renderer(SharedPool threads, int atOnce, long cacheBytes) {
+    this.threads = threads;
+    turns = new Limiter("renderings", atOnce);
+    places = new Semaphore(4 * atOnce);
+    blocks = new SharedCache<>(() -> cacheBytes, Renderer::weightOf, this::free);
+  }
+
+  /**
+   * Takes a finished block, and gives its bytes for the caller to release. If many blocks wait
+   * already, this thread renders it. So a lone stream uses several cores, and a crowd queues no
+   * alerts.
+   */
+  CompletableFuture<SlabRanges> render(
+      StreamFormat format, boolean history, Origin client, OpenBlock block) {
+    try {
+      if (format.hasMatches()) {
+        return start(format, history, client, block).thenApply(Rendered::bytes);
+      }
+      var lease =
+          blocks.lease(
+              new BlockKey(format, history, block.alertIds()),
+              () -> false,
+              _ -> start(format, history, client, block));
+      CompletableFuture<SlabRanges> shared = lease.value().thenApply(Renderer::share);
+      Futures.whenDone(shared, lease::release);
+      return shared;
+    } finally {
+      block.bytes().release();
+    }
+  }
+
+  private static SlabRanges share(Rendered cached) {
+    SlabRanges shared = new SlabRanges();
+    shared.share(cached.bytes);
+    return shared;
+  }
+
+  private CompletableFuture<Rendered> start(
+      StreamFormat format, boolean history, Origin client, OpenBlock block) {
+    byte[] avro = block.bytes().toArray();
+    Supplier<Rendered> work =
+        () ->
+            format instanceof JsonLines && !format.hasMatches()
+                ? byLine(format, history, block, avro)
+                : new Rendered(SlabRanges.copyOf(format.render(avro)), List.of());
+    if (avro.length < format.blockBytes() || !places.tryAcquire()) {
+      return Futures.attempt(() -> completedFuture(work.get()));
+    }
+    var rendered = turns.run(1, 0, threads.shareOf(client), () -> completedFuture(work.get()));
+    Futures.whenDone(rendered, places::release);
+    return rendered;
+  }
+
+  private Rendered byLine(StreamFormat format, boolean history, OpenBlock block, byte[] avro) {
+    Rendered made = new Rendered(new SlabRanges(), new ArrayList<>());
+    for (int at = 0; at < block.alertIds().size(); at++) {
+      int from = block.start(at);
+      int to = block.start(at + 1);
+      // Under the map's lock, since a crowd comes to each line at the same moment.
+      lines.compute(
+          new LineKey(block.alertIds().getLong(at), history),
+          (key, known) -> {
+            if (known != null && known.slab().tryRetain()) {
+              made.bytes.share(known.slab(), known.from(), known.length());
+              known.slab().release();
+              return known;
+            }
+            byte[] line = format.render(Arrays.copyOfRange(avro, from, to));
+            jsonBytes.increment(line.length);
+            made.ownLines.add(key);
+            return made.bytes.copyInOnePiece(ByteBuffer.wrap(line), avro.length - from);
+          });
+    }
+    return made;
+  }
+
+  /** Lines of other blocks keep those blocks' slabs alive. */
+  private static long weightOf(Rendered block) {
+    return BLOCK_BYTES
+        + ALERT_BYTES * block.ownLines.size()
+        + block.bytes.slabs().stream().distinct().mapToLong(slab -> slab.capacity()).sum();
+  }
+
+  private void free(Rendered block) {
+    block.ownLines.forEach(lines::remove);
+    block.bytes.release();
+  }
+}

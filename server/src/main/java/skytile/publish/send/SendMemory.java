@@ -1,0 +1,93 @@
+package skytile.publish.send;
+
+import static java.util.Comparator.comparingLong;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import skytile.buffer.Slab;
+import skytile.buffer.SlabRanges;
+
+/**
+ * Bounds the memory that a node's streams keep alive. Their unsent blocks are a cache: past the
+ * budget, those whose readers have kept the node waiting the longest are dropped, and built again
+ * when they can be sent. So nobody waits for memory, or is cut for it. Any thread may use it.
+ */
+final class SendMemory {
+  private record Ranked(Outbox outbox, long rank) {}
+
+  private final long budgetBytes;
+  private final Set<Outbox> outboxes = ConcurrentHashMap.newKeySet();
+
+  /** A slab counts once, however many streams have blocks in it. */
+  private final AtomicLong unsentBytes = new AtomicLong();
+
+  private final AtomicLong unfinishedBytes = new AtomicLong();
+  private final AtomicLong numbers = new AtomicLong();
+  private final Counter drops =
+      Counter.builder("skytile.stream.dropped.blocks")
+          .description("Unsent blocks that were dropped for memory, to be built again")
+          .register(Metrics.globalRegistry);
+
+  SendMemory(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** Returns a number of its own, which breaks ties. */
+  long enter(Outbox outbox) {
+    outboxes.add(outbox);
+    return numbers.incrementAndGet();
+  }
+
+  void leave(Outbox outbox) {
+    outboxes.remove(outbox);
+  }
+
+  long unsentBytes() {
+    return unsentBytes.get();
+  }
+
+  void count(SlabRanges unsent) {
+    for (Slab slab : unsent.slabs()) {
+      if (slab.enqueue()) {
+        unsentBytes.addAndGet(slab.capacity());
+      }
+    }
+  }
+
+  void uncount(SlabRanges unsent) {
+    for (Slab slab : unsent.slabs()) {
+      if (slab.dequeue()) {
+        unsentBytes.addAndGet(-slab.capacity());
+      }
+    }
+  }
+
+  /**
+   * Notes a change in what unfinished blocks hold. Dropping those would never let them finish.
+   *
+   * @return how many times their own budget they all hold now
+   */
+  double countUnfinished(long bytes) {
+    return unfinishedBytes.addAndGet(bytes) / (budgetBytes / 2.0);
+  }
+
+  /** Called after counting more, and under no outbox's lock. */
+  void trim() {
+    if (unsentBytes() > budgetBytes) {
+      sweep();
+    }
+  }
+
+  private synchronized void sweep() {
+    if (unsentBytes() > budgetBytes) {
+      outboxes.stream()
+          .map(outbox -> new Ranked(outbox, outbox.rankToDrop()))
+          .sorted(comparingLong(Ranked::rank).thenComparingLong(it -> it.outbox.number))
+          .takeWhile(_ -> unsentBytes() > budgetBytes / 4 * 3)
+          .forEach(it -> {drops.increment(it.outbox.drop()); it.outbox.wake();});
+    }
+  }
+}
