@@ -21,6 +21,7 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import skytile.world.Enclosure;
 
 /**
  * Values to bytes and back, for messages, log entries and small files. A value is the lengths of
@@ -51,7 +52,7 @@ public final class Wire {
           .visibility(PropertyAccessor.GETTER, Visibility.NONE)
           .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
           .visibility(PropertyAccessor.FIELD, Visibility.ANY)
-          .addModules(new Jdk8Module(), Attachments.module())
+          .addModules(new Jdk8Module(), Attachments.module(), Enclosures.module())
           .withConfigOverride(List.class, Wire::emptyIfMissing)
           .withConfigOverride(String.class, Wire::emptyIfMissing)
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
@@ -80,6 +81,11 @@ public final class Wire {
 
   /** The header, and then the value, in one array. */
   public static byte[] encode(byte[] header, Type type, Object value) {
+    return encode(header, type, value, List.of());
+  }
+
+  /** The same for a value that may have enclosures, which are added to the list. */
+  public static byte[] encode(byte[] header, Type type, Object value, List<Enclosure> enclosures) {
     Attachments attachments = new Attachments();
     byte[] cbor;
     try {
@@ -87,6 +93,7 @@ public final class Wire {
           codec(type)
               .writer()
               .withAttribute(Attachments.class, attachments)
+              .withAttribute(Enclosure.class, enclosures)
               .writeValueAsBytes(value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -106,6 +113,10 @@ public final class Wire {
 
   /** Reads the value that fills the array from the offset on. */
   public static Object decode(Type type, byte[] bytes, int offset) {
+    return decode(type, bytes, offset, List.of());
+  }
+
+  public static Object decode(Type type, byte[] bytes, int offset, List<Enclosure> enclosures) {
     ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).position(offset);
     int cborBytes = in.remaining() < LENGTHS_BYTES ? -1 : in.getInt();
     if (cborBytes < 0 || cborBytes + Integer.toUnsignedLong(in.getInt()) != in.remaining()) {
@@ -117,6 +128,7 @@ public final class Wire {
           codec(type)
               .reader()
               .withAttribute(Attachments.class, in.position(cborAt + cborBytes).slice())
+              .withAttribute(Enclosure.class, enclosures)
               .readValue(bytes, cborAt, cborBytes);
       if (value == null) {
         throw new Malformed("a " + type.getTypeName() + " is null");

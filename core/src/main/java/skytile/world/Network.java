@@ -1,5 +1,6 @@
 package skytile.world;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -22,14 +23,26 @@ public interface Network {
     }
   }
 
+  /** Its bytes name its enclosures by their index. */
+  record Reply(byte[] bytes, List<Enclosure> enclosures) {
+    public Reply(byte[] bytes) {
+      this(bytes, List.of());
+    }
+
+    /** For one that nobody will read. */
+    public void discard() {
+      enclosures.forEach(Enclosure::release);
+    }
+  }
+
   /**
    * Sends a request, without blocking. The future fails if the connection cannot be made or breaks,
    * and may otherwise stay open for ever: the caller cancels it at its own timeout.
    */
-  CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request);
+  CompletableFuture<Reply> call(String host, int port, Lane lane, byte[] request);
 
   /** The same, but it fails if another node than this one has that address now. */
-  default CompletableFuture<byte[]> call(
+  default CompletableFuture<Reply> call(
       int node, String host, int port, Lane lane, byte[] request) {
     return call(host, port, lane, request);
   }
@@ -38,5 +51,5 @@ public interface Network {
    * Starts to answer requests. The handler does not block, and its future does not fail. That
    * future is cancelled if the network learns that the caller has left.
    */
-  void serve(Function<byte[], CompletableFuture<byte[]>> handler);
+  void serve(Function<byte[], CompletableFuture<Reply>> handler);
 }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import skytile.world.Enclosure;
 import skytile.world.Invariants;
 
 /**
@@ -15,7 +16,7 @@ import skytile.world.Invariants;
  * follows a zero byte, which picks the alert's branch of a union with progress records. Any thread
  * may read them until the last release.
  */
-public final class AlertBytes {
+public final class AlertBytes implements Enclosure {
   /** The zero byte before each row. */
   public static final int TAG_BYTES = 1;
 
@@ -90,6 +91,7 @@ public final class AlertBytes {
     return this;
   }
 
+  @Override
   public void release() {
     int left = references.decrementAndGet();
     Invariants.check(left >= 0, "alerts are released once for each hold");

@@ -8,10 +8,10 @@ import skytile.world.Network;
 /** The network of a node that has no peers, such as a mirror or a warm-up. */
 public final class NoNetwork implements Network {
   @Override
-  public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
+  public CompletableFuture<Reply> call(String host, int port, Lane lane, byte[] request) {
     return Futures.unavailable("this node has no peers");
   }
 
   @Override
-  public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {}
+  public void serve(Function<byte[], CompletableFuture<Reply>> handler) {}
 }

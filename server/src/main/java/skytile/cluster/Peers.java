@@ -6,6 +6,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -20,9 +21,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
+import skytile.world.Enclosure;
 import skytile.world.Futures;
 import skytile.world.Invariants;
 import skytile.world.Network;
+import skytile.world.Network.Reply;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 
@@ -254,26 +257,27 @@ public final class Peers {
       return Futures.unavailable("the address of node " + node + " is not known yet");
     }
     Request<?> request = message.request;
-    CompletableFuture<byte[]> sent =
+    CompletableFuture<Reply> sent =
         network.call(node, member.host(), member.peerPort(), request.lane(), message.bytes);
     Futures.whenDone(wanted, () -> sent.cancel(false));
     Type replyType = REPLY_TYPES.get(request.getClass());
     return sent.handle(
-        (reply, failure) -> {
+        (came, failure) -> {
           if (failure != null) {
             throw new Unavailable(
                 "node " + node + " cannot be reached: " + Futures.cause(failure).getMessage());
           }
           health.heard(node);
+          byte[] reply = came.bytes();
           return switch (reply[0]) {
-            case ANSWERED -> Wire.decode(replyType, reply, 1);
+            case ANSWERED -> Wire.decode(replyType, reply, 1, came.enclosures());
             case BAD_INPUT -> throw new BadInput((String) Wire.decode(String.class, reply, 1));
             default -> throw protocol.explain(node, reply);
           };
         });
   }
 
-  private CompletableFuture<byte[]> answer(byte[] request) {
+  private CompletableFuture<Reply> answer(byte[] request) {
     if (request.length < 2
         || request[0] != Protocol.VERSION
         || request[1] < 0
@@ -291,10 +295,10 @@ public final class Peers {
       return CompletableFuture.completedFuture(refusal(outOfEpoch()));
     }
     Type replyType = REPLY_TYPES.get(handler.type());
-    CompletableFuture<byte[]> wanted = new CompletableFuture<>();
+    CompletableFuture<Reply> wanted = new CompletableFuture<>();
     Futures.listen(
         run(name, type -> Wire.decode(type, request, headerBytes(name.length())), wanted)
-            .thenApply(reply -> Wire.encode(new byte[] {ANSWERED}, replyType, reply)),
+            .thenApply(reply -> answered(replyType, reply)),
         wanted::complete,
         failure -> wanted.complete(refusal(failure)));
     return wanted;
@@ -337,8 +341,14 @@ public final class Peers {
     return new Unavailable("node " + self + " does not answer that yet");
   }
 
-  private static byte[] refusal(Throwable why) {
+  private static Reply answered(Type type, Object answer) {
+    List<Enclosure> enclosures = new ArrayList<>();
+    return new Reply(Wire.encode(new byte[] {ANSWERED}, type, answer, enclosures), enclosures);
+  }
+
+  private static Reply refusal(Throwable why) {
     byte outcome = why instanceof BadInput ? BAD_INPUT : UNAVAILABLE;
-    return Wire.encode(new byte[] {outcome}, String.class, String.valueOf(why.getMessage()));
+    return new Reply(
+        Wire.encode(new byte[] {outcome}, String.class, String.valueOf(why.getMessage())));
   }
 }

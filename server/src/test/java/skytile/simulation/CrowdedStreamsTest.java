@@ -1,12 +1,9 @@
 package skytile.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static skytile.simulation.SimulatedSocket.NEVER;
 import static skytile.simulation.SimulatedSocket.STALL_NANOS;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import java.io.ByteArrayOutputStream;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,8 +25,6 @@ import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.filter.Where;
-import skytile.limit.Holder;
-import skytile.limit.Origin;
 import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.AlertSource.ListAlerts;
@@ -56,7 +51,8 @@ class CrowdedStreamsTest {
   void aReaderIsNeverCutForThoseThatDoNotReadWhetherOrNotTheirStreamsAreOver(int rows) {
     expose(rows);
     byte[] alone = finish(open(1, "", () -> 0));
-    List<SimulatedSocket> stalled = IntStream.range(0, 10).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
+    List<SimulatedSocket> stalled =
+        IntStream.range(0, 10).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     assertThat(finish(open(1, "", () -> 0))).isEqualTo(alone);
     assertThat(stalled).noneMatch(reader -> reader.wasCut);
   }
@@ -64,7 +60,8 @@ class CrowdedStreamsTest {
   @Test
   void aReaderFromElsewhereNeedNotOutlastThoseThatDoNotRead() {
     expose(6000);
-    List<SimulatedSocket> stalled = IntStream.range(0, 40).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
+    List<SimulatedSocket> stalled =
+        IntStream.range(0, 40).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     SimulatedSocket prompt = open(1, "", () -> 0);
     prompt.address = "another";
     site.timeline.rest(Duration.ofSeconds(15));
@@ -96,7 +93,8 @@ class CrowdedStreamsTest {
     byte[] alone = finish(open(1, "", () -> 0));
     List<SimulatedSocket> slow =
         IntStream.range(0, 5).mapToObj(_ -> open(1, "", () -> 3 * STALL_NANOS)).toList();
-    List<SimulatedSocket> stalled = IntStream.range(0, 30).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
+    List<SimulatedSocket> stalled =
+        IntStream.range(0, 30).mapToObj(_ -> open(1, "", () -> NEVER)).toList();
     slow.forEach(reader -> assertThat(finish(reader)).isEqualTo(alone));
     for (SimulatedSocket reader : stalled) {
       reader.pauseNanos = () -> 0;

@@ -18,10 +18,11 @@ import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
 import skytile.world.Futures;
 import skytile.world.Network;
+import skytile.world.Network.Reply;
 
 /** A network that delays, reorders, repeats and loses messages, and is cut one way or both. */
 final class Links {
-  private record Server(Life life, Function<byte[], CompletableFuture<byte[]>> handler) {}
+  private record Server(Life life, Function<byte[], CompletableFuture<Reply>> handler) {}
 
   private final Timeline timeline;
   private final Map<Integer, Server> servers = new HashMap<>();
@@ -47,7 +48,7 @@ final class Links {
 
   boolean dropsHeartbeats;
   private double mishapRate;
-  private CompletableFuture<byte[]> lastSaveReply = new CompletableFuture<>();
+  private CompletableFuture<Reply> lastSaveReply = new CompletableFuture<>();
 
   Links(Timeline timeline, int nodes) {
     this.timeline = timeline;
@@ -59,8 +60,8 @@ final class Links {
   Network of(int node, Life life) {
     return new Network() {
       @Override
-      public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
-        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+      public CompletableFuture<Reply> call(String host, int port, Lane lane, byte[] request) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
         onCall.accept(node, request);
         if (dropsCalls.test(node, Integer.parseInt(host))
             || (dropsHeartbeats && isNamed(request, "NodeReport"))
@@ -89,7 +90,7 @@ final class Links {
       }
 
       @Override
-      public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {
+      public void serve(Function<byte[], CompletableFuture<Reply>> handler) {
         servers.put(node, new Server(life, handler));
       }
     };
@@ -136,8 +137,7 @@ final class Links {
     Arrays.fill(extraNanos, 0);
   }
 
-  private void send(
-      int from, Life caller, int to, byte[] request, CompletableFuture<byte[]> reply) {
+  private void send(int from, Life caller, int to, byte[] request, CompletableFuture<Reply> reply) {
     count(from, to, request);
     Runnable reset =
         () ->
@@ -156,8 +156,8 @@ final class Links {
               .life()
               .execute(
                   () -> {
-                    CompletableFuture<byte[]> answer = server.handler().apply(request);
-                    Futures.listen(answer, bytes -> count(to, from, bytes), _ -> {});
+                    CompletableFuture<Reply> answer = server.handler().apply(request);
+                    Futures.listen(answer, it -> count(to, from, it.bytes()), _ -> {});
                     Futures.listen(
                         answer,
                         bytes ->

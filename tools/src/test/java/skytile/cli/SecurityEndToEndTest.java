@@ -161,7 +161,10 @@ class SecurityEndToEndTest {
   private static byte[] call(NodeIdentity identity, int port) throws Exception {
     try (TlsNetwork network =
         new TlsNetwork(node.listenAt(0), identity, new Addressee(UUID.randomUUID(), 0))) {
-      return network.call(node.self().host(), port, Lane.CONTROL, new byte[1]).get(60, SECONDS);
+      return network
+          .call(node.self().host(), port, Lane.CONTROL, new byte[1])
+          .get(60, SECONDS)
+          .bytes();
     }
   }
 

@@ -20,7 +20,9 @@ record Frame(Kind kind, long call, int messageBytes, int pieceBytes) {
     /** The caller has cancelled the call. */
     CANCEL,
     /** There will be no reply. Its message is the reason. */
-    REFUSAL
+    REFUSAL,
+    /** {@link EnclosedAlerts}, of the reply that follows. Release 3 asks for none. */
+    ENCLOSURE
   }
 
   static final int HEADER_BYTES = 18;

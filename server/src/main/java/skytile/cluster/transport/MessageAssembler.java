@@ -3,12 +3,16 @@ package skytile.cluster.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import skytile.world.Enclosure;
+import skytile.world.Network.Reply;
 
 /**
- * Reassembles messages from their frames. Each byte is copied once, into the array that is handed
+ * Reassembles messages from their frames. Each byte is copied once, into the memory that is handed
  * on.
  */
 final class MessageAssembler {
@@ -16,14 +20,16 @@ final class MessageAssembler {
     /** False for a cancelled call, whose frames are then skipped and take no memory. */
     boolean wants(Frame frame);
 
-    void receive(Frame.Kind kind, long call, byte[] message);
+    void receive(Frame.Kind kind, long call, Reply message);
   }
 
   private final Receiver receiver;
   private final ByteBuf header = space(Frame.HEADER_BYTES);
   private final Map<Long, ByteBuf> unfinished = new HashMap<>();
+  private final Map<Long, List<EnclosedAlerts.Reader>> enclosures = new HashMap<>();
   private @Nullable Frame frame;
   private @Nullable ByteBuf target;
+  private EnclosedAlerts.@Nullable Reader enclosure;
   private int pieceBytesLeft;
 
   MessageAssembler(Receiver receiver) {
@@ -41,10 +47,16 @@ final class MessageAssembler {
         frame = Frame.readFrom(header);
         header.clear();
         pieceBytesLeft = frame.pieceBytes();
-        target = receiver.wants(frame) ? placeFor(frame) : null;
+        if (receiver.wants(frame) && frame.kind() == Frame.Kind.ENCLOSURE) {
+          enclosure = readerFor(frame);
+        } else if (receiver.wants(frame)) {
+          target = placeFor(frame);
+        }
       }
       int length = Math.min(pieceBytesLeft, in.readableBytes());
-      if (target == null) {
+      if (enclosure != null) {
+        enclosure.read(in, length);
+      } else if (target == null) {
         in.skipBytes(length);
       } else {
         target.writeBytes(in, length);
@@ -59,8 +71,10 @@ final class MessageAssembler {
   /** Discards the frames received so far for this call. */
   void drop(long call) {
     unfinished.remove(call);
+    takeEnclosures(call).forEach(Enclosure::release);
     if (frame != null && frame.call() == call) {
       target = null;
+      enclosure = null;
     }
   }
 
@@ -75,6 +89,24 @@ final class MessageAssembler {
     return place;
   }
 
+  private EnclosedAlerts.Reader readerFor(Frame next) {
+    var ofCall = enclosures.computeIfAbsent(next.call(), _ -> new ArrayList<>());
+    if (ofCall.isEmpty() || ofCall.getLast().bytesLeft() == 0) {
+      ofCall.add(new EnclosedAlerts.Reader(next.messageBytes()));
+    }
+    if (ofCall.getLast().bytesLeft() < next.pieceBytes()) {
+      throw new CorruptedFrameException("a piece does not fit its enclosure");
+    }
+    return ofCall.getLast();
+  }
+
+  private List<Enclosure> takeEnclosures(long call) {
+    List<EnclosedAlerts.Reader> ofCall = enclosures.remove(call);
+    return ofCall == null
+        ? List.of()
+        : ofCall.stream().<Enclosure>map(EnclosedAlerts.Reader::finish).toList();
+  }
+
   private static ByteBuf space(int bytes) {
     return Unpooled.wrappedBuffer(new byte[bytes]).clear();
   }
@@ -83,9 +115,11 @@ final class MessageAssembler {
     ByteBuf message = target;
     frame = null;
     target = null;
+    enclosure = null;
     if (message != null && !message.isWritable()) {
       unfinished.remove(ended.call());
-      receiver.receive(ended.kind(), ended.call(), message.array());
+      receiver.receive(
+          ended.kind(), ended.call(), new Reply(message.array(), takeEnclosures(ended.call())));
     }
   }
 }

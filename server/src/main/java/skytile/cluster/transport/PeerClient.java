@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import skytile.world.Network.Reply;
 import skytile.world.Unavailable;
 
 /** The side of a connection that sends requests. Calls queue here while it is still being made. */
@@ -17,7 +18,7 @@ final class PeerClient extends PeerConnection {
 
   private final String peer;
   private final Consumer<PeerClient> onEnd;
-  private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
+  private final Map<Long, CompletableFuture<Reply>> open = new HashMap<>();
   private long lastCall;
   private @Nullable Unavailable failure;
 
@@ -29,16 +30,16 @@ final class PeerClient extends PeerConnection {
   }
 
   /** Any thread may call. */
-  CompletableFuture<byte[]> call(byte[] request) {
-    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+  CompletableFuture<Reply> call(byte[] request) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
     loop.execute(() -> begin(request, reply));
     return reply;
   }
 
-  private void begin(byte[] request, CompletableFuture<byte[]> reply) {
+  private void begin(byte[] request, CompletableFuture<Reply> reply) {
     if (failure != null) {
       reply.completeExceptionally(failure);
-    } else if (open.size() >= MAX_OPEN_CALLS || !outbox.hasRoomFor(request)) {
+    } else if (open.size() >= MAX_OPEN_CALLS || !outbox.hasRoomFor(request.length)) {
       reply.completeExceptionally(unavailable("no room for " + request.length + " more bytes"));
     } else if (!reply.isDone()) {
       long call = ++lastCall;
@@ -48,14 +49,14 @@ final class PeerClient extends PeerConnection {
           reply.exceptionally(
               _ -> {
                 loop.execute(() -> cancel(call));
-                return NOTHING;
+                return new Reply(NOTHING);
               });
     }
   }
 
   private void cancel(long call) {
     if (open.remove(call) != null) {
-      outbox.drop(call);
+      outbox.drop(it -> it == call);
       assembler.drop(call);
       send(Frame.Kind.CANCEL, call, NOTHING);
     }
@@ -67,12 +68,18 @@ final class PeerClient extends PeerConnection {
   }
 
   @Override
-  public void receive(Frame.Kind kind, long call, byte[] message) {
-    CompletableFuture<byte[]> reply = open.remove(call);
+  public void receive(Frame.Kind kind, long call, Reply message) {
+    CompletableFuture<Reply> reply = open.remove(call);
     if (reply != null && kind == Frame.Kind.REPLY) {
-      handOn(message, () -> reply.complete(message));
+      handOn(
+          message.bytes(),
+          () -> {
+            if (!reply.complete(message)) {
+              message.discard();
+            }
+          });
     } else if (reply != null) {
-      reply.completeExceptionally(unavailable(new String(message, UTF_8)));
+      reply.completeExceptionally(unavailable(new String(message.bytes(), UTF_8)));
     }
   }
 
@@ -81,7 +88,8 @@ final class PeerClient extends PeerConnection {
     Unavailable lost = unavailable(reason);
     failure = lost;
     onEnd.accept(this); // first, so that a caller who tries again at once gets a new connection
-    List<CompletableFuture<byte[]>> replies = List.copyOf(open.values());
+    List<CompletableFuture<Reply>> replies = List.copyOf(open.values());
+    open.keySet().forEach(assembler::drop);
     open.clear();
     replies.forEach(reply -> reply.completeExceptionally(lost));
   }

@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Timeouts;
+import skytile.world.Network.Reply;
 
 /**
  * What both ends of a connection do: send when the socket has room, receive, and notice silence.
@@ -72,6 +73,10 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   final void send(Frame.Kind kind, long call, byte[] message) {
+    send(kind, call, new Reply(message));
+  }
+
+  final void send(Frame.Kind kind, long call, Reply message) {
     outbox.add(kind, call, message);
     sendSoon();
   }

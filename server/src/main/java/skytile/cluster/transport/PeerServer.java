@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.world.Futures;
+import skytile.world.Network.Reply;
 
 /** The side of a connection that answers requests. */
 final class PeerServer extends PeerConnection {
@@ -20,14 +21,14 @@ final class PeerServer extends PeerConnection {
 
   private final Channel channel;
   private final Addressee self;
-  private final Function<byte[], CompletableFuture<byte[]>> handler;
+  private final Function<byte[], CompletableFuture<Reply>> handler;
 
   /** The calls in progress. Each future completes if its caller cancels or disconnects. */
   private final Map<Long, CompletableFuture<Void>> open = new HashMap<>();
 
   private @Nullable String mistake;
 
-  PeerServer(Channel channel, Addressee self, Function<byte[], CompletableFuture<byte[]>> handler) {
+  PeerServer(Channel channel, Addressee self, Function<byte[], CompletableFuture<Reply>> handler) {
     super(channel.eventLoop());
     this.channel = channel;
     this.self = self;
@@ -40,7 +41,8 @@ final class PeerServer extends PeerConnection {
   }
 
   @Override
-  public void receive(Frame.Kind kind, long call, byte[] message) {
+  public void receive(Frame.Kind kind, long call, Reply content) {
+    byte[] message = content.bytes();
     if (kind == Frame.Kind.REQUEST && mistake != null) {
       send(Frame.Kind.REFUSAL, call, mistake.getBytes(UTF_8));
     } else if (kind == Frame.Kind.REQUEST) {
@@ -53,7 +55,7 @@ final class PeerServer extends PeerConnection {
     } else {
       Optional.ofNullable(open.remove(call)).ifPresent(left -> left.complete(null));
       assembler.drop(call);
-      outbox.drop(call);
+      outbox.drop(it -> it == call);
     }
   }
 
@@ -64,22 +66,24 @@ final class PeerServer extends PeerConnection {
   }
 
   private void handle(long call, byte[] request, CompletableFuture<Void> left) {
-    CompletableFuture<byte[]> handled = Futures.attempt(() -> handler.apply(request));
+    CompletableFuture<Reply> handled = Futures.attempt(() -> handler.apply(request));
     Futures.whenDone(left, () -> handled.cancel(false));
     var _ = handled.whenCompleteAsync((reply, failure) -> answer(call, reply, failure), loop);
   }
 
-  private void answer(long call, byte[] reply, @Nullable Throwable failure) {
+  private void answer(long call, Reply reply, @Nullable Throwable failure) {
     if (open.remove(call) == null) {
+      Optional.ofNullable(reply).ifPresent(Reply::discard);
       return;
     }
     if (failure != null) {
       LOG.error("a request from another node failed", failure);
       send(Frame.Kind.REFUSAL, call, "it failed to answer; see its log".getBytes(UTF_8));
-    } else if (outbox.hasRoomFor(reply)) {
+    } else if (outbox.hasRoomFor(SendQueue.lengthOf(reply))) {
       send(Frame.Kind.REPLY, call, reply);
     } else {
-      String reason = "it has no room for a reply of " + reply.length + " bytes";
+      String reason = "it has no room for a reply of " + SendQueue.lengthOf(reply) + " bytes";
+      reply.discard();
       send(Frame.Kind.REFUSAL, call, reason.getBytes(UTF_8));
     }
   }
@@ -88,6 +92,7 @@ final class PeerServer extends PeerConnection {
   void ended(String reason) {
     open.values().forEach(left -> left.complete(null));
     open.clear();
+    outbox.drop(_ -> true);
     LOG.debug("a connection from another node ended: {}", reason);
   }
 }

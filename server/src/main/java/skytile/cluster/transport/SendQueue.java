@@ -3,6 +3,12 @@ package skytile.cluster.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import skytile.buffer.AlertBytes;
+import skytile.world.Enclosure;
+import skytile.world.Network.Reply;
 
 /**
  * One connection's outgoing messages, interleaved a frame at a time: small and large messages
@@ -12,16 +18,52 @@ final class SendQueue {
   static final long MAX_SMALL_BYTES = 32 << 20;
   static final long MAX_BULK_BYTES = Frame.MAX_MESSAGE_BYTES;
 
+  /** Its enclosures go before its bytes. */
   private static final class Message {
     final Frame.Kind kind;
     final long call;
     final byte[] bytes;
+    final long length;
+    final Queue<AlertBytes> enclosures = new ArrayDeque<>(0);
+    EnclosedAlerts.@Nullable Writer writer;
+
+    // Of the first enclosure, or of the bytes.
+    int partBytes;
     int sent;
 
-    Message(Frame.Kind kind, long call, byte[] bytes) {
+    Message(Frame.Kind kind, long call, Reply content) {
       this.kind = kind;
       this.call = call;
-      this.bytes = bytes;
+      bytes = content.bytes();
+      length = lengthOf(content);
+      content.enclosures().forEach(alerts -> enclosures.add((AlertBytes) alerts));
+    }
+
+    ByteBuf nextFrame(ByteBufAllocator allocator) {
+      if (sent == 0) {
+        AlertBytes alerts = enclosures.peek();
+        writer = alerts == null ? null : new EnclosedAlerts.Writer(alerts);
+        partBytes = alerts == null ? bytes.length : (int) EnclosedAlerts.length(alerts);
+      }
+      int count = Math.min(Frame.MAX_PIECE_BYTES, partBytes - sent);
+      ByteBuf frame =
+          new Frame(writer == null ? kind : Frame.Kind.ENCLOSURE, call, partBytes, count)
+              .writeTo(allocator.directBuffer(Frame.HEADER_BYTES + count));
+      if (writer == null) {
+        frame.writeBytes(bytes, sent, count);
+      } else {
+        writer.write(frame, count);
+      }
+      sent += count;
+      if (writer != null && sent == partBytes) {
+        enclosures.remove().release();
+        sent = 0;
+      }
+      return frame;
+    }
+
+    boolean isSent() {
+      return writer == null && sent == partBytes;
     }
   }
 
@@ -29,11 +71,12 @@ final class SendQueue {
     final ArrayDeque<Message> messages = new ArrayDeque<>();
     long heldBytes;
 
-    void drop(long call) {
+    void drop(LongPredicate calls) {
       for (var each = messages.iterator(); each.hasNext(); ) {
         Message message = each.next();
-        if (message.call == call) {
-          heldBytes -= message.bytes.length;
+        if (calls.test(message.call)) {
+          heldBytes -= message.length;
+          message.enclosures.forEach(AlertBytes::release);
           each.remove();
         }
       }
@@ -44,21 +87,34 @@ final class SendQueue {
   private final MessageQueue bulk = new MessageQueue();
   private long smallBytesSinceBulk;
 
-  boolean hasRoomFor(byte[] message) {
-    MessageQueue queue = queueOf(message);
-    return queue.heldBytes + message.length <= (queue == small ? MAX_SMALL_BYTES : MAX_BULK_BYTES);
+  static long lengthOf(Reply content) {
+    long length = content.bytes().length;
+    for (Enclosure alerts : content.enclosures()) {
+      length += EnclosedAlerts.length((AlertBytes) alerts);
+    }
+    return length;
+  }
+
+  boolean hasRoomFor(long length) {
+    MessageQueue queue = queueOf(length);
+    return queue.heldBytes + length <= (queue == small ? MAX_SMALL_BYTES : MAX_BULK_BYTES);
   }
 
   void add(Frame.Kind kind, long call, byte[] message) {
-    MessageQueue queue = queueOf(message);
-    queue.messages.add(new Message(kind, call, message));
+    add(kind, call, new Reply(message));
+  }
+
+  void add(Frame.Kind kind, long call, Reply content) {
+    Message message = new Message(kind, call, content);
+    MessageQueue queue = queueOf(message.length);
+    queue.messages.add(message);
     queue.heldBytes += message.length;
   }
 
-  /** Forgets what is still unsent of this call. */
-  void drop(long call) {
-    small.drop(call);
-    bulk.drop(call);
+  /** Forgets what is still unsent of these calls. */
+  void drop(LongPredicate calls) {
+    small.drop(calls);
+    bulk.drop(calls);
   }
 
   boolean isEmpty() {
@@ -69,22 +125,17 @@ final class SendQueue {
     boolean bulkIsDue = smallBytesSinceBulk >= Frame.MAX_PIECE_BYTES && !bulk.messages.isEmpty();
     MessageQueue queue = bulkIsDue || small.messages.isEmpty() ? bulk : small;
     Message message = queue.messages.remove();
-    int length = Math.min(Frame.MAX_PIECE_BYTES, message.bytes.length - message.sent);
-    ByteBuf frame =
-        new Frame(message.kind, message.call, message.bytes.length, length)
-            .writeTo(allocator.directBuffer(Frame.HEADER_BYTES + length))
-            .writeBytes(message.bytes, message.sent, length);
-    message.sent += length;
-    if (message.sent < message.bytes.length) {
-      queue.messages.add(message);
+    ByteBuf frame = message.nextFrame(allocator);
+    if (message.isSent()) {
+      queue.heldBytes -= message.length;
     } else {
-      queue.heldBytes -= message.bytes.length;
+      queue.messages.add(message);
     }
     smallBytesSinceBulk = queue == bulk ? 0 : smallBytesSinceBulk + frame.readableBytes();
     return frame;
   }
 
-  private MessageQueue queueOf(byte[] message) {
-    return message.length <= Frame.MAX_PIECE_BYTES ? small : bulk;
+  private MessageQueue queueOf(long length) {
+    return length <= Frame.MAX_PIECE_BYTES ? small : bulk;
   }
 }

@@ -63,17 +63,16 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
+  public CompletableFuture<Reply> call(String host, int port, Lane lane, byte[] request) {
     return call(Optional.empty(), host, port, lane, request);
   }
 
   @Override
-  public CompletableFuture<byte[]> call(
-      int node, String host, int port, Lane lane, byte[] request) {
+  public CompletableFuture<Reply> call(int node, String host, int port, Lane lane, byte[] request) {
     return call(Optional.of(new Addressee(self.cluster(), node)), host, port, lane, request);
   }
 
-  private CompletableFuture<byte[]> call(
+  private CompletableFuture<Reply> call(
       Optional<Addressee> meant, String host, int port, Lane lane, byte[] request) {
     boolean isTooLarge = lane == Lane.CONTROL && request.length > Frame.MAX_PIECE_BYTES;
     Peer peer = new Peer(host, port, isTooLarge ? Lane.SAVING : lane, meant);
@@ -81,7 +80,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {
+  public void serve(Function<byte[], CompletableFuture<Reply>> handler) {
     UnknownConnections unknown = new UnknownConnections();
     var _ =
         new ServerBootstrap()

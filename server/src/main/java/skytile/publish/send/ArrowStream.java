@@ -1,10 +1,10 @@
 package skytile.publish.send;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.Schema;
 import skytile.alert.AlertSchema;
 import skytile.alert.LongHistory;

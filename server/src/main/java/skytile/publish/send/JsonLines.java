@@ -48,9 +48,11 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
 
   @Override
   public List<ByteBuffer> progress(ProgressMark mark, boolean isPadded) {
-    return List.of(ByteBuffer.wrap(("{\"completeThrough\":" + mark.completeThrough())
-        .concat(",\"digest\":\"" + mark.digest() + "\",\"isLast\":" + mark.isLast())
-        .concat(",\"alertId\":\"\",\"objectId\":\"\"}\n")
-        .getBytes(US_ASCII)));
+    return List.of(
+        ByteBuffer.wrap(
+            ("{\"completeThrough\":" + mark.completeThrough())
+                .concat(",\"digest\":\"" + mark.digest() + "\",\"isLast\":" + mark.isLast())
+                .concat(",\"alertId\":\"\",\"objectId\":\"\"}\n")
+                .getBytes(US_ASCII)));
   }
 }

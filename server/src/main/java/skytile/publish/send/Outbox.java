@@ -25,7 +25,7 @@ import skytile.world.Futures;
  */
 final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
-  private static final int LEAST_WINDOW_BYTES = 256 << 10;
+  private static final int LEAST_WINDOW_BYTES = 64 << 10;
   private static final int MOST_WINDOW_BYTES = 4 << 20;
   private static final int MOST_ITEMS = 64;
 

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,6 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import skytile.buffer.SlabRanges;
 import skytile.buffer.SlabRanges.Range;
-import skytile.cluster.SharedCache;
 import skytile.limit.Limiter;
 import skytile.limit.Origin;
 import skytile.world.Futures;
@@ -39,10 +39,22 @@ final class Renderer {
   /** A block's bytes, and the lines that were rendered for it. */
   private record Rendered(SlabRanges bytes, List<LineKey> ownLines) {}
 
+  private static final class Cached {
+    final CompletableFuture<Rendered> block = new CompletableFuture<>();
+
+    /** Those who have yet to take their share of it. */
+    int waiters;
+  }
+
   private final SharedPool threads;
   private final Limiter turns;
   private final Semaphore places;
-  private final SharedCache<BlockKey, Rendered> blocks;
+  private final long cacheBytes;
+
+  /** Oldest first, since streams pass through them in order. */
+  private final Map<BlockKey, Cached> blocks = new LinkedHashMap<>();
+
+  private long cachedBytes;
   private final Map<LineKey, Range> lines = new ConcurrentHashMap<>();
   private final Counter jsonBytes =
       Counter.builder("skytile.stream.json.bytes")
@@ -53,7 +65,7 @@ final class Renderer {
     this.threads = threads;
     turns = new Limiter("renderings", atOnce);
     places = new Semaphore(4 * atOnce);
-    blocks = new SharedCache<>(() -> cacheBytes, Renderer::weightOf, this::free);
+    this.cacheBytes = cacheBytes;
   }
 
   /**
@@ -67,22 +79,51 @@ final class Renderer {
       if (format.hasMatches()) {
         return start(format, history, client, block).thenApply(Rendered::bytes);
       }
-      var lease =
-          blocks.lease(
-              new BlockKey(format, history, block.alertIds()),
-              () -> false,
-              _ -> start(format, history, client, block));
-      CompletableFuture<SlabRanges> shared = lease.value().thenApply(Renderer::share);
-      Futures.whenDone(shared, lease::release);
-      return shared;
+      Cached fresh = new Cached();
+      BlockKey key = new BlockKey(format, history, block.alertIds());
+      Cached cached = await(key, fresh);
+      if (cached.equals(fresh)) {
+        Futures.listen(
+            Futures.attempt(() -> start(format, history, client, block)),
+            made -> fresh.block.complete(count(made)),
+            failure -> {
+              forget(key);
+              fresh.block.completeExceptionally(failure);
+            });
+      }
+      return cached.block.thenApply(made -> share(cached, made));
     } finally {
       block.bytes().release();
     }
   }
 
-  private static SlabRanges share(Rendered cached) {
+  private synchronized Cached await(BlockKey key, Cached fresh) {
+    Cached cached = blocks.computeIfAbsent(key, _ -> fresh);
+    cached.waiters++;
+    return cached;
+  }
+
+  private synchronized void forget(BlockKey key) {
+    blocks.remove(key);
+  }
+
+  private synchronized Rendered count(Rendered made) {
+    cachedBytes += weightOf(made);
+    for (var oldest = blocks.values().iterator(); cachedBytes > cacheBytes && oldest.hasNext(); ) {
+      Cached cached = oldest.next();
+      if (cached.waiters == 0) {
+        oldest.remove();
+        cachedBytes -= weightOf(cached.block.resultNow());
+        free(cached.block.resultNow());
+      }
+    }
+    return made;
+  }
+
+  private synchronized SlabRanges share(Cached cached, Rendered made) {
     SlabRanges shared = new SlabRanges();
-    shared.share(cached.bytes);
+    shared.share(made.bytes);
+    cached.waiters--;
     return shared;
   }
 

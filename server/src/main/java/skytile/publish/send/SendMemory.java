@@ -87,7 +87,11 @@ final class SendMemory {
           .map(outbox -> new Ranked(outbox, outbox.rankToDrop()))
           .sorted(comparingLong(Ranked::rank).thenComparingLong(it -> it.outbox.number))
           .takeWhile(_ -> unsentBytes() > budgetBytes / 4 * 3)
-          .forEach(it -> {drops.increment(it.outbox.drop()); it.outbox.wake();});
+          .forEach(
+              it -> {
+                drops.increment(it.outbox.drop());
+                it.outbox.wake();
+              });
     }
   }
 }

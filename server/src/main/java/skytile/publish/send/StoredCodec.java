@@ -60,7 +60,8 @@ enum StoredCodec implements LongAlert.PageFormat {
 
   /** What comes before a body that is one block of this length. */
   byte[] startOfOneBlock(int length) {
-    ByteBuffer out = ByteBuffer.allocate(opening.length + headerBytes).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer out =
+        ByteBuffer.allocate(opening.length + headerBytes).order(ByteOrder.LITTLE_ENDIAN);
     putHeader(length, out.put(opening));
     return out.array();
   }

@@ -1,9 +1,8 @@
 package skytile.publish.send;
 
 import java.nio.ByteBuffer;
-import org.apache.commons.lang3.ArrayUtils;
 import java.util.List;
-import java.util.Optional;
+import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.AlertSchema;
 import skytile.publish.stream.LongAlert;
 

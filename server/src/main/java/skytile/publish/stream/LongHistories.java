@@ -1,10 +1,10 @@
 package skytile.publish.stream;
 
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import skytile.cluster.SharedCache;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;

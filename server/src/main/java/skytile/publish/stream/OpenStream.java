@@ -1,12 +1,12 @@
 package skytile.publish.stream;
 
-import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +105,10 @@ public final class OpenStream {
    * @param isCostly says when its tasks may take long, and so get only some of those threads
    */
   public Executor newExecutor(BooleanSupplier isCostly, Consumer<Throwable> onFailure) {
-    return new SerialExecutor(task -> streams.senders(isLive() && !isCostly.getAsBoolean()).shareOf(origin()).execute(task), onFailure);
+    return new SerialExecutor(
+        task ->
+            streams.senders(isLive() && !isCostly.getAsBoolean()).shareOf(origin()).execute(task),
+        onFailure);
   }
 
   /** Streams that are behind get only some of the threads. */

@@ -17,9 +17,9 @@ import skytile.coverage.UpperLimit;
 import skytile.exposure.DetectionCodec;
 import skytile.limit.Limiter;
 import skytile.publish.lookup.CurveBatches;
-import skytile.serve.http.StreamConnection;
 import skytile.publish.stream.LongHistories;
 import skytile.serve.http.Call;
+import skytile.serve.http.StreamConnection;
 import skytile.world.Unavailable;
 
 /**

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import skytile.serve.http.StreamConnection;
 import skytile.serve.http.Call;
+import skytile.serve.http.StreamConnection;
 
 /**
  * CSV has no end mark, and a proxy may turn a cut into a clean end. So behind one a long table is

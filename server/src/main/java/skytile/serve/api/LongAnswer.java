@@ -6,10 +6,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import skytile.serve.http.StreamConnection;
 import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.LongHistories.Page;
 import skytile.serve.http.Call;
+import skytile.serve.http.StreamConnection;
 import skytile.world.Unavailable;
 
 /** An answer that is too long to hold. Its handler's thread waits while the client takes it. */

@@ -19,7 +19,6 @@ import skytile.limit.MemoryShare;
 import skytile.publish.lookup.Lookups;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.JsonLines;
-import skytile.serve.http.StreamConnection;
 import skytile.publish.send.StreamFormat;
 import skytile.publish.stream.LongAlert;
 import skytile.publish.stream.LongHistories;
@@ -28,6 +27,7 @@ import skytile.serve.http.HttpError;
 import skytile.serve.http.Json;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
+import skytile.serve.http.StreamConnection;
 
 /** An alert and light curves, by id. */
 final class LookupRoutes {

@@ -1,25 +1,26 @@
 package skytile.serve.http;
 
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
-import skytile.limit.MemoryShare;
-import io.netty.channel.unix.UnixChannel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import skytile.limit.MemoryShare;
 import skytile.publish.send.StreamSocket;
 
 /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.HashMap;
@@ -13,7 +14,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import skytile.buffer.AlertBytes;
+import skytile.world.Enclosure;
+import skytile.world.Network.Reply;
 
 class FramingTest {
   private final SendQueue outbox = new SendQueue();
@@ -28,8 +33,9 @@ class FramingTest {
             }
 
             @Override
-            public void receive(Frame.Kind kind, long call, byte[] message) {
-              assertThat(received.put(call, message)).isNull();
+            public void receive(Frame.Kind kind, long call, Reply content) {
+              assertThat(received.put(call, flat(content))).isNull();
+              content.discard();
             }
           });
 
@@ -45,8 +51,12 @@ class FramingTest {
       for (long call = 0; call < 12; call++) {
         byte[] message = new byte[sizes[random.nextInt(sizes.length)]];
         random.nextBytes(message);
-        sent.put(call, message);
-        outbox.add(Frame.Kind.REPLY, call, message);
+        Reply reply =
+            new Reply(
+                message,
+                Stream.generate(() -> enclosure(random, sizes)).limit(random.nextInt(3)).toList());
+        sent.put(call, flat(reply));
+        outbox.add(Frame.Kind.REPLY, call, reply);
       }
       while (!outbox.isEmpty()) {
         ByteBuf frame = outbox.nextFrame(ByteBufAllocator.DEFAULT);
@@ -84,13 +94,13 @@ class FramingTest {
   void aFullLaneHasRoomAgainOnceACallIsDropped() {
     byte[] bulky = new byte[(int) (SendQueue.MAX_BULK_BYTES / 64)];
     for (int call = 0; call < 64; call++) {
-      assertThat(outbox.hasRoomFor(bulky)).isTrue();
+      assertThat(outbox.hasRoomFor(bulky.length)).isTrue();
       outbox.add(Frame.Kind.REQUEST, call, bulky);
     }
-    assertThat(outbox.hasRoomFor(bulky)).isFalse();
-    assertThat(outbox.hasRoomFor(new byte[100])).isTrue();
-    outbox.drop(7);
-    assertThat(outbox.hasRoomFor(bulky)).isTrue();
+    assertThat(outbox.hasRoomFor(bulky.length)).isFalse();
+    assertThat(outbox.hasRoomFor(100)).isTrue();
+    outbox.drop(it -> it == 7);
+    assertThat(outbox.hasRoomFor(bulky.length)).isTrue();
   }
 
   @Test
@@ -103,6 +113,30 @@ class FramingTest {
       header.writeInt(fields[2]).writeInt(fields[3]);
       assertThatThrownBy(() -> Frame.readFrom(header)).isInstanceOf(CorruptedFrameException.class);
     }
+  }
+
+  private static Enclosure enclosure(Random random, int[] sizes) {
+    AlertBytes.Builder alerts = new AlertBytes.Builder(0, 0);
+    for (int rows = random.nextInt(4); rows > 0; rows--) {
+      byte[] alert = new byte[Math.max(0, sizes[random.nextInt(sizes.length)] - random.nextInt(9))];
+      random.nextBytes(alert);
+      alerts.add(alert);
+    }
+    return alerts.build();
+  }
+
+  private static byte[] flat(Reply reply) {
+    ByteBuf all = Unpooled.buffer().writeBytes(reply.bytes());
+    for (Enclosure each : reply.enclosures()) {
+      AlertBytes alerts = (AlertBytes) each;
+      all.writeInt(alerts.size());
+      for (int row = 0; row < alerts.size(); row++) {
+        all.writeInt(alerts.length(row)).writeBytes(alerts.view(row));
+      }
+    }
+    byte[] bytes = ByteBufUtil.getBytes(all);
+    all.release();
+    return bytes;
   }
 
   private void carryOneFrame() {

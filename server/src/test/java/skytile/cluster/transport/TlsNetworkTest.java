@@ -36,7 +36,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
 import skytile.node.Ports;
+import skytile.world.Futures;
 import skytile.world.Network.Lane;
+import skytile.world.Network.Reply;
 import skytile.world.Unavailable;
 
 class TlsNetworkTest {
@@ -78,7 +80,7 @@ class TlsNetworkTest {
           .hasMessageContaining("this is node 1 of cluster " + CLUSTER);
     }
 
-    assertThat(client.call(1, HOST, port, Lane.CONTROL, HELLO).join()).hasSize(1);
+    assertThat(bytes(client.call(1, HOST, port, Lane.CONTROL, HELLO)).join()).hasSize(1);
   }
 
   @Test
@@ -91,7 +93,7 @@ class TlsNetworkTest {
       byte[] request = new byte[i == 200 ? 100 << 20 : random.nextInt(1 << random.nextInt(22))];
       random.nextBytes(request);
       requests.add(request);
-      replies.add(client.call(HOST, port, Lane.CONTROL, request));
+      replies.add(bytes(client.call(HOST, port, Lane.CONTROL, request)));
       int other = random.nextInt(3 * replies.size());
       if (other < replies.size() && other != 200) {
         replies.get(other).cancel(false);
@@ -113,9 +115,9 @@ class TlsNetworkTest {
           answers.add(answer);
           return answer;
         });
-    CompletableFuture<byte[]> call = client.call(HOST, port, Lane.CONTROL, HELLO);
+    CompletableFuture<byte[]> call = bytes(client.call(HOST, port, Lane.CONTROL, HELLO));
     CompletableFuture<byte[]> givenUp = answers.take();
-    var _ = client.call(HOST, port, Lane.CONTROL, HELLO);
+    var _ = bytes(client.call(HOST, port, Lane.CONTROL, HELLO));
     CompletableFuture<byte[]> gone = answers.take();
 
     call.cancel(false);
@@ -127,7 +129,7 @@ class TlsNetworkTest {
 
   @Test
   void callsFailWhileThePeerIsDownAndWorkOnceItIsBack() throws Exception {
-    assertUnavailable(client.call(HOST, port, Lane.CONTROL, HELLO), "refused");
+    assertUnavailable(bytes(client.call(HOST, port, Lane.CONTROL, HELLO)), "refused");
     CompletableFuture<Void> arrived = new CompletableFuture<>();
     TlsNetwork server =
         serve(
@@ -135,28 +137,31 @@ class TlsNetworkTest {
               arrived.complete(null);
               return new CompletableFuture<>();
             });
-    CompletableFuture<byte[]> unanswered = client.call(HOST, port, Lane.CONTROL, HELLO);
+    CompletableFuture<byte[]> unanswered = bytes(client.call(HOST, port, Lane.CONTROL, HELLO));
     arrived.get(60, SECONDS);
     server.close();
     assertUnavailable(unanswered, "cannot call");
     serve(CompletableFuture::completedFuture);
-    assertThat(client.call(HOST, port, Lane.CONTROL, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(bytes(client.call(HOST, port, Lane.CONTROL, HELLO)).get(60, SECONDS))
+        .isEqualTo(HELLO);
   }
 
   @Test
   void aLinkThatFallsSilentIsReplacedButASlowAnswerIsAwaited() throws Exception {
     CompletableFuture<byte[]> slowAnswer = new CompletableFuture<>();
     serve(request -> request.length == 0 ? slowAnswer : completedFuture(request));
-    CompletableFuture<byte[]> slow = client.call(HOST, port, Lane.CONTROL, new byte[0]);
+    CompletableFuture<byte[]> slow = bytes(client.call(HOST, port, Lane.CONTROL, new byte[0]));
     AtomicBoolean cut = new AtomicBoolean();
     int relay = relay(_ -> cut.get());
-    assertThat(client.call(HOST, relay, Lane.CONTROL, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(bytes(client.call(HOST, relay, Lane.CONTROL, HELLO)).get(60, SECONDS))
+        .isEqualTo(HELLO);
 
     cut.set(true);
-    assertUnavailable(client.call(HOST, relay, Lane.CONTROL, HELLO), "cannot call");
-    assertUnavailable(client.call(HOST, relay, Lane.CONTROL, HELLO), "silent");
+    assertUnavailable(bytes(client.call(HOST, relay, Lane.CONTROL, HELLO)), "cannot call");
+    assertUnavailable(bytes(client.call(HOST, relay, Lane.CONTROL, HELLO)), "silent");
     cut.set(false);
-    assertThat(client.call(HOST, relay, Lane.CONTROL, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(bytes(client.call(HOST, relay, Lane.CONTROL, HELLO)).get(60, SECONDS))
+        .isEqualTo(HELLO);
     slowAnswer.complete(HELLO);
     assertThat(slow.get(60, SECONDS)).isEqualTo(HELLO);
   }
@@ -173,10 +178,12 @@ class TlsNetworkTest {
               }
               return carried > 200_000;
             });
-    CompletableFuture<byte[]> bulk = client.call(HOST, relay, Lane.CONTROL, new byte[1 << 20]);
+    CompletableFuture<byte[]> bulk =
+        bytes(client.call(HOST, relay, Lane.CONTROL, new byte[1 << 20]));
     stuck.get(60, SECONDS);
 
-    assertThat(client.call(HOST, relay, Lane.CONTROL, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+    assertThat(bytes(client.call(HOST, relay, Lane.CONTROL, HELLO)).get(60, SECONDS))
+        .isEqualTo(HELLO);
     assertThat(bulk).isNotCompleted();
   }
 
@@ -193,11 +200,11 @@ class TlsNetworkTest {
               }
               return carried > 200_000;
             });
-    CompletableFuture<byte[]> bulk = client.call(HOST, relay, busy, new byte[0]);
+    CompletableFuture<byte[]> bulk = bytes(client.call(HOST, relay, busy, new byte[0]));
     stuck.get(60, SECONDS);
 
     for (Lane other : EnumSet.complementOf(EnumSet.of(busy))) {
-      assertThat(client.call(HOST, relay, other, HELLO).get(60, SECONDS)).isEqualTo(HELLO);
+      assertThat(bytes(client.call(HOST, relay, other, HELLO)).get(60, SECONDS)).isEqualTo(HELLO);
     }
     assertThat(bulk).isNotCompleted();
   }
@@ -212,10 +219,11 @@ class TlsNetworkTest {
     NodeIdentity trusting = new NodeIdentity(member.ca(), foreign.certificate(), foreign.key());
 
     TlsNetwork server = serve(counting);
-    assertUnavailable(network(trusting).call(HOST, port, Lane.CONTROL, HELLO), "cannot call");
+    assertUnavailable(
+        bytes(network(trusting).call(HOST, port, Lane.CONTROL, HELLO)), "cannot call");
     server.close();
-    network(trusting).serve(counting);
-    assertUnavailable(client.call(HOST, port, Lane.CONTROL, HELLO), "SSLHandshakeException");
+    network(trusting).serve(request -> counting.apply(request).thenApply(Reply::new));
+    assertUnavailable(bytes(client.call(HOST, port, Lane.CONTROL, HELLO)), "SSLHandshakeException");
     assertThat(heard).hasValue(0);
   }
 
@@ -224,14 +232,15 @@ class TlsNetworkTest {
     Path early = dir.resolve("early");
     Instant nextYear = Instant.now().plus(Duration.ofDays(365));
     NodeIdentity node = Authority.create(early, nextYear).issue(0, List.of(), early);
-    network(node).serve(CompletableFuture::completedFuture);
-    assertThat(network(node).call(HOST, port, Lane.CONTROL, HELLO).get(60, SECONDS))
+    network(node).serve(request -> completedFuture(new Reply(request)));
+    assertThat(bytes(network(node).call(HOST, port, Lane.CONTROL, HELLO)).get(60, SECONDS))
         .isEqualTo(HELLO);
   }
 
   @Test
   void aHostWithNoAddressIsUnavailable() {
-    assertUnavailable(client.call("[not an address]", port, Lane.CONTROL, HELLO), "Unresolved");
+    assertUnavailable(
+        bytes(client.call("[not an address]", port, Lane.CONTROL, HELLO)), "Unresolved");
   }
 
   private static void assertUnavailable(CompletableFuture<byte[]> reply, String reason) {
@@ -251,9 +260,21 @@ class TlsNetworkTest {
     return network;
   }
 
+  private static CompletableFuture<byte[]> bytes(CompletableFuture<Reply> reply) {
+    return mapped(reply, Reply::bytes);
+  }
+
+  /** Cancelling the result cancels the source. */
+  private static <A, B> CompletableFuture<B> mapped(
+      CompletableFuture<A> source, Function<A, B> map) {
+    CompletableFuture<B> result = source.thenApply(map);
+    Futures.whenDone(result, () -> source.cancel(false));
+    return result;
+  }
+
   private TlsNetwork serve(Function<byte[], CompletableFuture<byte[]>> handler) throws IOException {
     TlsNetwork server = network(member);
-    server.serve(handler);
+    server.serve(request -> mapped(handler.apply(request), Reply::new));
     return server;
   }
 

@@ -4,22 +4,29 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import skytile.buffer.AlertBytes;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
 import skytile.node.Ports;
-import skytile.world.Invariants;
+import skytile.wire.Wire;
 import skytile.world.Network.Lane;
+import skytile.world.Network.Reply;
 
-/** Times one loopback connection, with both ends in this JVM. Its argument is a scratch folder. */
+/**
+ * Times one loopback connection, with both ends in this JVM. Its arguments are a scratch folder,
+ * and how alerts travel: {@code enclosed} or as {@code arrays}.
+ */
 final class TransportBenchmark {
   private static final String HOST = "127.0.0.1";
   private static final int REPLY_BYTES = 4 << 20;
+  private static final int ALERT_BYTES = 32 << 10;
   private static final int STREAMS = 4;
   private static final int REPLIES_A_STREAM = 200;
 
@@ -30,11 +37,15 @@ final class TransportBenchmark {
     NodeIdentity identity = Authority.create(dir).issue(0, List.of(), dir);
     int port = Ports.freeBase(1);
     InetSocketAddress address = new InetSocketAddress(InetAddress.ofLiteral(HOST), port);
-    byte[] bulk = new byte[REPLY_BYTES];
+    AlertBytes bulk = alertsOf(new byte[REPLY_BYTES]);
+    boolean isEnclosed = args[1].equals("enclosed");
     Addressee self = new Addressee(UUID.randomUUID(), 0);
     try (TlsNetwork server = new TlsNetwork(address, identity, self);
         TlsNetwork client = new TlsNetwork(address, identity, self)) {
-      server.serve(request -> completedFuture(request.length == 0 ? bulk : request));
+      server.serve(
+          request ->
+              completedFuture(
+                  request.length == 0 ? replyOf(bulk, isEnclosed) : new Reply(request)));
       for (int round = 0; round < 4; round++) {
         double idleMillis = pings(client, port, new CompletableFuture<>())[1];
         double gigabytes = 1e-9 * STREAMS * REPLIES_A_STREAM * REPLY_BYTES;
@@ -58,6 +69,24 @@ final class TransportBenchmark {
     }
   }
 
+  private static Reply replyOf(AlertBytes alerts, boolean isEnclosed) {
+    if (isEnclosed) {
+      return new Reply(new byte[0], List.of(alerts.retain()));
+    }
+    ByteBuffer all = ByteBuffer.allocate(REPLY_BYTES);
+    IntStream.range(0, alerts.size()).forEach(row -> alerts.copy(row, all));
+    return new Reply(Wire.encode(byte[].class, all.array()));
+  }
+
+  private static AlertBytes alertsOf(byte[] all) {
+    var alerts = new AlertBytes.Builder(REPLY_BYTES / ALERT_BYTES, REPLY_BYTES);
+    for (int at = 0; at < REPLY_BYTES; at += ALERT_BYTES) {
+      alerts.begin(ALERT_BYTES).put(all, at, ALERT_BYTES);
+      alerts.end();
+    }
+    return alerts.build();
+  }
+
   private static CompletableFuture<Void> fetch(TlsNetwork client, int port, int left) {
     return left == 0
         ? completedFuture(null)
@@ -65,7 +94,10 @@ final class TransportBenchmark {
             .call(HOST, port, Lane.CONTROL, new byte[0])
             .thenCompose(
                 reply -> {
-                  Invariants.check(reply.length == REPLY_BYTES, "a reply is whole");
+                  if (reply.enclosures().isEmpty()) {
+                    alertsOf(Wire.decode(byte[].class, reply.bytes())).release();
+                  }
+                  reply.discard();
                   return fetch(client, port, left - 1);
                 });
   }

@@ -2,9 +2,9 @@ package skytile.publish.send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Random;
 import org.apache.avro.file.DeflateCodec;
 import org.junit.jupiter.params.ParameterizedTest;

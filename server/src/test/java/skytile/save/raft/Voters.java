@@ -37,6 +37,7 @@ import skytile.wire.Envelope;
 import skytile.wire.Wire;
 import skytile.world.Futures;
 import skytile.world.Network;
+import skytile.world.Network.Reply;
 import skytile.world.World;
 
 /** Real logs on real folders in one process, joined by a network that reorders and can be cut. */
@@ -61,7 +62,7 @@ final class Voters implements AutoCloseable {
   private final World world = new RealWorld("", bugs::add).world();
   private final Executor wire = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
-  private final Map<Integer, Function<byte[], CompletableFuture<byte[]>>> listening =
+  private final Map<Integer, Function<byte[], CompletableFuture<Reply>>> listening =
       new ConcurrentHashMap<>();
   private final Set<Link> cut = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> bytesASecond = new ConcurrentHashMap<>();
@@ -316,10 +317,10 @@ final class Voters implements AutoCloseable {
 
   private Network network(int self) {
     return new Network() {
-      private Function<byte[], CompletableFuture<byte[]>> handler;
+      private Function<byte[], CompletableFuture<Reply>> handler;
 
       @Override
-      public CompletableFuture<byte[]> call(String host, int port, Lane lane, byte[] request) {
+      public CompletableFuture<Reply> call(String host, int port, Lane lane, byte[] request) {
         int to = port / 10;
         Call call = new Call(self, to, new String(request, 2, request[1], US_ASCII), request);
         if (call.kind().equals("Heartbeat")) {
@@ -336,21 +337,21 @@ final class Voters implements AutoCloseable {
       }
 
       @Override
-      public void serve(Function<byte[], CompletableFuture<byte[]>> handler) {
+      public void serve(Function<byte[], CompletableFuture<Reply>> handler) {
         this.handler = handler;
         listening.put(self, handler);
       }
     };
   }
 
-  private static CompletableFuture<byte[]> after(Duration delay, byte[] message) {
+  private static <T> CompletableFuture<T> after(Duration delay, T message) {
     return delay.isZero()
         ? CompletableFuture.completedFuture(message)
-        : new CompletableFuture<byte[]>()
+        : new CompletableFuture<T>()
             .completeOnTimeout(message, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  private CompletableFuture<byte[]> carry(int from, int to, byte[] message) {
+  private <T> CompletableFuture<T> carry(int from, int to, T message) {
     return CompletableFuture.supplyAsync(
         () -> {
           if (cut.contains(new Link(from, to))) {
@@ -360,7 +361,16 @@ final class Voters implements AutoCloseable {
           Stream.of(from, to)
               .map(bytesASecond::get)
               .filter(Objects::nonNull)
-              .forEach(rate -> rest(Duration.ofMillis(1000L * message.length / rate)));
+              .forEach(
+                  rate ->
+                      rest(
+                          Duration.ofMillis(
+                              1000L
+                                  * (message instanceof Reply reply
+                                          ? reply.bytes()
+                                          : (byte[]) message)
+                                      .length
+                                  / rate)));
           return message;
         },
         wire);
