@@ -32,6 +32,7 @@ public enum MemoryShare {
   // Caches on the heap.
   FILE_CACHE(80),
   TIME_TABLES(48),
+  HOT_HISTORIES(448),
   SLICE_CACHE(96),
   FEED_CACHE(64),
   LISTING_CACHE(8),

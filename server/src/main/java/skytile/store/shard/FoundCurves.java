@@ -21,7 +21,8 @@ public final class FoundCurves implements AutoCloseable {
 
   private final Layers layers;
   private final long[] objectIds;
-  private final Region region;
+  private final long[] afters;
+  private final long through;
   private final BoundedCache<Record, Object> summaries;
   private final List<Layer.Place> places;
 
@@ -34,20 +35,22 @@ public final class FoundCurves implements AutoCloseable {
   FoundCurves(
       Layers layers,
       long[] objectIds,
-      long after,
+      long[] afters,
       long through,
       BoundedCache<Record, Object> summaries) {
     this.layers = layers;
     this.objectIds = objectIds;
     this.summaries = summaries;
-    region = Region.ofExposures(after, through).around(objectIds);
+    this.afters = afters;
+    this.through = through;
+    Region region = Region.ofExposures(0, through).around(objectIds);
     places = new ArrayList<>(2 * objectIds.length);
     starts = new int[objectIds.length + 1];
     PlaceCursor cursor = new PlaceCursor(layers.layers(), region, SeekHints.keys(objectIds));
     for (int object = 0; object < objectIds.length; object++) {
       Invariants.check(
           object == 0 || objectIds[object - 1] < objectIds[object], "object ids rise strictly");
-      cursor.start(objectIds[object], Ids.lastOf(after));
+      cursor.start(objectIds[object], Ids.lastOf(afters[object]));
       for (Layer.Place place = cursor.next(); place != null; place = cursor.next()) {
         places.add(place);
       }
@@ -62,8 +65,8 @@ public final class FoundCurves implements AutoCloseable {
     for (int object = 0; object < objectIds.length; object++) {
       Tally tally = new Tally();
       for (int at = starts[object]; at < starts[object + 1]; at++) {
-        if (!places.get(at).count(region.after(), within(through), tally)) {
-          cut.add(new OpenCurves.Part(object, region.after(), at, at + 1));
+        if (!places.get(at).count(afters[object], within(through), tally)) {
+          cut.add(new OpenCurves.Part(object, afters[object], at, at + 1));
         }
       }
       sizes.counts[object] = tally.detections;
@@ -115,7 +118,7 @@ public final class FoundCurves implements AutoCloseable {
     List<OpenCurves.Part> tails = new ArrayList<>(objects.length);
     for (int at = 0; at < objects.length; at++) {
       Invariants.check(at == 0 || objects[at - 1] < objects[at], "objects rise strictly");
-      long after = Math.max(afterExposures[at], region.after());
+      long after = Math.max(afterExposures[at], afters[objects[at]]);
       int first = starts[objects[at]];
       int end = starts[objects[at] + 1];
       while (first < end && places.get(first).lastId() <= Ids.lastOf(after)) {
@@ -132,7 +135,7 @@ public final class FoundCurves implements AutoCloseable {
 
   /** A block may go on past the last exposure that was asked for. */
   long within(long through) {
-    return Math.min(through, region.through());
+    return Math.min(through, this.through);
   }
 
   PagedCurve inPages(int object, ExtrasWanted extras) {

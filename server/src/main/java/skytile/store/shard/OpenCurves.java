@@ -57,6 +57,11 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     return Math.toIntExact(all);
   }
 
+  /** At least the length of a curve that was opened. */
+  long recordBytes(int index) {
+    return recordBytes(parts.get(index));
+  }
+
   private long recordBytes(Part part) {
     long bytes = 0;
     for (int place = part.firstPlace; place < part.endPlace; place++) {

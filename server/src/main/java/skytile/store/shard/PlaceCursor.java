@@ -69,7 +69,10 @@ final class PlaceCursor {
 
   private boolean advance(Layer.Cursor cursor) {
     if (place == null) {
-      return regions[layer].holds(objectId) && cursor.seek(objectId) && cursor.key() == objectId;
+      return regions[layer].holds(objectId)
+          && Ids.lastOf(regions[layer].through()) > afterId
+          && cursor.seek(objectId)
+          && cursor.key() == objectId;
     }
     long lastId = place.lastId();
     return lastId < throughId && (lastId > afterId ? cursor.nextPiece() : cursor.skipTo(afterId));

@@ -7,7 +7,6 @@ import java.util.function.Predicate;
 import skytile.exposure.Curve;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.ExtrasWanted;
-import skytile.exposure.Ids;
 import skytile.exposure.Visit;
 import skytile.wire.ByteSink;
 
@@ -69,14 +68,9 @@ final class PlainRun extends Run {
       out.append(batch.bytes(), endOf(after), endOf(Math.max(after, through)));
     }
 
-    /** Where the records up to an exposure end. */
     private int endOf(long exposureId) {
-      int end = batch.start() + from;
-      var record = new DetectionCodec.Reader(batch.bytes(), end, batch.start() + to);
-      while (record.next() && Ids.exposureOf(record.id()) <= exposureId) {
-        end = record.end();
-      }
-      return end;
+      return DetectionCodec.endOf(
+          exposureId, batch.bytes(), batch.start() + from, batch.start() + to);
     }
   }
 

@@ -2,6 +2,7 @@ package skytile.store.shard;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,7 @@ final class SegmentShard implements ShardStore {
   }
 
   private final ShardFiles files;
+  private final long token;
   private final Scrub scrub = new Scrub();
   private final BoundedCache<Record, Object> summaries = LongCurve.newCache();
 
@@ -59,6 +61,7 @@ final class SegmentShard implements ShardStore {
   SegmentShard(ShardFiles files, List<Run> runs, Lineage position, boolean justWritten) {
     this.files = files;
     manifestLock = files.manifests();
+    token = files.caches().histories().newToken();
     this.runs = runs;
     applied = position;
     synced = position;
@@ -334,10 +337,28 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
+  public Histories histories(long[] objectIds, long through) {
+    // What is kept of a history must be complete as far as it says.
+    long last = Math.min(through, applied());
+    return new Histories(
+        files.caches().histories(), token, objectIds, afters -> find(objectIds, afters, last));
+  }
+
+  @Override
   public FoundCurves find(long[] objectIds, long after, long through) {
-    Layers layers = snapshot();
+    long[] afters = new long[objectIds.length];
+    Arrays.fill(afters, after);
+    return find(objectIds, afters, through);
+  }
+
+  private FoundCurves find(long[] objectIds, long[] afters, long through) {
+    long after = through;
+    for (long each : afters) {
+      after = Math.min(after, each);
+    }
+    Layers layers = snapshot(after);
     try {
-      return new FoundCurves(layers, objectIds, after, through, summaries);
+      return new FoundCurves(layers, objectIds, afters, through, summaries);
     } catch (RuntimeException e) {
       layers.close();
       throw e;
@@ -422,11 +443,25 @@ final class SegmentShard implements ShardStore {
     return synced;
   }
 
-  private synchronized Layers snapshot() {
-    List<Layer> layers = new ArrayList<>(runs());
-    layers.addAll(batches);
-    runs.forEach(Run::hold);
+  private Layers snapshot() {
+    return snapshot(-1);
+  }
+
+  /** The layers that end after an exposure. They are in order, so the others are never touched. */
+  private synchronized Layers snapshot(long after) {
+    List<Run> held = runs().subList(firstAfter(runs, after), runs.size());
+    List<Layer> layers = new ArrayList<>(held);
+    layers.addAll(batches.subList(firstAfter(batches, after), batches.size()));
+    held.forEach(Run::hold);
     return new Layers(layers);
+  }
+
+  private static int firstAfter(List<? extends Layer> layers, long exposureId) {
+    int first = layers.size();
+    while (first > 0 && layers.get(first - 1).region().through() > exposureId) {
+      first--;
+    }
+    return first;
   }
 
   private void checkOpen() {

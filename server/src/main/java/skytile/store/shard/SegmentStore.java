@@ -11,10 +11,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
-import skytile.limit.MemoryShare;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
-import skytile.world.BoundedCache;
 import skytile.world.Disk;
 
 /** Shards as immutable, checksummed runs and a manifest each, in one folder. */
@@ -25,8 +23,7 @@ public final class SegmentStore implements Store {
   private final UpkeepSpace room;
   private final Manifests manifests;
   private final Sections sections;
-  private final BoundedCache<RunFile.TimesKey, Times> times =
-      new BoundedCache<>(MemoryShare.TIME_TABLES.bytes());
+  private final Caches caches;
   private final Map<Integer, ShardFiles> shards = new ConcurrentHashMap<>();
 
   public SegmentStore(Disk disk) {
@@ -43,6 +40,11 @@ public final class SegmentStore implements Store {
   }
 
   SegmentStore(Disk disk, Tuning tuning, long reserveBytes) {
+    this(disk, tuning, reserveBytes, new Caches());
+  }
+
+  SegmentStore(Disk disk, Tuning tuning, long reserveBytes, Caches caches) {
+    this.caches = caches;
     this.disk = disk;
     this.tuning = tuning;
     this.manifests = new Manifests(disk);
@@ -210,6 +212,6 @@ public final class SegmentStore implements Store {
 
   private ShardFiles files(int shard) {
     return shards.computeIfAbsent(
-        shard, _ -> new ShardFiles(disk, shard, tuning, room, manifests, sections, times));
+        shard, _ -> new ShardFiles(disk, shard, tuning, room, manifests, sections, caches));
   }
 }

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import skytile.save.ledger.Lineage;
-import skytile.world.BoundedCache;
 import skytile.world.Disk;
 
 /**
@@ -33,7 +32,7 @@ final class ShardFiles {
   private final UpkeepSpace room;
   private final Manifests manifests;
   private final Sections sections;
-  private final BoundedCache<RunFile.TimesKey, Times> times;
+  private final Caches caches;
   private final String manifestName;
   private final String progressName;
 
@@ -56,8 +55,8 @@ final class ShardFiles {
       UpkeepSpace room,
       Manifests manifests,
       Sections sections,
-      BoundedCache<RunFile.TimesKey, Times> times) {
-    this.times = times;
+      Caches caches) {
+    this.caches = caches;
     this.manifests = manifests;
     this.sections = sections;
     this.room = room;
@@ -90,6 +89,10 @@ final class ShardFiles {
 
   Tuning tuning() {
     return tuning;
+  }
+
+  Caches caches() {
+    return caches;
   }
 
   UpkeepSpace room() {
@@ -316,7 +319,8 @@ final class ShardFiles {
         label.isSection()
             ? "the section of shard " + shard + " in " + FlushFile.name(label.number())
             : runName(label.number());
-    return Run.open(new RunFile(name, opener(label, sections), new AtomicBoolean(), times), label);
+    return Run.open(
+        new RunFile(name, opener(label, sections), new AtomicBoolean(), caches.times()), label);
   }
 
   /** Opens a run a second time, since what is held open would hide damage until the next start. */

@@ -142,6 +142,9 @@ public interface ShardStore extends AutoCloseable {
    */
   FoundCurves find(long[] objectIds, long after, long through);
 
+  /** Prepares to write histories, up to an exposure at most. Ids rise strictly. */
+  Histories histories(long[] objectIds, long through);
+
   /** An exposure's slice, for as long as it is in memory. */
   Optional<Slice> slice(long exposureId);
 

@@ -1,0 +1,70 @@
+package skytile.store.shard;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import skytile.exposure.ExtrasWanted;
+import skytile.wire.ByteSink;
+
+/**
+ * One thread's writing of some objects' histories, as Avro records of the core columns. Of an
+ * object that is {@linkplain HotHistories hot}, only what is new is looked up and decoded. Objects
+ * are best taken in their order.
+ */
+public final class Histories implements AutoCloseable {
+  private final HotHistories cache;
+  private final long token;
+  private final long[] objectIds;
+  private final @Nullable HotHistory[] hot;
+  private final FoundCurves found;
+  private final OpenCurves open;
+
+  /** The function finds each object's detections after an exposure. */
+  Histories(
+      HotHistories cache, long token, long[] objectIds, Function<long[], FoundCurves> finder) {
+    this.cache = cache;
+    this.token = token;
+    this.objectIds = objectIds;
+    hot = cache.get(token, objectIds);
+    long[] afters = new long[objectIds.length];
+    for (int object = 0; object < afters.length; object++) {
+      HotHistory history = hot[object];
+      afters[object] = history == null ? 0 : history.through();
+    }
+    found = finder.apply(afters);
+    open = found.open(ExtrasWanted.NONE);
+  }
+
+  /** Whether writing them would leave the disk alone, going by a sample. */
+  public boolean isCached() {
+    return found.isCached();
+  }
+
+  /** Writes the detections of the object with this index, up to an exposure. */
+  public void write(int object, long through, ByteSink out) {
+    HotHistory history = hot[object];
+    if (history == null && open.recordBytes(object) >= HotHistories.LEAST_BYTES) {
+      history = cache.admit(token, objectIds[object], open.recordBytes(object));
+      hot[object] = history;
+    }
+    if (history == null) {
+      open.write(object, through, out);
+      return;
+    }
+    long last = found.within(through);
+    try {
+      if (history.through() < last) {
+        open.write(object, last, history);
+        history.completeThrough(last);
+      }
+    } finally {
+      cache.used(token, objectIds[object], history.memoryBytes());
+    }
+    history.write(last, out);
+  }
+
+  @Override
+  public void close() {
+    open.close();
+    found.close();
+  }
+}

@@ -1,0 +1,133 @@
+package skytile.store.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.world.BoundedCache;
+import skytile.world.SimulatedDisk;
+
+class HotHistoriesTest {
+  private static final Tuning SMALL = new Tuning(16, 4, 1 << 20, 50, 1 << 20, 3);
+
+  private final SimulatedDisk disk = new SimulatedDisk(1);
+
+  private Store store(HotHistories hot) {
+    return new SegmentStore(disk, SMALL, 0, new Caches(new BoundedCache<>(1 << 20), hot));
+  }
+
+  private static byte[] written(ShardStore shard, long[] ids, long through) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try (Histories histories = shard.histories(ids, Long.MAX_VALUE)) {
+      for (int object = 0; object < ids.length; object++) {
+        histories.write(object, through, (bytes, from, to) -> out.write(bytes, from, to - from));
+      }
+    }
+    return out.toByteArray();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void historiesAreTheStoredOnesThroughFlushesMergesEvictionsAndRacingReaders(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ModelShard model = new ModelShard(random, 30);
+    HotHistories hot = new HotHistories(300 << 10);
+    ShardStore shard = store(hot).open(0);
+    for (int step = 0; step < 50; step++) {
+      model.appendTo(shard, step < 5 ? 1500 : 150);
+      if (random.nextInt(5) == 0) {
+        shard.flush();
+        shard.merge(Pace.LIVE);
+      }
+      long[] ids = Arrays.stream(model.allIds()).filter(_ -> random.nextInt(4) > 0).toArray();
+      long now = model.position();
+      LongStream.of(now + 5, now, Math.max(0, now - 2), random.nextLong(now + 1))
+          .parallel()
+          .forEach(
+              through ->
+                  assertThat(
+                          Arrays.mismatch(
+                              written(shard, ids, through),
+                              shard.lightCurves(ids, through).bytes()))
+                      .isEqualTo(-1));
+      assertThat(hot.memoryBytes()).isLessThanOrEqualTo(300 << 10);
+    }
+    assertThat(hot.memoryBytes()).isGreaterThan(200 << 10);
+  }
+
+  @Test
+  void aHotHistoryReadsNothingAndDoesNotOutliveTheRowsThatItsShardDrops() {
+    ModelShard model = new ModelShard(new SplittableRandom(1), 2);
+    ShardStore shard = store(new HotHistories(1 << 20)).open(0);
+    shard.append(List.of(model.next(1000)), model.lineage());
+    shard.flush();
+    written(shard, model.allIds(), model.position());
+    written(shard, model.allIds(), model.position());
+    shard.append(List.of(model.next(9)), model.lineage());
+    long reads = disk.reads();
+    long[] known = Arrays.copyOf(model.allIds(), 2);
+    assertThat(written(shard, known, model.position())).isEqualTo(model.lightCurves(known).bytes());
+    assertThat(disk.reads()).isEqualTo(reads);
+
+    ShardStore again = shard.dropUnflushed();
+    model.rollBackTo(again.applied());
+    again.append(List.of(model.next(5)), model.lineage());
+    assertThat(written(again, model.allIds(), model.position()))
+        .isEqualTo(model.lightCurves(model.allIds()).bytes());
+  }
+
+  /** The history takes several windows, and the last one fails. */
+  @Test
+  void damageHalfWayThroughAHistoryIsNeitherServedNorKept() {
+    ModelShard model = new ModelShard(new SplittableRandom(1), 1);
+    HotHistories hot = new HotHistories(64 << 20);
+    ShardStore shard = store(hot).open(0);
+    for (int rows : List.of(20_000, 100)) {
+      shard.append(List.of(model.next(rows)), model.lineage());
+      shard.flush();
+    }
+    written(shard, model.allIds(), model.position());
+    String run = disk.list().stream().filter(it -> it.endsWith(".run")).toList().getLast();
+    disk.flipBit(run, 8 * 100);
+    assertThatThrownBy(() -> written(shard, model.allIds(), model.position()))
+        .isInstanceOf(CorruptData.class);
+    assertThat(hot.memoryBytes()).isGreaterThan(500_000);
+    disk.flipBit(run, 8 * 100);
+    assertThat(written(shard, model.allIds(), model.position()))
+        .isEqualTo(model.lightCurves(model.allIds()).bytes());
+  }
+
+  @Test
+  void ofTenTimesWhatFitsTheSameTenthStaysUntilTheStareMovesOn() {
+    HotHistories hot = new HotHistories(1000 * 10_000L);
+    for (long first : List.of(0L, 1_000_000L)) {
+      for (int cycle = 0; cycle < 8; cycle++) {
+        cycle(hot, first);
+      }
+      assertThat(cycle(hot, first)).isEqualTo(new Cycle(937, 0));
+    }
+  }
+
+  private record Cycle(int kept, int admitted) {}
+
+  private static Cycle cycle(HotHistories hot, long first) {
+    int kept = 0;
+    int admitted = 0;
+    for (long id = first; id < first + 10_000; id++) {
+      if (hot.get(1, new long[] {id})[0] != null) {
+        kept++;
+      } else if (hot.admit(1, id, 10_000) != null) {
+        admitted++;
+      }
+      hot.used(1, id, 10_000);
+    }
+    return new Cycle(kept, admitted);
+  }
+}
