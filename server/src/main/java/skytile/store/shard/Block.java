@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * One node of an index: keys, each with the place and checksum of a value. The values lie end to
@@ -32,6 +33,10 @@ final class Block implements SortedKeys {
   Block(byte[] bytes) {
     this.bytes = bytes;
     this.size = (bytes.length - 8) / 16;
+  }
+
+  Block(byte[] bytes, int offset, int length) {
+    this(Arrays.copyOfRange(bytes, offset, offset + length));
   }
 
   static int bytesFor(int entries) {

@@ -4,7 +4,7 @@ import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.store.shard.Leaf.Field;
 
-/** A leaf's entry for a block. */
+/** A leaf's entry for a piece of a light curve. */
 record BlockPlace(PackedRun run, Leaf leaf, int entry, int detections, int recordBytes, long lastId)
     implements Layer.Place {
   BlockPlace(PackedRun run, Leaf leaf, int entry) {
@@ -18,13 +18,14 @@ record BlockPlace(PackedRun run, Leaf leaf, int entry, int detections, int recor
   }
 
   @Override
-  public int storedBytes() {
-    return leaf.length(entry);
+  public boolean isStored() {
+    return true;
   }
 
   @Override
   public boolean isCached() {
-    return run.file.isCached(leaf.position(entry), storedBytes());
+    int value = leaf.value(entry);
+    return run.file.isCached(leaf.position(value), leaf.length(value));
   }
 
   @Override
@@ -47,11 +48,8 @@ record BlockPlace(PackedRun run, Leaf leaf, int entry, int detections, int recor
   @Override
   public Layer.Piece ask(Fetch fetch, ExtrasWanted extras) {
     Fetch.OfRun reads = fetch.of(run.file);
-    long position = leaf.position(entry);
-    int length = (int) (leaf.position(entry + 1) - position);
-    int inBatch = reads.values.add(position, length, leaf.checksum(entry));
-    reads.askTimes(leaf);
     SideReads.Asked asked = leaf.hasExtras() ? reads.sides().ask(leaf, entry, extras) : null;
-    return new StoredBlock(this, reads.values, inBatch, asked);
+    return new StoredPiece(
+        this, reads.block(leaf, leaf.value(entry)), (int) leaf.get(Field.FIRST_ROW, entry), asked);
   }
 }

@@ -16,11 +16,10 @@ import java.nio.ByteOrder;
 import skytile.exposure.Curve;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
-import skytile.world.Bisection;
+import skytile.wire.BitPacking;
 
 /**
- * Reads a packed {@link CurveBlock} where it lies, in an array that goes on for a word past it. One
- * view serves block after block, on one thread.
+ * Reads a packed {@link CurveBlock} where it lies, in an array that goes on for a word past it.
  *
  * <p>Nearly every entry of every history passes through its two loops, which take all the columns
  * in one pass. A node's compiler moves no check for null out of a loop, so they are made before it.
@@ -42,26 +41,20 @@ final class BlockView {
   private byte[] bytes = {};
   private long[] times = {};
   private int size;
-  private long lastId;
-
-  void open(StoredBlock stored) {
-    open(stored.bytes(), stored.offset(), stored.place().detections(), stored.times());
-    lastId = stored.place().lastId();
-  }
 
   void open(byte[] in, int offset, int detections, Times table) {
     bytes = in;
     times = table.words;
     size = detections;
-    lastId = Long.MAX_VALUE;
-    long mask = (long) LONG.get(in, offset);
+
+    long mask = BitPacking.wordAt(in, offset);
     int at = offset + CurveBlock.MASK_BYTES;
     for (int column = 0; column < COLUMNS; column++) {
       long least = 0;
       int width = 0;
       if ((mask >>> column & 1) != 0) {
         int length = CurveBlock.BYTES[column];
-        least = (long) LONG.get(in, at) & -1L >>> (Long.SIZE - length * Byte.SIZE);
+        least = BitPacking.wordAt(in, at) & -1L >>> (Long.SIZE - length * Byte.SIZE);
         at += length;
         width = detections > 1 ? in[at++] : 0;
       }
@@ -72,8 +65,10 @@ final class BlockView {
     }
   }
 
-  int size() {
-    return size;
+  /** Gives the offset after the column. */
+  int unpack(int column, long[] values) {
+    return BitPacking.unpackBits(
+        bytes, starts[column], leasts[column], widths[column], values, size);
   }
 
   long get(int column, int row) {
@@ -84,16 +79,8 @@ final class BlockView {
     return Times.exposureOf(times[2 * (int) get(TIME, row)]);
   }
 
-  private long id(int row) {
+  long id(int row) {
     return Ids.alertId(exposureId(row), Ids.key((int) get(CHIP, row), (int) get(SOURCE, row)));
-  }
-
-  /** How many of its rows have this id or a lower one. It is nearly always all or none. */
-  int rowsUpTo(long id) {
-    if (id >= lastId) {
-      return size;
-    }
-    return id <= Ids.lastOf(0) || id < id(0) ? 0 : Bisection.first(size, row -> id(row) > id);
   }
 
   /** Writes rows just as {@link DetectionCodec} does, and gives the offset after them. */

@@ -15,8 +15,8 @@ import skytile.store.shard.PackedInput.InputBlock;
 import skytile.wire.BitPacking;
 
 /**
- * Consecutive detections of one object, as columns, and their packed form. The count is kept in the
- * index. One block is used over and over, by one thread.
+ * Consecutive detections of one object, or a few each of several, as columns, and their packed
+ * form. The count is kept in the index. One block is used over and over, by one thread.
  *
  * <pre>
  * a bit for each column, set unless all its values are zero
@@ -48,11 +48,11 @@ final class CurveBlock {
           new Column("eastShift", 4, true),
           new Column("northShift", 4, true));
 
-  /** Marks a run whose leaves say where their time tables are. Those of formats 2 to 4 lack it. */
-  static final Column SHARED_TIMES = new Column("sharedTimes", 0, true);
+  /** Marks a run whose blocks and time tables may be shared. Those of formats 2 to 4 lack it. */
+  static final Column SHARING = new Column("sharing", 0, true);
 
   static final List<Column> COLUMNS =
-      Stream.concat(IN_BLOCKS.stream(), Stream.of(SHARED_TIMES)).toList();
+      Stream.concat(IN_BLOCKS.stream(), Stream.of(SHARING)).toList();
 
   /** Those of a run with extras, which lie in {@link Side}s and not in the blocks. */
   static final List<Column> WITH_EXTRAS =
@@ -74,6 +74,7 @@ final class CurveBlock {
   static final int EAST = 9;
   static final int NORTH = 10;
 
+  private final BlockView packed = new BlockView();
   private long[][] columns = new long[BYTES.length][0];
   private int size;
 
@@ -136,8 +137,8 @@ final class CurveBlock {
   /** Ends the row. */
   private void match(byte confidence, int eastShift, int northShift) {
     columns[CONFIDENCE][size] = Byte.toUnsignedLong(confidence);
-    columns[EAST][size] = Integer.toUnsignedLong(eastShift);
-    columns[NORTH][size++] = Integer.toUnsignedLong(northShift);
+    columns[EAST][size] = eastShift;
+    columns[NORTH][size++] = northShift;
   }
 
   private void makeRoom(int detections) {
@@ -148,39 +149,50 @@ final class CurveBlock {
     }
   }
 
-  void addAll(CurveBlock later) {
-    makeRoom(size + later.size);
+  /** Adds rows of a merge's input, whose times move from the one table to the other. */
+  void addRows(CurveBlock input, int first, int count, TimeTable.Stored from, TimeTable to) {
+    makeRoom(size + count);
     for (int column = 0; column < BYTES.length; column++) {
-      System.arraycopy(later.columns[column], 0, columns[column], size, later.size);
+      if (count == 1) { // most pieces of a crowded field's newest levels
+        columns[column][size] = input.columns[column][first];
+      } else {
+        System.arraycopy(input.columns[column], first, columns[column], size, count);
+      }
     }
-    size += later.size;
+    from.move(columns[TIME], size, size + count, to);
+    size += count;
   }
 
-  /** Packs the block at the start of the array, empties it, and gives its length. */
-  int pack(byte[] out) {
-    return write(BYTES.length, 0, out);
+  /** Packs its first rows at the start of the array, drops them, and gives their length. */
+  int pack(int rows, byte[] out) {
+    int length = write(rows, BYTES.length, 0, out);
+    size -= rows;
+    for (int column = 0; size > 0 && column < BYTES.length; column++) {
+      System.arraycopy(columns[column], rows, columns[column], 0, size);
+    }
+    return length;
   }
 
-  /** The same for a merge's input, in place of this empty one. Only its times are packed anew. */
+  /** Packs a merge's input, in place of this empty block. Only its times are packed anew. */
   int repack(InputBlock stored, TimeTable times, byte[] out) {
     long mask = BitPacking.wordAt(stored.bytes(), stored.offset()) & ~(-1L << (8 * MASK_BYTES));
-    int rest = unpack(stored.bytes(), stored.offset(), stored.detections(), 1 << TIME);
-    stored.times().move(columns[TIME], size, times);
-    int at = write(TIME + 1, (int) mask & ~(1 << TIME), out);
+    int rest = unpack(stored, TIME + 1);
+    stored.times().move(columns[TIME], 0, stored.rows(), times);
+    int at = write(stored.rows(), TIME + 1, (int) mask & ~(1 << TIME), out);
     int length = stored.offset() + stored.length() - rest;
     System.arraycopy(stored.bytes(), rest, out, at, length);
     return at + length;
   }
 
-  /** Writes the mask and the first columns, and empties the block. */
-  private int write(int count, int otherBits, byte[] out) {
+  /** Writes the mask and the first columns. */
+  private int write(int rows, int count, int otherBits, byte[] out) {
     int mask = otherBits;
     int at = MASK_BYTES;
     for (int column = 0; column < count; column++) {
       long[] values = columns[column];
       long least = values[0];
       long most = least;
-      for (int row = 1; row < size; row++) {
+      for (int row = 1; row < rows; row++) {
         least = Math.min(least, values[row]);
         most = Math.max(most, values[row]);
       }
@@ -188,54 +200,37 @@ final class CurveBlock {
         mask |= 1 << column;
         LONG.set(out, at, least); // what follows overwrites the excess
         at += BYTES[column];
-        if (size > 1) {
+        if (rows > 1) {
           int width = Long.SIZE - Long.numberOfLeadingZeros(most - least);
           out[at] = (byte) width;
-          at = BitPacking.packBits(values, size, least, width, out, at + 1);
+          at = BitPacking.packBits(values, rows, least, width, out, at + 1);
         }
       }
     }
     for (int i = 0; i < MASK_BYTES; i++) {
       out[i] = (byte) (mask >>> (i * Byte.SIZE));
     }
-    size = 0;
     return at;
   }
 
-  /** Unpacks a merge's input, whose times move to the given table. */
-  void unpack(InputBlock input, TimeTable times) {
-    unpack(input.bytes(), input.offset(), input.detections());
-    input.times().move(columns[TIME], size, times);
-  }
-
-  void unpack(byte[] in, int offset, int detections) {
-    unpack(in, offset, detections, (1 << BYTES.length) - 1);
-  }
-
-  /**
-   * Unpacks the columns whose bits are set in {@code wanted}, and leaves the others stale. Gives
-   * the offset after the last of them.
-   */
-  int unpack(byte[] in, int offset, int detections, int wanted) {
-    makeRoom(detections);
-    size = detections;
-    long mask = BitPacking.wordAt(in, offset);
-    int at = offset + MASK_BYTES;
-    for (int column = 0; wanted >>> column != 0; column++) {
-      long least = 0;
-      int width = 0;
-      if ((mask >>> column & 1) != 0) {
-        least = BitPacking.wordAt(in, at) & -1L >>> (Long.SIZE - BYTES[column] * Byte.SIZE);
-        at += BYTES[column];
-        width = detections > 1 ? in[at++] : 0;
-      }
-      if (detections == 1) {
-        columns[column][0] = least;
-      } else if ((wanted >>> column & 1) != 0) {
-        BitPacking.unpackBits(in, at, least, width, columns[column], detections);
-      }
-      at += (width * detections + 7) >>> 3;
+  /** Unpacks a merge's input, for others to {@link #addRows add rows} from. */
+  void unpack(InputBlock input) {
+    unpack(input, BYTES.length);
+    // With their signs, shifts on both sides of zero need half the bits.
+    for (int row = 0; row < input.rows(); row++) {
+      columns[EAST][row] = (int) columns[EAST][row];
+      columns[NORTH][row] = (int) columns[NORTH][row];
     }
-    return at;
+  }
+
+  /** Unpacks the first columns, and gives the offset after them. */
+  private int unpack(InputBlock input, int count) {
+    makeRoom(input.rows());
+    packed.open(input.bytes(), input.offset(), input.rows(), Times.NONE);
+    int end = 0;
+    for (int column = 0; column < count; column++) {
+      end = packed.unpack(column, columns[column]);
+    }
+    return end;
   }
 }

@@ -19,7 +19,7 @@ final class CurveBuffer {
   private final byte[] bytes;
   private final byte[] confidences;
   private final long throughId;
-  private final BlockView block = new BlockView();
+
   private final ExtrasWanted wanted;
   private final ExtrasBuffer extras = new ExtrasBuffer();
   private @Nullable SideDecoder sides;
@@ -75,12 +75,12 @@ final class CurveBuffer {
     }
   }
 
-  void addBlock(StoredBlock stored) {
-    block.open(stored);
-    int from = block.rowsUpTo(afterId);
-    int to = Math.max(from, block.rowsUpTo(throughId));
+  void addPiece(StoredPiece stored) {
+    BlockView block = stored.block();
+    int from = stored.endOf(afterId);
+    int to = Math.max(from, stored.endOf(throughId));
     if (stored.extras() != null) {
-      addExtras(stored.extras(), from, to);
+      addExtras(stored, stored.extras(), from, to);
     }
     end = block.writeRecords(from, to, bytes, end);
     for (int row = from; row < to; row++) {
@@ -90,14 +90,15 @@ final class CurveBuffer {
     }
   }
 
-  /** For the rows that the block at hand is about to add. */
-  private void addExtras(SideReads.Asked asked, int from, int to) {
+  /** For the rows that the piece is about to add. */
+  private void addExtras(StoredPiece stored, SideReads.Asked asked, int from, int to) {
     if (sides == null) {
       sides = new SideDecoder();
     }
-    sides.unpack(asked, block.size(), wanted);
+    sides.unpack(asked, stored.place().detections(), wanted);
     for (int row = from; row < to; row++) {
-      sides.copy(row, block.exposureId(row), extras, rows + row - from);
+      sides.copy(
+          row - stored.firstRow(), stored.block().exposureId(row), extras, rows + row - from);
     }
   }
 

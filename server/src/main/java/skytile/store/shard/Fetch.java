@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Pieces that are read together, so that each run is asked once for all of its own. */
 final class Fetch {
+  private record Asked(Leaf leaf, int value, int inBatch, BlockView view) {}
+
   /** What is asked of one run, by rising position. */
   static final class OfRun {
     final RunFile file;
     final ReadBatch values;
-    private final List<Leaf> timed = new ArrayList<>();
+    private final List<Asked> blocks = new ArrayList<>();
+    private @Nullable Asked last;
     private @Nullable SideReads sides;
 
     private OfRun(RunFile file) {
@@ -20,11 +23,15 @@ final class Fetch {
       values = new ReadBatch(file);
     }
 
+    /** The view is opened once the fetch is read. */
     @SuppressWarnings("ReferenceEquality")
-    void askTimes(Leaf leaf) {
-      if (timed.isEmpty() || timed.getLast() != leaf) {
-        timed.add(leaf);
+    BlockView block(Leaf leaf, int value) {
+      if (last == null || last.leaf != leaf || last.value != value) {
+        int inBatch = values.add(leaf.position(value), leaf.length(value), leaf.checksum(value));
+        last = new Asked(leaf, value, inBatch, new BlockView());
+        blocks.add(last);
       }
+      return last.view;
     }
 
     SideReads sides() {
@@ -41,8 +48,12 @@ final class Fetch {
           used = batch.read(room, used);
         }
       }
-      // Last, since a table that lies among the values has then come from the disk with them.
-      timed.forEach(leaf -> leaf.times(file));
+      // Last, since a time table that lies among the values has then come from the disk with them.
+      for (Asked block : blocks) {
+        int rows = (int) block.leaf.get(Leaf.Field.ROWS, block.value);
+        block.view.open(
+            values.bytes(), values.start() + block.inBatch, rows, block.leaf.times(file));
+      }
       return used;
     }
   }

@@ -88,10 +88,10 @@ public final class FoundCurves implements AutoCloseable {
   public boolean isCached() {
     long left = 0;
     for (Layer.Place place : places) {
-      left += place.storedBytes();
+      left += place.isStored() ? place.recordBytes() : 0;
     }
     for (Layer.Place place : places) {
-      left -= 2L * place.storedBytes();
+      left -= place.isStored() ? 2L * place.recordBytes() : 0;
       if (left < 0) {
         return place.isCached();
       }

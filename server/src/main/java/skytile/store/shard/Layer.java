@@ -64,8 +64,8 @@ sealed interface Layer permits MemoryLayer, Run {
     /** No id in the piece is higher, and all in later pieces are. Or else {@link #UNKNOWN_ID}. */
     long lastId();
 
-    /** What it takes on the disk. */
-    int storedBytes();
+    /** Whether it lies in a run. */
+    boolean isStored();
 
     boolean isCached();
 

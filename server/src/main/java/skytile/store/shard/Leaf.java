@@ -8,23 +8,29 @@ import org.jspecify.annotations.Nullable;
 import skytile.wire.BitPacking;
 
 /**
- * The lowest node of a packed run's index. It has an entry for each block of a light curve, or each
- * visit. Those values lie end to end in the file. In a run without {@link CurveBlock#SHARED_TIMES}
- * their {@link TimeTable} follows them, and the leaf lacks its position.
+ * The lowest node of a packed run's index. It has an entry for each piece of a light curve, or each
+ * visit. They lie in <em>values</em>, which are end to end in the file: a visit, or a block that
+ * has one piece or several short ones.
  *
  * <pre>
- * position of the first value 8, entries 4                                      (little-endian)
- * the time table's length 4, CRC-32C 4 and position 8
+ * position of the first value 8, entries 4                              (little-endian)
+ * its {@link TimeTable}'s length 4, CRC-32C 4 and position 8
+ * values 4
  * a {@link BitPacking} block for each {@link Field}
  * only if it has extras, for each {@link Side}: its {@link SideIndex}'s position 8, length 4, CRC-32C 4
  * </pre>
+ *
+ * <p>In a run without {@link CurveBlock#SHARING}, each entry has a value of its own, and the time
+ * table follows the values. Its leaves lack what says so here: the table's position, the number of
+ * values, and the last three fields.
  */
 @SuppressWarnings("EnumOrdinal") // the fields are stored in the order of their constants
 final class Leaf implements SortedKeys {
   enum Field {
     KEY,
-    /** Where the value ends, from the first one's position. */
+    /** Of a value: where it ends, from the first one's position. */
     END,
+    /** Of a value. */
     CHECKSUM,
     /** 1 if the next entry has the same key. */
     CONTINUES,
@@ -32,11 +38,22 @@ final class Leaf implements SortedKeys {
     RECORD_BYTES,
     LAST_ID,
     EAST_SUM,
-    NORTH_SUM
+    NORTH_SUM,
+    /** The entry's number less its value's. */
+    VALUE_LAG,
+    /** Where its piece starts in that block. */
+    FIRST_ROW,
+    /** Of a value: the detections of all its pieces. */
+    ROWS;
+
+    int count(int entries, int values) {
+      return this == END || this == CHECKSUM || this == ROWS ? values : entries;
+    }
   }
 
-  private static final int FIELDS = Field.values().length;
-  private static final int HEADER_BYTES = 28;
+  private static final Field[] FIELDS = Field.values();
+  private static final BitPacking.View ZEROS = new BitPacking.View(new byte[0], 0, 0, 0);
+  private static final int HEADER_BYTES = 32;
   private static final int TIMES_AT = 12;
 
   private final long position;
@@ -45,7 +62,7 @@ final class Leaf implements SortedKeys {
   private final int timesChecksum;
   private final long timesPosition;
   private volatile @Nullable Times times;
-  private final BitPacking.View[] fields = new BitPacking.View[FIELDS];
+  private final BitPacking.View[] fields = new BitPacking.View[FIELDS.length];
 
   /** What follows the fields. */
   private final ByteBuffer sides;
@@ -53,18 +70,26 @@ final class Leaf implements SortedKeys {
   /** Unpacked, since seeks look at most of them, and padded by a stride. */
   private final long[] keys;
 
-  Leaf(byte[] bytes, boolean sharesTimes) {
-    ByteBuffer header = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  Leaf(byte[] bytes, int offset, int length, boolean shares) {
+    ByteBuffer header = ByteBuffer.wrap(bytes, offset, length).order(ByteOrder.LITTLE_ENDIAN);
     position = header.getLong();
     size = header.getInt();
     timesLength = header.getInt();
     timesChecksum = header.getInt();
-    long shared = sharesTimes ? header.getLong() : 0;
-    for (int field = 0, at = header.position(); field < FIELDS; at = fields[field++].end(size)) {
+    long shared = shares ? header.getLong() : 0;
+    int values = shares ? header.getInt() : size;
+    int stored = shares ? FIELDS.length : Field.VALUE_LAG.ordinal();
+    int at = header.position();
+    for (int field = 0; field < stored; field++) {
       fields[field] = BitPacking.View.at(bytes, at);
+      at = fields[field].end(FIELDS[field].count(size, values));
     }
-    sides = header.position(fields[FIELDS - 1].end(size));
-    timesPosition = sharesTimes ? shared : position(size);
+    if (!shares) {
+      Arrays.fill(fields, stored, fields.length, ZEROS);
+      fields[Field.ROWS.ordinal()] = fields[Field.DETECTIONS.ordinal()];
+    }
+    sides = header.position(at);
+    timesPosition = shares ? shared : position(size);
     keys = column(Field.KEY, size + STRIDE);
     Arrays.fill(keys, size, size + STRIDE, Long.MAX_VALUE);
   }
@@ -116,17 +141,22 @@ final class Leaf implements SortedKeys {
     return keys[size - 1] + 1 - get(Field.CONTINUES, size - 1);
   }
 
-  /** That of the entry after the last is where the values end. */
-  long position(int entry) {
-    return position + (entry == 0 ? 0 : get(Field.END, entry - 1));
+  /** The number of the value that an entry lies in. */
+  int value(int entry) {
+    return entry - (int) get(Field.VALUE_LAG, entry);
   }
 
-  int length(int entry) {
-    return (int) (position(entry + 1) - position(entry));
+  /** That of the value after the last is where they end. */
+  long position(int value) {
+    return position + (value == 0 ? 0 : get(Field.END, value - 1));
   }
 
-  int checksum(int entry) {
-    return (int) get(Field.CHECKSUM, entry);
+  int length(int value) {
+    return (int) (position(value + 1) - position(value));
+  }
+
+  int checksum(int value) {
+    return (int) get(Field.CHECKSUM, value);
   }
 
   /** Read at its first use. Two threads may both do so, and get the same. */
@@ -186,27 +216,34 @@ final class Leaf implements SortedKeys {
 
   static final class Builder {
     private final long[][] fields;
+    private byte[] room = {};
     private int size;
+    private int values;
     private long valueBytes;
 
     Builder(int capacity) {
-      fields = new long[FIELDS][capacity];
+      fields = new long[FIELDS.length][capacity];
     }
 
-    /** Starts an entry, whose other fields are zero until they are set. */
-    void add(long key, int length, int checksum) {
-      for (long[] field : fields) {
-        field[size] = 0;
-      }
+    /**
+     * Starts an entry that lies in the next value. Its other fields are zero until they are set.
+     */
+    void addEntry(long key) {
       size++;
-      valueBytes += length;
       set(Field.KEY, key);
-      set(Field.END, valueBytes);
-      set(Field.CHECKSUM, checksum);
+      set(Field.VALUE_LAG, size - 1L - values);
     }
 
     void set(Field field, long value) {
       fields[field.ordinal()][size - 1] = value;
+    }
+
+    /** It follows its entries. */
+    void addValue(int length, int checksum, int rows) {
+      valueBytes += length;
+      fields[Field.END.ordinal()][values] = valueBytes;
+      fields[Field.CHECKSUM.ordinal()][values] = checksum;
+      fields[Field.ROWS.ordinal()][values++] = rows;
     }
 
     int size() {
@@ -215,18 +252,23 @@ final class Leaf implements SortedKeys {
 
     /** Makes the leaf, whose values end at the given position, and starts afresh. */
     byte[] take(long endOfValues) {
-      byte[] bytes = new byte[HEADER_BYTES + FIELDS * BitPacking.maxBytes(size)];
-      ByteBuffer.wrap(bytes)
+      if (room.length < HEADER_BYTES + FIELDS.length * BitPacking.maxBytes(size)) {
+        room = new byte[HEADER_BYTES + FIELDS.length * BitPacking.maxBytes(size)];
+      }
+      ByteBuffer.wrap(room)
           .order(ByteOrder.LITTLE_ENDIAN)
           .putLong(endOfValues - valueBytes)
-          .putInt(size);
+          .putInt(size)
+          .putInt(HEADER_BYTES - Integer.BYTES, values);
       int at = HEADER_BYTES;
-      for (long[] field : fields) {
-        at = BitPacking.pack(field, size, bytes, at);
+      for (Field field : FIELDS) {
+        at = BitPacking.pack(fields[field.ordinal()], field.count(size, values), room, at);
+        Arrays.fill(fields[field.ordinal()], 0, size, 0);
       }
       size = 0;
+      values = 0;
       valueBytes = 0;
-      return Arrays.copyOf(bytes, at);
+      return Arrays.copyOf(room, at);
     }
   }
 }

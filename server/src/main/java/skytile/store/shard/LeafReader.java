@@ -1,6 +1,5 @@
 package skytile.store.shard;
 
-import java.util.Arrays;
 import skytile.world.Extents;
 
 /**
@@ -24,7 +23,7 @@ final class LeafReader {
   /**
    * Checks only this leaf, so that a flipped bit in another fails no read that can do without it.
    */
-  byte[] leaf(Block directory, int entry) {
+  <L> L leaf(Block directory, int entry, TableCursor.Parser<L> parser) {
     long position = directory.position(entry);
     while (next < held.size() && held.position(next) < position) {
       next++;
@@ -34,7 +33,7 @@ final class LeafReader {
     }
     int offset = held.target(next);
     file.check(bytes, offset, held.length(next), directory.checksum(entry), position);
-    return held.size() == 1 ? bytes : Arrays.copyOfRange(bytes, offset, offset + held.length(next));
+    return parser.parse(bytes, offset, held.length(next));
   }
 
   private void readFrom(Block directory, int first) {

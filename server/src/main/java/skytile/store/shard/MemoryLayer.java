@@ -261,8 +261,8 @@ final class MemoryLayer implements Layer {
     }
 
     @Override
-    public int storedBytes() {
-      return 0;
+    public boolean isStored() {
+      return false;
     }
 
     @Override

@@ -1,18 +1,24 @@
 package skytile.store.shard;
 
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skytile.store.shard.Leaf.Field;
 
 /** A packed run as a merge reads it: from start to end, with each block as it is stored. */
 final class PackedInput implements MergeInput {
-  /** A checked block, with what its leaf says of it. */
-  record InputBlock(
-      byte[] bytes,
-      int offset,
-      int length,
-      TimeTable.Stored times,
+  /** A checked block. */
+  record InputBlock(byte[] bytes, int offset, int length, int rows, TimeTable.Stored times) {}
+
+  /**
+   * Some rows of a block, with what their leaf says of them.
+   *
+   * @param unpacked the block's columns, until the next piece. Null for a long piece, which is all
+   *     of its block
+   */
+  record InputPiece(
+      InputBlock block,
+      @Nullable CurveBlock unpacked,
+      int firstRow,
       int detections,
       int recordBytes,
       long lastId,
@@ -23,15 +29,19 @@ final class PackedInput implements MergeInput {
   private final TableCursor<Leaf> index;
   private boolean hasEntry;
   private final ReadWindow window;
-  private final List<SideInput> sides;
+  private final SideInput history;
+  private final SideInput others;
 
   private TimeTable.Stored times = new TimeTable.Stored(new byte[0]);
   private long timesPosition;
+  private final CurveBlock unpacked = new CurveBlock();
+  private InputBlock block = new InputBlock(new byte[0], 0, 0, 0, times);
 
   PackedInput(PackedRun run) {
     this.run = run;
     window = new ReadWindow(run.file);
-    sides = Side.BOTH.stream().map(SideInput::new).toList();
+    history = new SideInput(Side.HISTORY);
+    others = new SideInput(Side.OTHERS);
     index = run.index(SeekHints.ALL);
     hasEntry = index.seek(0);
   }
@@ -46,29 +56,18 @@ final class PackedInput implements MergeInput {
     Leaf leaf = index.leaf();
     int entry = index.entry();
     long key = leaf.key(entry);
-    long position = leaf.position(entry);
-    int length = (int) (leaf.position(entry + 1) - position);
     if (key >= Region.VISITS) {
-      int offset = checked(position, length, leaf.checksum(entry));
+      InputBlock visit = read(leaf, leaf.value(entry));
       writer.addVisit(
-          key - Region.VISITS, Arrays.copyOfRange(window.bytes(), offset, offset + length));
+          key - Region.VISITS,
+          Arrays.copyOfRange(visit.bytes(), visit.offset(), visit.offset() + visit.length()));
     } else {
       if (entry == 0) {
         enter(leaf);
       }
-      int offset = checked(position, length, leaf.checksum(entry));
-      writer.addBlock(
+      writer.addPiece(
           key,
-          new InputBlock(
-              window.bytes(),
-              offset,
-              length,
-              times,
-              (int) leaf.get(Field.DETECTIONS, entry),
-              (int) leaf.get(Field.RECORD_BYTES, entry),
-              leaf.get(Field.LAST_ID, entry),
-              sides.get(Side.HISTORY.at).read(entry),
-              sides.get(Side.OTHERS.at).read(entry)),
+          piece(leaf, entry),
           leaf.get(Field.EAST_SUM, entry),
           leaf.get(Field.NORTH_SUM, entry));
     }
@@ -86,18 +85,44 @@ final class PackedInput implements MergeInput {
               run.file.readChecked(leaf.timesPosition(), leaf.timesLength(), leaf.timesChecksum()));
       timesPosition = leaf.timesPosition();
     }
-    sides.forEach(side -> side.enter(leaf));
+    history.enter(leaf);
+    others.enter(leaf);
   }
 
-  /** Gives the offset of a value in the window. */
-  private int checked(long position, int length, int checksum) {
-    return window.checked(position, length, checksum, run.bytes());
+  private InputPiece piece(Leaf leaf, int entry) {
+    int firstRow = (int) leaf.get(Field.FIRST_ROW, entry);
+    int detections = (int) leaf.get(Field.DETECTIONS, entry);
+    if (firstRow == 0) {
+      block = read(leaf, leaf.value(entry));
+    }
+    boolean isLong = detections == block.rows() && detections > RunWriter.SHORT_ROWS;
+    if (firstRow == 0 && !isLong) {
+      unpacked.unpack(block);
+    }
+    return new InputPiece(
+        block,
+        isLong ? null : unpacked,
+        firstRow,
+        detections,
+        (int) leaf.get(Field.RECORD_BYTES, entry),
+        leaf.get(Field.LAST_ID, entry),
+        history.read(entry),
+        others.read(entry));
+  }
+
+  private InputBlock read(Leaf leaf, int value) {
+    int length = leaf.length(value);
+    int offset = window.checked(leaf.position(value), length, leaf.checksum(value), run.bytes());
+    return new InputBlock(window.bytes(), offset, length, (int) leaf.get(Field.ROWS, value), times);
   }
 
   @Override
   public void pause() {
     window.drop();
-    sides.forEach(side -> side.window.drop());
+    history.window.drop();
+    others.window.drop();
+    // Any further pieces of this block are unpacked already.
+    block = new InputBlock(new byte[0], 0, 0, block.rows(), times);
   }
 
   /** One side of the present leaf. */

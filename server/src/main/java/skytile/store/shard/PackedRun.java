@@ -19,7 +19,7 @@ final class PackedRun extends Run {
   record Footer(
       int rootBytes, int rootChecksum, List<CurveBlock.Column> columns, Optional<SkyCells> sky) {}
 
-  private record Top(Block root, SkyCells sky, boolean sharesTimes) {}
+  private record Top(Block root, SkyCells sky, boolean shares) {}
 
   private volatile @Nullable Top top;
 
@@ -39,7 +39,7 @@ final class PackedRun extends Run {
           new Top(
               root,
               footer.sky().orElse(SkyCells.UNKNOWN),
-              footer.columns().contains(CurveBlock.SHARED_TIMES));
+              footer.columns().contains(CurveBlock.SHARING));
       top = known;
     }
     return known;
@@ -62,7 +62,11 @@ final class PackedRun extends Run {
 
   TableCursor<Leaf> index(SeekHints wanted) {
     Top known = top();
-    return new TableCursor<>(file, known.root(), wanted, it -> new Leaf(it, known.sharesTimes()));
+    return new TableCursor<>(
+        file,
+        known.root(),
+        wanted,
+        (bytes, offset, length) -> new Leaf(bytes, offset, length, known.shares()));
   }
 
   @Override
@@ -71,9 +75,8 @@ final class PackedRun extends Run {
     long next = Region.VISITS + first;
     for (; table.seek(next) && table.key() - Region.VISITS <= last; next = table.key() + 1) {
       Leaf leaf = table.leaf();
-      int entry = table.entry();
-      byte[] value =
-          file.readChecked(leaf.position(entry), leaf.length(entry), leaf.checksum(entry));
+      int at = leaf.value(table.entry());
+      byte[] value = file.readChecked(leaf.position(at), leaf.length(at), leaf.checksum(at));
       if (!taker.test(VisitCodec.decode(table.key() - Region.VISITS, value))) {
         return false;
       }

@@ -23,6 +23,8 @@ record PackedSide(byte[] bytes, int offset, int length, int unpackedBytes) {
   }
 
   void unpack(int count, ExtrasCodec codec, ExtrasBuffer into, int firstRow) {
-    codec.unpack(bytes, offset, length, count, into, firstRow);
+    if (!isEmpty()) {
+      codec.unpack(bytes, offset, length, count, into, firstRow);
+    }
   }
 }

@@ -30,8 +30,8 @@ final class PlainRun extends Run {
     }
 
     @Override
-    public int storedBytes() {
-      return piece.length();
+    public boolean isStored() {
+      return true;
     }
 
     @Override

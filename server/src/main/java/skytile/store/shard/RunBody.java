@@ -61,7 +61,7 @@ final class RunBody {
     }
   }
 
-  /** Once for each value, while it holds back. */
+  /** Once for each entry, while it holds back. */
   void addSides(PackedSide ofHistory, PackedSide others) {
     history.write(ofHistory.bytes(), ofHistory.offset(), ofHistory.length());
     historyIndex.add(ofHistory);

@@ -14,7 +14,7 @@ import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
 import skytile.store.shard.Leaf.Field;
-import skytile.store.shard.PackedInput.InputBlock;
+import skytile.store.shard.PackedInput.InputPiece;
 import skytile.wire.Checksum;
 import skytile.wire.Wire;
 import skytile.world.Disk;
@@ -25,6 +25,15 @@ import skytile.world.Invariants;
  * one directory's leaves, and the directories. After a failure it can only be closed.
  */
 final class RunWriter implements AutoCloseable {
+  /**
+   * Pieces of up to so many detections share blocks. A block's header, checksum and bookkeeping
+   * would cost them more than narrow columns save.
+   */
+  static final int SHORT_ROWS = 16;
+
+  /** A shared block ends at this size, since one object's read takes all of it. */
+  private static final int SHARED_ROWS = 128;
+
   private final long number;
   private final Tuning tuning;
   private final RunOutput output;
@@ -47,8 +56,11 @@ final class RunWriter implements AutoCloseable {
   private final BitSet cells = new BitSet();
   private byte[] packed = {};
 
-  /** All of the present block so far. If nothing joins it, most of its bytes are only copied. */
-  private @Nullable InputBlock stored;
+  /** All of the present piece so far. If nothing joins it, most of its bytes are only copied. */
+  private @Nullable InputPiece stored;
+
+  /** The rows of the block that come before the present piece, and have their entries. */
+  private int sharedRows;
 
   private int detections;
 
@@ -107,7 +119,7 @@ final class RunWriter implements AutoCloseable {
   private void startRow(long id, int itsRecordBytes) {
     Invariants.check(id > lastId, "a light curve's ids rise");
     if (detections >= tuning.blockDetections()) {
-      endBlock(true);
+      endPiece(true);
     }
     unpackStored();
     detections++;
@@ -115,20 +127,18 @@ final class RunWriter implements AutoCloseable {
     recordBytes += itsRecordBytes;
   }
 
-  /** The same for a stored block, which is joined to the one before if both fit in one. */
-  void addBlock(long objectId, InputBlock next, long east, long north) {
+  /** The same for a stored piece, which is joined to the one before if both fit in a block. */
+  void addPiece(long objectId, InputPiece next, long east, long north) {
     addSums(objectId, east, north);
     Invariants.check(next.lastId() > lastId, "a light curve's ids rise");
     if (detections + next.detections() > tuning.blockDetections()) {
-      endBlock(true);
+      endPiece(true);
     }
     unpackStored();
-    if (detections == 0) {
+    if (detections == 0 && next.unpacked() == null) {
       stored = next;
     } else {
-      incoming.unpack(next, times);
-      block.addAll(incoming);
-      unpackSides(next, detections);
+      addRows(next, detections);
     }
     detections += next.detections();
     recordBytes += next.recordBytes();
@@ -146,13 +156,18 @@ final class RunWriter implements AutoCloseable {
 
   private void unpackStored() {
     if (stored != null) {
-      block.unpack(stored, times);
-      unpackSides(stored, 0);
+      addRows(stored, 0);
       stored = null;
     }
   }
 
-  private void unpackSides(InputBlock input, int firstRow) {
+  private void addRows(InputPiece input, int firstRow) {
+    CurveBlock rows = input.unpacked();
+    if (rows == null) {
+      rows = incoming;
+      rows.unpack(input.block());
+    }
+    block.addRows(rows, input.firstRow(), input.detections(), input.block().times(), times);
     input.history().unpack(input.detections(), codec, historySide, firstRow);
     input.others().unpack(input.detections(), codec, othersSide, firstRow);
   }
@@ -160,13 +175,14 @@ final class RunWriter implements AutoCloseable {
   /** Adds a visit, as {@link VisitCodec} encodes it. */
   void addVisit(long exposureId, byte[] value) {
     startKey(Region.VISITS + exposureId);
-    addEntry(value, value.length);
+    addEntry();
+    addValue(value, value.length, 0);
     endFullLeaf();
   }
 
   private void startKey(long next) {
     Invariants.check(next > key, "a run's keys rise");
-    endBlock(false);
+    endPiece(false);
     if (key < Region.VISITS && next >= Region.VISITS) {
       endLeaf();
       times = new TimeTable();
@@ -176,13 +192,10 @@ final class RunWriter implements AutoCloseable {
     lastId = 0;
   }
 
-  /** Only an object's total has a meaning, so a block takes whatever sums have come so far. */
-  private void endBlock(boolean continues) {
+  /** Only an object's total has a meaning, so a piece takes whatever sums have come so far. */
+  private void endPiece(boolean continues) {
     if (detections == 0) {
       return;
-    }
-    if (packed.length < CurveBlock.maxBytes(detections)) {
-      packed = new byte[CurveBlock.maxBytes(2 * detections)];
     }
     PackedSide history =
         stored == null ? PackedSide.take(historySide, detections, codec) : stored.history();
@@ -191,7 +204,10 @@ final class RunWriter implements AutoCloseable {
     if (!hasExtras && !(history.isEmpty() && others.isEmpty())) {
       startExtras();
     }
-    addEntry(packed, stored == null ? block.pack(packed) : block.repack(stored, times, packed));
+    if (detections > SHORT_ROWS) {
+      endBlock();
+    }
+    addEntry();
     if (hasExtras) {
       body.addSides(history, others);
     }
@@ -201,6 +217,16 @@ final class RunWriter implements AutoCloseable {
     leaf.set(Field.LAST_ID, lastId);
     leaf.set(Field.EAST_SUM, eastSum);
     leaf.set(Field.NORTH_SUM, northSum);
+    leaf.set(Field.FIRST_ROW, sharedRows);
+    if (stored != null) {
+      byte[] room = roomFor(detections);
+      addValue(room, block.repack(stored.block(), times, room), detections);
+    } else {
+      sharedRows += detections;
+    }
+    if (detections > SHORT_ROWS || sharedRows >= SHARED_ROWS) {
+      endBlock();
+    }
     stored = null;
     detections = 0;
     recordBytes = 0;
@@ -209,7 +235,7 @@ final class RunWriter implements AutoCloseable {
     endFullLeaf();
   }
 
-  /** They start a new leaf, which keeps the table that the present block's times are in. */
+  /** They start a new leaf, which keeps the table that the present piece's times are in. */
   private void startExtras() {
     TimeTable inUse = times;
     endLeaf();
@@ -218,10 +244,30 @@ final class RunWriter implements AutoCloseable {
     hasExtras = true;
   }
 
-  private void addEntry(byte[] value, int length) {
-    body.addValue(value, length);
+  /** Writes the rows that have their entries. */
+  private void endBlock() {
+    if (sharedRows > 0) {
+      byte[] room = roomFor(sharedRows);
+      addValue(room, block.pack(sharedRows, room), sharedRows);
+      sharedRows = 0;
+    }
+  }
+
+  private byte[] roomFor(int rows) {
+    if (packed.length < CurveBlock.maxBytes(rows)) {
+      packed = new byte[CurveBlock.maxBytes(2 * rows)];
+    }
+    return packed;
+  }
+
+  private void addEntry() {
     lastKeyOfLeaf = key;
-    leaf.add(key, length, Checksum.of(value, 0, length));
+    leaf.addEntry(key);
+  }
+
+  private void addValue(byte[] value, int length, int rows) {
+    body.addValue(value, length);
+    leaf.addValue(length, Checksum.of(value, 0, length), rows);
   }
 
   private void endFullLeaf() {
@@ -236,6 +282,7 @@ final class RunWriter implements AutoCloseable {
     if (leaf.size() == 0) {
       return;
     }
+    endBlock();
     body.endLeaf(lastKeyOfLeaf, leaf);
     timesOfLeaves.add(times);
     if (!times.endLeaf()) {
@@ -273,7 +320,7 @@ final class RunWriter implements AutoCloseable {
 
   /** Syncs the file, whose name is not durable yet. */
   Run.Label finish(Region region) {
-    endBlock(false);
+    endPiece(false);
     endLeaf();
     endDirectory();
     byte[] root = directories.writeOut();

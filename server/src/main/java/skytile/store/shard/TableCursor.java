@@ -1,7 +1,6 @@
 package skytile.store.shard;
 
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +11,14 @@ import skytile.world.Bisection;
  * child's last, so the same search serves at each level. It only moves forward.
  */
 final class TableCursor<L extends SortedKeys> {
+  interface Parser<L> {
+    L parse(byte[] bytes, int offset, int length);
+  }
+
   private final RunFile file;
   private final Block root;
   private final LeafReader leaves;
-  private final Function<byte[], L> parser;
+  private final Parser<L> parser;
   private Block directory = Block.EMPTY;
   private @Nullable L leaf;
   private long lastKeyOfLeaf = Long.MIN_VALUE;
@@ -23,7 +26,7 @@ final class TableCursor<L extends SortedKeys> {
   private int inDirectory;
   private int inLeaf;
 
-  TableCursor(RunFile file, Block root, SeekHints wanted, Function<byte[], L> parser) {
+  TableCursor(RunFile file, Block root, SeekHints wanted, Parser<L> parser) {
     this.file = file;
     this.root = root;
     this.leaves = new LeafReader(file, wanted);
@@ -80,7 +83,8 @@ final class TableCursor<L extends SortedKeys> {
     int first = inDirectory + 1;
     int more = Bisection.first(directory.size() - first, it -> directory.key(first + it) > key);
     if (more > 0) {
-      IntFunction<L> later = it -> parser.apply(file.value(directory, first + it));
+      IntFunction<L> later =
+          it -> parser.parse(file.value(directory, first + it), 0, directory.length(first + it));
       enterLeaf(first + Bisection.first(more - 1, it -> !isPassed.test(later.apply(it))));
     }
     return more > 0;
@@ -93,7 +97,7 @@ final class TableCursor<L extends SortedKeys> {
   }
 
   private void enterLeaf(int entry) {
-    leaf = parser.apply(leaves.leaf(directory, entry));
+    leaf = leaves.leaf(directory, entry, parser);
     lastKeyOfLeaf = directory.key(entry);
     inDirectory = entry;
     inLeaf = 0;

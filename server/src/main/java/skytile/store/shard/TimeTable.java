@@ -114,12 +114,12 @@ final class TimeTable {
 
     /** Turns indices of this table into those of another, which gains the entries that it lacks. */
     @SuppressWarnings("ReferenceEquality")
-    void move(long[] indices, int count, TimeTable table) {
+    void move(long[] indices, int from, int to, TimeTable table) {
       if (table != target) {
         target = table;
         Arrays.fill(moved, -1);
       }
-      for (int row = 0; row < count; row++) {
+      for (int row = from; row < to; row++) {
         int at = (int) indices[row];
         if (moved[at] < 0) {
           moved[at] = table.indexOf(exposureId(in, at), mjd(in, at), bandCode(in, at));

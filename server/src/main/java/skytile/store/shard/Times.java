@@ -6,6 +6,7 @@ package skytile.store.shard;
  * its exposure, and are encoded here once.
  */
 final class Times {
+  static final Times NONE = new Times(new byte[0]);
   static final int BAND_SHIFT = 48;
   static final int LENGTH_SHIFT = 56;
 

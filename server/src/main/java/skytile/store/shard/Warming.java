@@ -61,7 +61,7 @@ final class Warming {
       if (at == 0) {
         times.add(leaf.timesPosition(), leaf.timesPosition() + leaf.timesLength());
       }
-      blocks.add(leaf.position(entry), leaf.position(entry + 1));
+      blocks.add(leaf.position(leaf.value(entry)), leaf.position(leaf.value(entry) + 1));
       if (side != null) {
         sides.add(side.position(entry), side.position(entry + 1));
       }

@@ -2,21 +2,26 @@ package skytile.store.shard;
 
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Curve;
+import skytile.exposure.Ids;
 import skytile.wire.ByteSink;
+import skytile.world.Bisection;
 
-/** A packed {@link CurveBlock} that a read has asked for. */
-record StoredBlock(BlockPlace place, ReadBatch batch, int inBatch, SideReads.@Nullable Asked extras)
+/** Some rows of a block that a read has asked for. */
+record StoredPiece(
+    BlockPlace place, BlockView block, int firstRow, SideReads.@Nullable Asked extras)
     implements Layer.Piece {
-  byte[] bytes() {
-    return batch.bytes();
+  int endRow() {
+    return firstRow + place.detections();
   }
 
-  int offset() {
-    return batch.start() + inBatch;
-  }
-
-  Times times() {
-    return place.leaf().times(place.run().file);
+  /** Where its rows end that have this id or a lower one. They are nearly always all or none. */
+  int endOf(long id) {
+    if (id >= place.lastId()) {
+      return endRow();
+    }
+    return id <= Ids.lastOf(0)
+        ? firstRow
+        : firstRow + Bisection.first(place.detections(), row -> block.id(firstRow + row) > id);
   }
 
   @Override
@@ -26,7 +31,7 @@ record StoredBlock(BlockPlace place, ReadBatch batch, int inBatch, SideReads.@Nu
 
   @Override
   public void appendTo(CurveBuffer buffer) {
-    buffer.addBlock(this);
+    buffer.addPiece(this);
   }
 
   @Override
