@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.world.BadInput;
 
@@ -18,7 +19,7 @@ public final class Assembly {
 
   private final RowBatch[] batches;
   private final DetectionRows[] values;
-  private final long[] entries;
+  private long[] entries;
   private int kept;
 
   /** The rows left out: batch and index, then a bit that is set for a repeated key. */
@@ -120,7 +121,7 @@ public final class Assembly {
   }
 
   private void sortAndDropRepeats() {
-    Arrays.parallelSort(entries, 0, kept);
+    sortByChipAndSource();
     int distinct = 0;
     for (int at = 0; at < kept; at++) {
       if (distinct > 0 && keyOf(entries[at]) == keyOf(entries[distinct - 1])) {
@@ -130,6 +131,26 @@ public final class Assembly {
       }
     }
     kept = distinct;
+  }
+
+  /** A chip's sources nearly always rise already, which the sort sees in one pass. */
+  private void sortByChipAndSource() {
+    int[] starts = new int[Ids.MAX_CHIP + 2];
+    for (int at = 0; at < kept; at++) {
+      starts[Ids.chipOf(keyOf(entries[at])) + 1]++;
+    }
+    for (int chip = 0; chip <= Ids.MAX_CHIP; chip++) {
+      starts[chip + 1] += starts[chip];
+    }
+    int[] ends = starts.clone();
+    long[] byChip = new long[kept];
+    for (int at = 0; at < kept; at++) {
+      byChip[ends[Ids.chipOf(keyOf(entries[at]))]++] = entries[at];
+    }
+    int[] chips = IntStream.rangeClosed(0, Ids.MAX_CHIP).filter(it -> starts[it] < ends[it]).toArray();
+    Stripe.each(chips.length, kept)
+        .forEach(at -> Arrays.sort(byChip, starts[chips[at]], ends[chips[at]]));
+    entries = byChip;
   }
 
   private Exposure gather(Heading heading) {

@@ -1,11 +1,12 @@
 package skytile.exposure;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
  * All that a telescope says of some detections of one exposure: the core columns, and the extras.
- * Batches, exposures and slices hold such rows, and only {@link #gather} moves them from one to the
+ * Batches, exposures and slices hold such rows, and only this class moves them from one to the
  * next. Nobody changes them once they are shared.
  *
  * @param keys as {@link Ids#key} makes them
@@ -63,9 +64,45 @@ public record DetectionRows(
       DetectionRows[] sources, int size, IntUnaryOperator from, IntUnaryOperator at) {
     DetectionRows out = blank(size);
     Stripe.of(size).forEach(stripe -> out.fill(stripe, sources, from, at));
+    return out.withExtrasOf(sources, from, at);
+  }
+
+  /**
+   * As {@link #select} for each of the orders, which together have every index once. It reads the
+   * rows in sequence. Neighbours go to few places, so that is several times faster.
+   */
+  public List<DetectionRows> deal(int[][] orders) {
+    int[] hands = new int[size()];
+    int[] places = new int[size()];
+    DetectionRows[] out = new DetectionRows[orders.length];
+    Stripe.each(orders.length, size())
+        .forEach(
+            hand -> {
+              int[] order = orders[hand];
+              out[hand] =
+                  blank(order.length)
+                      .withExtrasOf(new DetectionRows[] {this}, _ -> 0, row -> order[row]);
+              for (int place = 0; place < order.length; place++) {
+                hands[order[place]] = hand;
+                places[order[place]] = place;
+              }
+            });
+    Stripe.of(size())
+        .forEach(
+            stripe -> {
+              for (int row = stripe.from(); row < stripe.to(); row++) {
+                out[hands[row]].copy(places[row], this, row);
+              }
+            });
+    return List.of(out);
+  }
+
+  private DetectionRows withExtrasOf(
+      DetectionRows[] sources, IntUnaryOperator from, IntUnaryOperator at) {
     if (Arrays.stream(sources).allMatch(source -> source.extras.isEmpty())) {
-      return out;
+      return this;
     }
+    int size = size();
     int bytes = 0;
     for (int row = 0; row < size; row++) {
       bytes = Math.addExact(bytes, sources[from.applyAsInt(row)].extras.length(at.applyAsInt(row)));
@@ -74,20 +111,22 @@ public record DetectionRows(
     for (int row = 0; row < size; row++) {
       extras.add(row, sources[from.applyAsInt(row)].extras, at.applyAsInt(row));
     }
-    return out.with(extras.build());
+    return with(extras.build());
   }
 
   private void fill(
       Stripe stripe, DetectionRows[] sources, IntUnaryOperator from, IntUnaryOperator at) {
     for (int row = stripe.from(); row < stripe.to(); row++) {
-      DetectionRows source = sources[from.applyAsInt(row)];
-      int index = at.applyAsInt(row);
-      keys[row] = source.keys[index];
-      ra[row] = source.ra[index];
-      dec[row] = source.dec[index];
-      flux[row] = source.flux[index];
-      fluxErr[row] = source.fluxErr[index];
-      flags[row] = source.flags[index];
+      copy(row, sources[from.applyAsInt(row)], at.applyAsInt(row));
     }
+  }
+
+  private void copy(int row, DetectionRows source, int index) {
+    keys[row] = source.keys[index];
+    ra[row] = source.ra[index];
+    dec[row] = source.dec[index];
+    flux[row] = source.flux[index];
+    fluxErr[row] = source.fluxErr[index];
+    flags[row] = source.flags[index];
   }
 }

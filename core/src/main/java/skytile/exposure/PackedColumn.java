@@ -18,24 +18,26 @@ import skytile.wire.Wire;
 record PackedColumn(String tag, boolean needed, List<byte[]> stripes) {
   private static final int BLOCK_ROWS = 128;
 
-  interface Setter {
-    void set(int row, long value);
+  /**
+   * Moves the values of so many rows into a block, or out of it. A call for each value would cost
+   * more than packing it.
+   */
+  interface Mover {
+    void move(int firstRow, long[] block, int count);
   }
 
-  static PackedColumn of(String tag, int rows, IntToLongFunction valueOfRow) {
-    return new PackedColumn(tag, true, Stripe.of(rows).map(one -> pack(one, valueOfRow)).toList());
+  static PackedColumn of(String tag, int rows, Mover values) {
+    return new PackedColumn(tag, true, Stripe.of(rows).map(one -> pack(one, values)).toList());
   }
 
-  private static byte[] pack(Stripe stripe, IntToLongFunction valueOfRow) {
+  private static byte[] pack(Stripe stripe, Mover values) {
     long[] block = new long[BLOCK_ROWS];
     int blocks = Math.ceilDiv(stripe.to() - stripe.from(), BLOCK_ROWS);
     byte[] out = new byte[blocks * BitPacking.maxBytes(BLOCK_ROWS)];
     int at = 0;
     for (int first = stripe.from(); first < stripe.to(); first += BLOCK_ROWS) {
       int count = Math.min(BLOCK_ROWS, stripe.to() - first);
-      for (int i = 0; i < count; i++) {
-        block[i] = valueOfRow.applyAsLong(first + i);
-      }
+      values.move(first, block, count);
       at = BitPacking.pack(block, count, out, at);
     }
     return Arrays.copyOf(out, at);
@@ -90,20 +92,18 @@ record PackedColumn(String tag, boolean needed, List<byte[]> stripes) {
   }
 
   /** Sets every row, from several threads. */
-  void unpack(int rows, Setter setter) {
+  void unpack(int rows, Mover setter) {
     checkStripes(rows);
     Stripe.of(rows).forEach(stripe -> unpack(stripe, stripes.get(stripe.number()), setter));
   }
 
-  private static void unpack(Stripe stripe, byte[] in, Setter setter) {
+  private static void unpack(Stripe stripe, byte[] in, Mover setter) {
     long[] block = new long[BLOCK_ROWS];
     int at = 0;
     for (int first = stripe.from(); first < stripe.to(); first += BLOCK_ROWS) {
       int count = Math.min(BLOCK_ROWS, stripe.to() - first);
       at = BitPacking.unpack(in, at, block, count);
-      for (int i = 0; i < count; i++) {
-        setter.set(first + i, block[i]);
-      }
+      setter.move(first, block, count);
     }
   }
 }

@@ -26,10 +26,14 @@ public record Stripe(int from, int to) {
   }
 
   /** The stripes of so many rows, in order, and in parallel if there are several. */
-  static Stream<Stripe> of(int rows) {
-    Stream<Stripe> stripes =
-        IntStream.range(0, Math.ceilDiv(rows, ROWS))
-            .mapToObj(at -> new Stripe(at * ROWS, Math.min(rows, (at + 1) * ROWS)));
-    return rows > ROWS && !SERIAL.isBound() ? stripes.parallel() : stripes;
+  public static Stream<Stripe> of(int rows) {
+    return each(Math.ceilDiv(rows, ROWS), rows)
+        .mapToObj(at -> new Stripe(at * ROWS, Math.min(rows, (at + 1) * ROWS)));
+  }
+
+  /** The numbers of some pieces of work, in parallel if they have more rows than one stripe. */
+  public static IntStream each(int pieces, int rows) {
+    IntStream numbers = IntStream.range(0, pieces);
+    return rows > ROWS && !SERIAL.isBound() ? numbers.parallel() : numbers;
   }
 }

@@ -29,6 +29,7 @@ public final class UploadReader {
   public static final String DETECTIONS = "detections";
 
   private static final int PARALLEL_BYTES = 64 << 10;
+  private static final int USUAL_BYTES_A_ROW = 25;
   private static final int ROWS_PER_COUNT = 1024;
   private static final int BYTES_PER_COUNT = 64 << 10;
 
@@ -67,11 +68,16 @@ public final class UploadReader {
   private final List<Column> declared;
   private final boolean parallel;
 
+  /** A guess, so that few batches need to grow. Together they never begin with over the limit. */
+  private final long bytesARow;
+
   private UploadReader(List<Part> parts, List<Column> declared, int maxRows) {
     this.declared = declared;
     this.maxRows = maxRows;
     budget = new ReadBudget(ReadBudget.UPLOAD_BYTES * maxRows / Exposure.MAX_DETECTIONS);
-    parallel = parts.stream().mapToLong(part -> part.bytes().remaining()).sum() > PARALLEL_BYTES;
+    long bytes = parts.stream().mapToLong(part -> part.bytes().remaining()).sum();
+    parallel = bytes > PARALLEL_BYTES;
+    bytesARow = Math.max(USUAL_BYTES_A_ROW, Math.ceilDiv(bytes, Math.max(1, maxRows)));
   }
 
   /**
@@ -157,8 +163,10 @@ public final class UploadReader {
     try {
       Table table = part.format().open(MemorySegment.ofBuffer(part.bytes()), budget);
       Binding binding = Binding.ofRequest(table, declared);
+      List<Table.Piece> pieces = table.pieces();
+      int expected = (int) (part.bytes().remaining() / bytesARow / Math.max(1, pieces.size()));
       List<Reading> readings =
-          stream(table.pieces()).map(piece -> readPiece(part, binding, piece)).toList();
+          stream(pieces).map(piece -> readPiece(part, binding, piece, expected)).toList();
       long rows = 0;
       long lines = 0;
       for (Reading reading : readings) {
@@ -172,8 +180,8 @@ public final class UploadReader {
     }
   }
 
-  private Reading readPiece(Part part, Binding binding, Table.Piece piece) {
-    RowBatch batch = new RowBatch(part.label(), parallel ? ROWS_PER_COUNT / 2 : 1);
+  private Reading readPiece(Part part, Binding binding, Table.Piece piece, int expectedRows) {
+    RowBatch batch = new RowBatch(part.label(), expectedRows);
     DetectionReader reader = new DetectionReader(binding, part.chip());
     Row cursor = binding.newRow();
     try {

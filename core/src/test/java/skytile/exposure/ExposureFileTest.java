@@ -105,8 +105,8 @@ class ExposureFileTest {
         new LaterDecision(
             1,
             List.of(
-                PackedColumn.of("objectX", 1, _ -> 1),
+                PackedColumn.of("objectX", 1, (_, block, _) -> block[0] = 1),
                 new PackedColumn("extra", needed, List.of()),
-                PackedColumn.of("objectY", 1, _ -> 0))));
+                PackedColumn.of("objectY", 1, (_, block, _) -> block[0] = 0))));
   }
 }

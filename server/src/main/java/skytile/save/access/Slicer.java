@@ -1,47 +1,58 @@
 package skytile.save.access;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import skytile.cluster.Charter;
 import skytile.exposure.Decision;
+import skytile.exposure.DetectionRows;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
+import skytile.exposure.Stripe;
 import skytile.sky.RadixSort;
 
 /** Cuts a decided exposure into its shards' slices. */
 public final class Slicer {
-  private static final int PARALLEL_FROM_ROWS = 8192;
-
   private Slicer() {}
 
   /** For each shard, its slice if the exposure touches it. */
   public static List<Optional<Slice>> cut(Charter charter, Exposure exposure, Decision decision) {
     long[] objectIds = decision.objectIds();
-    boolean isLarge = objectIds.length >= PARALLEL_FROM_ROWS;
     int[] shardOfRow = new int[objectIds.length];
-    IntStream parts = IntStream.range(0, Math.ceilDiv(objectIds.length, PARALLEL_FROM_ROWS));
-    (isLarge ? parts.parallel() : parts)
+    Stripe.of(objectIds.length)
         .forEach(
-            part -> {
-              int end = Math.min(objectIds.length, (part + 1) * PARALLEL_FROM_ROWS);
-              for (int row = part * PARALLEL_FROM_ROWS; row < end; row++) {
+            stripe -> {
+              for (int row = stripe.from(); row < stripe.to(); row++) {
                 shardOfRow[row] = charter.shardOf(objectIds[row]);
               }
             });
     int[][] rows = rowsByShard(shardOfRow, charter.shards());
-    IntStream shards = IntStream.range(0, rows.length);
-    return (isLarge ? shards.parallel() : shards)
-        .mapToObj(
-            shard ->
-                rows[shard].length == 0
-                    ? Optional.<Slice>empty()
-                    : Optional.of(slice(exposure, decision, rows[shard])))
-        .toList();
+    int[][] shifts = new int[rows.length][];
+    long[][] ids = new long[rows.length][];
+    byte[][] confidences = new byte[rows.length][];
+    Stripe.each(rows.length, objectIds.length)
+        .forEach(
+            at -> {
+              shifts[at] = chipShifts(exposure, decision, rows[at]);
+              ids[at] = sortByObject(rows[at], objectIds);
+              confidences[at] = confidences(decision, rows[at]);
+            });
+    List<DetectionRows> dealt = exposure.rows().deal(rows);
+    List<Optional<Slice>> slices =
+        new ArrayList<>(Collections.nCopies(charter.shards(), Optional.empty()));
+    for (int at = 0; at < rows.length; at++) {
+      slices.set(
+          shardOfRow[rows[at][0]],
+          Optional.of(Slice.of(exposure, ids[at], dealt.get(at), confidences[at], shifts[at])));
+    }
+    return slices;
   }
 
+  /** The rising rows of each shard that has any. */
   private static int[][] rowsByShard(int[] shardOfRow, int shards) {
     int[] counts = new int[shards];
     for (int shard : shardOfRow) {
@@ -52,28 +63,33 @@ public final class Slicer {
     for (int row = shardOfRow.length - 1; row >= 0; row--) {
       rows[shardOfRow[row]][--counts[shardOfRow[row]]] = row;
     }
-    return rows;
+    return Arrays.stream(rows).filter(own -> own.length > 0).toArray(int[][]::new);
   }
 
-  private static Slice slice(Exposure exposure, Decision decision, int[] rows) {
-    int size = rows.length;
-    long[] ownIds = new long[size];
-    Arrays.setAll(ownIds, i -> decision.objectIds()[rows[i]]);
-    int[] order = RadixSort.order(ownIds);
-    long[] objectIds = new long[size];
-    int[] inOrder = new int[size];
-    byte[] confidences = new byte[size];
-    for (int i = 0; i < size; i++) {
-      objectIds[i] = ownIds[order[i]];
-      inOrder[i] = rows[order[i]];
-      confidences[i] = decision.confidences().length == 0 ? 0 : decision.confidences()[inOrder[i]];
+  /** Puts the rows in the order of their objects, and gives those. */
+  private static long[] sortByObject(int[] rows, long[] objectIds) {
+    int[] rising = rows.clone();
+    long[] own = new long[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      own[i] = objectIds[rows[i]];
     }
-    return Slice.of(
-        exposure,
-        objectIds,
-        exposure.rows().select(inOrder),
-        confidences,
-        chipShifts(exposure, decision, rows));
+    int[] order = RadixSort.order(own);
+    long[] sorted = new long[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      sorted[i] = own[order[i]];
+      rows[i] = rising[order[i]];
+    }
+    return sorted;
+  }
+
+  private static byte[] confidences(Decision decision, int[] rows) {
+    byte[] own = new byte[rows.length];
+    if (decision.confidences().length > 0) {
+      for (int i = 0; i < rows.length; i++) {
+        own[i] = decision.confidences()[rows[i]];
+      }
+    }
+    return own;
   }
 
   /** The rows rise, and so do their chips. */
