@@ -3,8 +3,10 @@ package skytile.limit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import skytile.exposure.Exposure;
+import skytile.world.BadInput;
 
 /**
  * Jobs that take much of the heap for a second or so. They take turns within one share, the earlier
@@ -23,6 +25,12 @@ public final class BulkWork {
   /** They are in batches that grow, and then in the exposure. */
   private static final long PARSING_EXTRA_BYTES_A_ROW = 3L * Exposure.EXTRA_BYTES_A_ROW;
 
+  /** Real positions and fluxes do not deflate to less. */
+  private static final int LEAST_BODY_BYTES_A_ROW = 18;
+
+  /** Their memory leaves room for the tables' headers. */
+  private static final int LEAST_ROWS = 65_536;
+
   private static final long SHARE_BYTES = MemoryShare.BULK_WORK.bytes();
   private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Limiter TURNS = new Limiter("bytes for parsing and deciding", SHARE_BYTES);
@@ -32,7 +40,7 @@ public final class BulkWork {
   private BulkWork() {}
 
   /**
-   * Starts on the executor, in its turn. At most two decisions are made at once, so a small one
+   * Starts on the executor, in its turn. At most three decisions are made at once, so a small one
    * need not wait.
    */
   public static <T> CompletableFuture<T> decide(
@@ -49,10 +57,22 @@ public final class BulkWork {
     return decide(detections / 2, executor, job);
   }
 
-  /** Blocks. A small compressed body may hold as many rows as any. */
-  public static <T> T parse(int maxDetections, boolean withExtras, Supplier<T> job) {
+  /**
+   * Blocks. The job is given a limit on rows that suits the body's size, and memory for so many. But
+   * a small compressed body may hold as many rows as any, so past that limit it runs again.
+   */
+  public static <T> T parse(
+      long bodyBytes, int maxDetections, boolean withExtras, IntFunction<T> job) {
     long bytesARow = PARSING_BYTES_A_ROW + (withExtras ? PARSING_EXTRA_BYTES_A_ROW : 0);
-    return inTurn(PARSING, maxDetections * bytesARow, job);
+    long likely = LEAST_ROWS + bodyBytes / LEAST_BODY_BYTES_A_ROW;
+    if (likely < maxDetections) {
+      try {
+        return inTurn(PARSING, likely * bytesARow, () -> job.apply((int) likely));
+      } catch (BadInput.TooLarge _) {
+        // Only the real limit may refuse it.
+      }
+    }
+    return inTurn(PARSING, maxDetections * bytesARow, () -> job.apply(maxDetections));
   }
 
   /** Blocks. Anyone may send a filter, so only one at a time gets near the share. */

@@ -279,12 +279,13 @@ final class IngestRoute {
     int most = MemoryShare.maxDetections(memoryMib);
     try {
       return BulkWork.parse(
+          tables.detections().stream().mapToLong(part -> part.bytes().remaining()).sum(),
           most,
           !columns.isEmpty(),
-          () -> {
+          maxRows -> {
             bodies.awaitWithinBudget();
             return UploadReader.read(
-                heading, tables.detections(), tables.coverage(), columns, most);
+                heading, tables.detections(), tables.coverage(), columns, maxRows);
           });
     } catch (BadInput.TooLarge past) {
       throw MemoryShare.explain(past, memoryMib);
