@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -25,10 +26,16 @@ public final class FolderDisk implements Disk {
 
   private final Path folder;
 
+  /** Finding it reads the whole table of mounts. */
+  private final FileStore store;
+
   /** Makes the folder, durably, if it is not there. */
   public FolderDisk(Path folder) {
     this.folder = folder.toAbsolutePath();
-    run(() -> make(this.folder));
+    try {
+ make(this.folder);
+ store = Files.getFileStore(this.folder);
+} catch (IOException e) { throw new UncheckedIOException(e); }
   }
 
   private static void make(Path folder) throws IOException {
@@ -115,7 +122,7 @@ public final class FolderDisk implements Disk {
   @Override
   public long freeBytes() {
     try {
-      return Files.getFileStore(folder).getUsableSpace();
+      return store.getUsableSpace();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
