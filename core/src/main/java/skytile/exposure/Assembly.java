@@ -147,7 +147,8 @@ public final class Assembly {
     for (int at = 0; at < kept; at++) {
       byChip[ends[Ids.chipOf(keyOf(entries[at]))]++] = entries[at];
     }
-    int[] chips = IntStream.rangeClosed(0, Ids.MAX_CHIP).filter(it -> starts[it] < ends[it]).toArray();
+    int[] chips =
+        IntStream.rangeClosed(0, Ids.MAX_CHIP).filter(it -> starts[it] < ends[it]).toArray();
     Stripe.each(chips.length, kept)
         .forEach(at -> Arrays.sort(byChip, starts[chips[at]], ends[chips[at]]));
     entries = byChip;

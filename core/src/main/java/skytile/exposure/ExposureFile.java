@@ -51,13 +51,54 @@ public final class ExposureFile {
     List<PackedColumn> columns =
         new ArrayList<>(
             List.of(
-                PackedColumn.of("key", rows, (first, block, count) -> { for (int i = 0; i < count; i++) { block[i] = exposure.keys()[first + i] - (first + i); } }), // sources count up
-                PackedColumn.of("ra", rows, (first, block, count) -> { for (int i = 0; i < count; i++) { block[i] = doubleToRawLongBits(exposure.ra()[first + i]); } }),
-                PackedColumn.of("dec", rows, (first, block, count) -> { for (int i = 0; i < count; i++) { block[i] = doubleToRawLongBits(exposure.dec()[first + i]); } }),
-                PackedColumn.of("flux", rows, (first, block, count) -> { for (int i = 0; i < count; i++) { block[i] = signLast(exposure.flux()[first + i]); } }),
                 PackedColumn.of(
-                    "fluxErr", rows, (first, block, count) -> { for (int i = 0; i < count; i++) { block[i] = Float.floatToRawIntBits(exposure.fluxErr()[first + i]); } }),
-                PackedColumn.of("flags", rows, (first, block, count) -> { for (int i = 0; i < count; i++) { block[i] = exposure.flags()[first + i]; } })));
+                    "key",
+                    rows,
+                    (first, block, count) -> {
+                      for (int i = 0; i < count; i++) {
+                        block[i] = exposure.keys()[first + i] - (first + i);
+                      }
+                    }), // sources count up
+                PackedColumn.of(
+                    "ra",
+                    rows,
+                    (first, block, count) -> {
+                      for (int i = 0; i < count; i++) {
+                        block[i] = doubleToRawLongBits(exposure.ra()[first + i]);
+                      }
+                    }),
+                PackedColumn.of(
+                    "dec",
+                    rows,
+                    (first, block, count) -> {
+                      for (int i = 0; i < count; i++) {
+                        block[i] = doubleToRawLongBits(exposure.dec()[first + i]);
+                      }
+                    }),
+                PackedColumn.of(
+                    "flux",
+                    rows,
+                    (first, block, count) -> {
+                      for (int i = 0; i < count; i++) {
+                        block[i] = signLast(exposure.flux()[first + i]);
+                      }
+                    }),
+                PackedColumn.of(
+                    "fluxErr",
+                    rows,
+                    (first, block, count) -> {
+                      for (int i = 0; i < count; i++) {
+                        block[i] = Float.floatToRawIntBits(exposure.fluxErr()[first + i]);
+                      }
+                    }),
+                PackedColumn.of(
+                    "flags",
+                    rows,
+                    (first, block, count) -> {
+                      for (int i = 0; i < count; i++) {
+                        block[i] = exposure.flags()[first + i];
+                      }
+                    })));
     if (!exposure.extras().isEmpty()) {
       columns.add(PackedColumn.of(EXTRAS, rows, exposure.extras()));
     }
@@ -83,12 +124,48 @@ public final class ExposureFile {
             file.columns(),
             Set.of("key", "ra", "dec", "flux", "fluxErr", "flags", EXTRAS, MISSING_CHIPS));
     Exposure out = Exposure.blank(file.id(), file.mjd(), file.band(), file.rows());
-    columns.read("key", (first, block, count) -> { for (int i = 0; i < count; i++) { out.keys()[first + i] = (int) block[i] + first + i; } });
-    columns.read("ra", (first, block, count) -> { for (int i = 0; i < count; i++) { out.ra()[first + i] = longBitsToDouble(block[i]); } });
-    columns.read("dec", (first, block, count) -> { for (int i = 0; i < count; i++) { out.dec()[first + i] = longBitsToDouble(block[i]); } });
-    columns.read("flux", (first, block, count) -> { for (int i = 0; i < count; i++) { out.flux()[first + i] = signFirst(block[i]); } });
-    columns.read("fluxErr", (first, block, count) -> { for (int i = 0; i < count; i++) { out.fluxErr()[first + i] = Float.intBitsToFloat((int) block[i]); } });
-    columns.read("flags", (first, block, count) -> { for (int i = 0; i < count; i++) { out.flags()[first + i] = (int) block[i]; } });
+    columns.read(
+        "key",
+        (first, block, count) -> {
+          for (int i = 0; i < count; i++) {
+            out.keys()[first + i] = (int) block[i] + first + i;
+          }
+        });
+    columns.read(
+        "ra",
+        (first, block, count) -> {
+          for (int i = 0; i < count; i++) {
+            out.ra()[first + i] = longBitsToDouble(block[i]);
+          }
+        });
+    columns.read(
+        "dec",
+        (first, block, count) -> {
+          for (int i = 0; i < count; i++) {
+            out.dec()[first + i] = longBitsToDouble(block[i]);
+          }
+        });
+    columns.read(
+        "flux",
+        (first, block, count) -> {
+          for (int i = 0; i < count; i++) {
+            out.flux()[first + i] = signFirst(block[i]);
+          }
+        });
+    columns.read(
+        "fluxErr",
+        (first, block, count) -> {
+          for (int i = 0; i < count; i++) {
+            out.fluxErr()[first + i] = Float.intBitsToFloat((int) block[i]);
+          }
+        });
+    columns.read(
+        "flags",
+        (first, block, count) -> {
+          for (int i = 0; i < count; i++) {
+            out.flags()[first + i] = (int) block[i];
+          }
+        });
     BitSet missing = BitSet.valueOf(columns.whole(MISSING_CHIPS));
     PackedColumn extras = columns.byTag().get(EXTRAS);
     return out.with(extras == null ? Extras.NONE : extras.unpackExtras(file.rows()))
@@ -100,12 +177,34 @@ public final class ExposureFile {
   public static byte[] encode(Decision decision) {
     long[] ids = decision.objectIds();
     List<PackedColumn> columns = new ArrayList<>();
-    columns.add(PackedColumn.of("objectX", ids.length, (first, block, count) -> { for (int i = 0; i < count; i++) { block[i] = Long.compress(ids[first + i], X_BITS); } }));
-    columns.add(PackedColumn.of("objectY", ids.length, (first, block, count) -> { for (int i = 0; i < count; i++) { block[i] = Long.compress(ids[first + i], ~X_BITS); } }));
+    columns.add(
+        PackedColumn.of(
+            "objectX",
+            ids.length,
+            (first, block, count) -> {
+              for (int i = 0; i < count; i++) {
+                block[i] = Long.compress(ids[first + i], X_BITS);
+              }
+            }));
+    columns.add(
+        PackedColumn.of(
+            "objectY",
+            ids.length,
+            (first, block, count) -> {
+              for (int i = 0; i < count; i++) {
+                block[i] = Long.compress(ids[first + i], ~X_BITS);
+              }
+            }));
     if (decision.confidences().length > 0) {
       columns.add(
           PackedColumn.of(
-              "confidence", ids.length, (first, block, count) -> { for (int i = 0; i < count; i++) { block[i] = Byte.toUnsignedInt(decision.confidences()[first + i]); } }));
+              "confidence",
+              ids.length,
+              (first, block, count) -> {
+                for (int i = 0; i < count; i++) {
+                  block[i] = Byte.toUnsignedInt(decision.confidences()[first + i]);
+                }
+              }));
     }
     return Envelope.encode(new PackedDecision(ids.length, decision.shifts(), columns));
   }
@@ -115,11 +214,29 @@ public final class ExposureFile {
     Columns columns =
         Columns.of(file.rows(), file.columns(), Set.of("objectX", "objectY", "confidence"));
     long[] ids = new long[file.rows()];
-    columns.read("objectX", (first, block, count) -> { for (int i = 0; i < count; i++) { ids[first + i] = Long.expand(block[i], X_BITS); } });
-    columns.read("objectY", (first, block, count) -> { for (int i = 0; i < count; i++) { ids[first + i] |= Long.expand(block[i], ~X_BITS); } });
+    columns.read(
+        "objectX",
+        (first, block, count) -> {
+          for (int i = 0; i < count; i++) {
+            ids[first + i] = Long.expand(block[i], X_BITS);
+          }
+        });
+    columns.read(
+        "objectY",
+        (first, block, count) -> {
+          for (int i = 0; i < count; i++) {
+            ids[first + i] |= Long.expand(block[i], ~X_BITS);
+          }
+        });
     byte[] confidences = new byte[columns.byTag().containsKey("confidence") ? file.rows() : 0];
     if (confidences.length > 0) {
-      columns.read("confidence", (first, block, count) -> { for (int i = 0; i < count; i++) { confidences[first + i] = (byte) block[i]; } });
+      columns.read(
+          "confidence",
+          (first, block, count) -> {
+            for (int i = 0; i < count; i++) {
+              confidences[first + i] = (byte) block[i];
+            }
+          });
     }
     return new Decision(ids, confidences, file.shifts());
   }

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import skytile.wire.BitPacking;
 import skytile.wire.Wire;
 

@@ -3,9 +3,9 @@ package skytile.sky;
 import java.util.Arrays;
 
 /**
- * Orders cells and ids in linear time. Those of one field share many bits, and the highest of the others
- * tell nearly all apart, so only those are sorted on. It needs 24 bytes for each key, and more
- * for many that tie on those.
+ * Orders cells and ids in linear time. Those of one field share many bits, and the highest of the
+ * others tell nearly all apart, so only those are sorted on. It needs 24 bytes for each key, and
+ * more for many that tie on those.
  */
 public final class RadixSort {
   private static final int MAX_DIGIT_BITS = 11;

@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitOption;
 import java.nio.file.FileStore;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -33,9 +33,11 @@ public final class FolderDisk implements Disk {
   public FolderDisk(Path folder) {
     this.folder = folder.toAbsolutePath();
     try {
- make(this.folder);
- store = Files.getFileStore(this.folder);
-} catch (IOException e) { throw new UncheckedIOException(e); }
+      make(this.folder);
+      store = Files.getFileStore(this.folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void make(Path folder) throws IOException {

@@ -58,8 +58,8 @@ public final class BulkWork {
   }
 
   /**
-   * Blocks. The job is given a limit on rows that suits the body's size, and memory for so many. But
-   * a small compressed body may hold as many rows as any, so past that limit it runs again.
+   * Blocks. The job is given a limit on rows that suits the body's size, and memory for so many.
+   * But a small compressed body may hold as many rows as any, so past that limit it runs again.
    */
   public static <T> T parse(
       long bodyBytes, int maxDetections, boolean withExtras, IntFunction<T> job) {

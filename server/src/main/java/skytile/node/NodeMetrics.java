@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import skytile.cluster.security.Tokens;
-import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.Heartbeat;
@@ -38,7 +37,6 @@ final class NodeMetrics {
     this.heartbeat = services.heartbeat();
     this.status = ledger.lastStatus();
 
-    int maxBacklog = settings.get(Setting.MAX_BACKLOG_EXPOSURES);
     gauge("last.saved", "The id of the last saved exposure", () -> status.watermarks().lastSaved());
     gauge(
         "last.published",
@@ -48,7 +46,10 @@ final class NodeMetrics {
         "backlog.exposures",
         "Exposures that are saved and not published",
         () -> status.watermarks().backlog());
-    gauge("backlog.max.exposures", "The backlog at which exposures are refused", () -> maxBacklog);
+    gauge(
+        "backlog.max.exposures",
+        "The backlog at which exposures are refused",
+        services.saves()::maxBacklog);
     gauge(
         "last.decision.seconds",
         "How long the leader took to decide the last exposure",

@@ -40,6 +40,7 @@ import skytile.save.files.FileRelay;
 import skytile.save.files.FileSettings;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
+import skytile.save.ledger.BacklogBound;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.OutlookService;
 import skytile.save.ledger.PayloadWrites;
@@ -74,7 +75,7 @@ public final class Services {
       List<Member> seeds,
       Supplier<Controller.Founding> founding,
       Replication replication,
-      int maxBacklog,
+      BacklogBound maxBacklog,
       FileSettings files,
       Duration deadAfter,
       boolean isInLeadZone,
@@ -95,6 +96,7 @@ public final class Services {
   private final LocalFiles files;
   private final FileKeeper keeper;
   private final Resolver resolver;
+  private final SaveRequests saves;
   private final Controller controller;
 
   public Services(
@@ -149,15 +151,16 @@ public final class Services {
     resolver = new Resolver(world, stateMachine, venues, proposals, payloads);
     files.onArrival(resolver::foresee);
     OutlookService outlook = new OutlookService(world.loop(), stateMachine, peers, log);
-    new SaveRequests(
-        world.loop(),
-        stateMachine,
-        peers,
-        clock,
-        payloads,
-        outlook,
-        config.maxBacklog(),
-        resolver::foresee);
+    saves =
+        new SaveRequests(
+            world.loop(),
+            stateMachine,
+            peers,
+            clock,
+            payloads,
+            outlook,
+            config.maxBacklog(),
+            resolver::foresee);
     LoggedExposures logged = new LoggedExposures(world, stateMachine, log);
     files.onArrival(logged::foresee);
     follower =
@@ -252,6 +255,10 @@ public final class Services {
 
   Resolver resolver() {
     return resolver;
+  }
+
+  SaveRequests saves() {
+    return saves;
   }
 
   Controller controller() {

@@ -38,6 +38,7 @@ import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
 import skytile.save.files.FileSettings;
+import skytile.save.ledger.BacklogBound;
 import skytile.save.register.RegisterStore;
 import skytile.store.replica.TileSettings;
 import skytile.store.shard.SegmentStore;
@@ -158,7 +159,7 @@ final class WarmUp {
         ALONE,
         () -> new Controller.Founding(Placement.found(new Charter(10, 2, 8, 1), ALONE)),
         Replication.of(1),
-        EXPOSURES,
+        new BacklogBound(EXPOSURES, Integer.MAX_VALUE),
         new FileSettings(
             FileSettings.USUAL_INLINE_BYTES, Long.MAX_VALUE, 0, 0), // no file is deleted
         LIMIT,

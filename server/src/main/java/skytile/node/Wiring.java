@@ -19,6 +19,7 @@ import skytile.publish.kafka.KafkaSettings;
 import skytile.publish.kafka.Topic;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.files.FileSettings;
+import skytile.save.ledger.BacklogBound;
 import skytile.save.ledger.Command;
 import skytile.save.raft.LogSettings;
 import skytile.save.raft.LogState;
@@ -82,7 +83,9 @@ public final class Wiring {
                             it.register()))
                 .orElseGet(() -> new Controller.Founding(firstMap(settings))),
         settings.replication(),
-        settings.get(Setting.MAX_BACKLOG_EXPOSURES),
+        new BacklogBound(
+            settings.get(Setting.MAX_BACKLOG_EXPOSURES),
+            settings.get(Setting.MAX_BACKLOG_DETECTIONS)),
         new FileSettings(
             FileSettings.USUAL_INLINE_BYTES,
             settings.get(Setting.LOG_SLACK_MIB) * MIB,

@@ -23,6 +23,7 @@ import skytile.match.MatchSizes;
 import skytile.node.Services;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.files.FileSettings;
+import skytile.save.ledger.BacklogBound;
 import skytile.save.register.RegisterStore;
 import skytile.store.replica.TileSettings;
 import skytile.store.shard.SegmentStore;
@@ -178,7 +179,7 @@ public final class LeaderLoad {
                 first.members(),
                 () -> new Controller.Founding(first),
                 Replication.of(3),
-                120,
+                new BacklogBound(120, Integer.MAX_VALUE),
                 new FileSettings(FileSettings.USUAL_INLINE_BYTES, 0, 200, 1 << 20),
                 DEAD_AFTER,
                 /* isInLeadZone= */ false,

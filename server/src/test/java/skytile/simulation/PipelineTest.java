@@ -161,6 +161,24 @@ class PipelineTest {
     return waits.stream().sorted().toList().get(EXPOSURES / 2);
   }
 
+  @Test
+  void theBacklogIsBoundedByItsDetectionsToo() {
+    try (Drill drill = new Drill(3)) {
+      drill.site.maxBacklogDetections = 3 * ROWS - 1;
+      drill.site.machines.forEach(machine -> drill.restart(machine, () -> {}));
+      drill.rest(20);
+      drill.site.machines.forEach(machine -> machine.life.hangReads());
+
+      List<Object> answers =
+          LongStream.rangeClosed(1, 4)
+              .mapToObj(id -> drill.ask(node -> node.ledger().save(exposure(id, 0), id - 1, false)))
+              .toList();
+
+      assertThat(answers.subList(0, 3)).hasOnlyElementsOfType(Admission.Saved.class);
+      assertThat(answers.getLast()).isEqualTo(new Admission.Backlogged(3, 3));
+    }
+  }
+
   /** A few stars some arcsec apart. Two senders give an id different rows. */
   private static Exposure exposure(long id, int sender) {
     SplittableRandom random = new SplittableRandom(2 * id + sender);

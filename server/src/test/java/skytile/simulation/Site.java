@@ -29,6 +29,7 @@ import skytile.match.MatchSizes;
 import skytile.node.Services;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.files.FileSettings;
+import skytile.save.ledger.BacklogBound;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.Watermarks;
 import skytile.save.register.RegisterStore;
@@ -82,6 +83,7 @@ final class Site {
   final List<Machine> machines = new ArrayList<>();
   private final List<Services> started = new ArrayList<>();
   final int maxBacklog;
+  int maxBacklogDetections = Integer.MAX_VALUE;
   final Duration deadAfter;
   FileSettings files;
   StreamLimits streams;
@@ -167,7 +169,7 @@ final class Site {
                 Stream.concat(first.members().stream(), Stream.of(self)).distinct().toList(),
                 () -> new Controller.Founding(first),
                 replication,
-                maxBacklog,
+                new BacklogBound(maxBacklog, maxBacklogDetections),
                 files,
                 deadAfter,
                 isInLeadZone.test(self.id()),

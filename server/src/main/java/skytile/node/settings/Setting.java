@@ -59,7 +59,9 @@ public record Setting<T>(
       of("replicas-chosen", "false", "true or false", Setting::flag);
 
   public static final Setting<Integer> MAX_BACKLOG_EXPOSURES =
-      whole("max-backlog-exposures", "120", 1, 100_000);
+      whole("max-backlog-exposures", "1200", 1, 100_000);
+  public static final Setting<Integer> MAX_BACKLOG_DETECTIONS =
+      whole("max-backlog-detections", "50000000", 1, Integer.MAX_VALUE);
   public static final Setting<Integer> DEAD_AFTER_SECONDS =
       whole("dead-after-seconds", "1800", 5, Integer.MAX_VALUE);
   public static final Setting<Integer> LOG_SLACK_MIB = whole("log-slack-mib", "4096", 0, 1 << 20);

@@ -3,11 +3,13 @@ package skytile.save.access;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import skytile.cluster.Timeouts;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.ExposureRecord;
 import skytile.save.ledger.Lineage;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -65,6 +67,13 @@ public final class DecidedExposures {
   /** All that this node knows to be decided. No proved shard passes it. Any thread may ask. */
   public Lineage lineage() {
     return lineage;
+  }
+
+  /** The one that follows an id, if it is among the newest. */
+  public Optional<ExposureRecord> next(long after) {
+    return Optional.ofNullable(recent.higherEntry(after))
+        .filter(_ -> after >= keptAfter)
+        .map(entry -> entry.getValue().exposure());
   }
 
   public void onAdvance(Runnable listener) {

@@ -52,7 +52,7 @@ public final class LoggedExposures implements HeldExposures {
 
   /**
    * Cuts the next exposure while its decision is being synced and logged, if replicas wait for it
-   * here.
+   * here. In a backlog they may turn to another voter.
    */
   public void foresee(FileName name, byte[] bytes) {
     Ledger ledger = stateMachine.ledger();
@@ -61,6 +61,7 @@ public final class LoggedExposures implements HeldExposures {
     Payload.InFile file = new Payload.InFile(name, bytes.length);
     if (name.kind() == FileName.Kind.DECISIONS
         && cutThrough >= ledger.lastDecided()
+        && ledger.lastSaved() == name.exposureId()
         && next.size() == 1
         && next.getFirst().exposure().id() == name.exposureId()
         && early.filter(one -> one.decision().equals(file) || !one.cut().isDone()).isEmpty()) {

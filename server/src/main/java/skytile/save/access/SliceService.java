@@ -21,8 +21,9 @@ public final class SliceService {
    * Asks for these shards' slices of the next decided exposures past {@code after}.
    *
    * @param within the history that they must be part of
+   * @param justOne release 3 passes this over
    */
-  public record Follow(long after, Lineage within, List<Integer> shards)
+  public record Follow(long after, Lineage within, List<Integer> shards, boolean justOne)
       implements Request.Saving<Followed> {}
 
   /** What a follower gets. */
@@ -52,7 +53,11 @@ public final class SliceService {
 
   private CompletableFuture<Followed> follow(Follow request) {
     return source
-        .next(request.after(), request.within(), MAX_EXPOSURES, MAX_DETECTIONS)
+        .next(
+            request.after(),
+            request.within(),
+            request.justOne() ? 1 : MAX_EXPOSURES,
+            MAX_DETECTIONS)
         .thenCompose(
             batch ->
                 batch.isEmpty()

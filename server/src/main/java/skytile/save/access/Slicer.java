@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import skytile.cluster.Charter;
 import skytile.exposure.Decision;
 import skytile.exposure.DetectionRows;

@@ -56,12 +56,14 @@ public final class SaveRequests {
   private final ClusterClock clock;
   private final PayloadWrites writes;
   private final OutlookService outlook;
-  private final int maxBacklog;
+  private final BacklogBound bound;
   private final BiConsumer<FileName, byte[]> onInline;
   private final NavigableMap<Long, ExposureRecord> inFlight = new TreeMap<>();
 
   /** The exposures that were lately cleared, and whose files may be on their way to the voters. */
   private final Set<Long> cleared = new HashSet<>();
+
+  private volatile int maxBacklog;
 
   /**
    * Answers requests to save.
@@ -75,23 +77,34 @@ public final class SaveRequests {
       ClusterClock clock,
       PayloadWrites writes,
       OutlookService outlook,
-      int maxBacklog,
+      BacklogBound bound,
       BiConsumer<FileName, byte[]> onInline) {
     this.loop = loop;
     this.stateMachine = stateMachine;
     this.clock = clock;
     this.writes = writes;
     this.outlook = outlook;
-    this.maxBacklog = maxBacklog;
+    this.bound = bound;
+    this.maxBacklog = bound.exposures();
     this.onInline = onInline;
     peers.handleOnLoop(CheckSave.class, this::check);
     peers.handleOnLoop(SaveExposure.class, this::save);
   }
 
+  /** The backlog at which the last upload would have been refused. Any thread may ask. */
+  public int maxBacklog() {
+    return stateMachine.term() == 0 ? bound.exposures() : maxBacklog;
+  }
+
+  private int reckonBound() {
+    maxBacklog = bound.inExposures(stateMachine.ledger());
+    return maxBacklog;
+  }
+
   private CompletableFuture<Clearance> check(CheckSave request) {
     Command.Save save =
         new Command.Save(
-            request.exposure(), request.previous(), request.jump(), maxBacklog, request.terms());
+            request.exposure(), request.previous(), request.jump(), reckonBound(), request.terms());
     return stateMachine
         .watch()
         .until(
@@ -178,7 +191,7 @@ public final class SaveRequests {
   private CompletableFuture<Optional<Admission>> save(SaveExposure request) {
     Command.Save save =
         new Command.Save(
-            request.exposure(), request.previous(), request.jump(), maxBacklog, request.terms());
+            request.exposure(), request.previous(), request.jump(), reckonBound(), request.terms());
     if (request.rows().payload() instanceof Payload.Inline
         && stateMachine.leads()
         && (!writes.takesInline() || isResendOfFile(save))) {

@@ -6,13 +6,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Slice;
 import skytile.save.access.DecidedExposures;
-import skytile.save.access.SliceService.Follow;
 import skytile.save.access.SliceService.Followed;
+import skytile.save.ledger.Lineage;
 import skytile.store.replica.Replica.Activity;
 import skytile.store.replica.Replica.Condition;
 import skytile.store.shard.ShardStore;
@@ -30,14 +31,16 @@ import skytile.world.World;
 final class Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
+  /** Fewer are not worth a hand-over to another thread. */
+  private static final int ROWS_A_TASK = 16_384;
+
   private final World world;
   private final DecidedExposures decided;
-  private final SliceSource source;
   private final Shards shards;
   private final long maxUnflushedBytes;
   private final IntPredicate isLastReplica;
-  private final Lane live = new Lane();
-  private final Lane lagging = new Lane();
+  private final Lane live;
+  private final Lane lagging;
 
   /**
    * Prepares to follow.
@@ -54,9 +57,10 @@ final class Follower {
     this.isLastReplica = isLastReplica;
     this.world = world;
     this.decided = decided;
-    this.source = source;
     this.shards = shards;
     this.maxUnflushedBytes = maxUnflushedBytes;
+    live = new Lane(new SliceWindow(decided, source::fetch));
+    lagging = new Lane(new SliceWindow(decided, source::fetch));
   }
 
   /** Starts whatever can be started. */
@@ -127,22 +131,28 @@ final class Follower {
   }
 
   private final class Lane {
+    private final SliceWindow window;
     private boolean busy;
 
+    Lane(SliceWindow window) {
+      this.window = window;
+    }
+
     void follow(List<Replica> replicas) {
-      if (busy || replicas.isEmpty()) {
+      if (busy) {
+        window.fill();
+        return;
+      }
+      if (replicas.isEmpty()) {
+        window.clear();
         return;
       }
       busy = true;
       replicas.forEach(replica -> replica.move(Activity.APPENDING));
       long after = replicas.stream().mapToLong(Replica::applied).min().orElseThrow();
       CompletableFuture<Boolean> held =
-          source
-              .fetch(
-                  new Follow(
-                      after,
-                      decided.lineage(),
-                      replicas.stream().map(replica -> replica.shard).toList()))
+          window
+              .take(after, replicas.stream().map(replica -> replica.shard).toList())
               .thenCompose(
                   followed ->
                       switch (followed) {
@@ -169,6 +179,7 @@ final class Follower {
             if (!(failure instanceof Unavailable)) {
               LOG.error("appending past exposure {} failed", after, failure);
             }
+            window.clear();
             world.loop().schedule(Timeouts.HEARTBEAT, () -> release(replicas));
           });
     }
@@ -181,22 +192,35 @@ final class Follower {
   }
 
   private CompletableFuture<?> append(List<Replica> replicas, Followed.Slices followed) {
-    List<CompletableFuture<Void>> appends = new ArrayList<>();
-    for (int i = 0; i < replicas.size(); i++) {
-      ShardStore store = replicas.get(i).store().orElseThrow();
-      long applied = store.applied();
-      if (applied < followed.through().exposureId()) {
-        List<Slice> fresh =
-            followed.byShard().get(i).stream()
-                .filter(slice -> slice.visit().exposureId() > applied)
-                .toList();
-        // Moving the position alone is not worth a hand-over to another thread.
-        appends.add(
+    List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    int rows = 0;
+    for (int from = 0, end = 1; end <= replicas.size(); end++) {
+      for (Slice slice : followed.byShard().get(end - 1)) {
+        rows += slice.size();
+      }
+      if (rows >= ROWS_A_TASK || end == replicas.size()) {
+        IntStream places = IntStream.range(from, end);
+        tasks.add(
             CompletableFuture.runAsync(
-                () -> store.append(fresh, followed.through()),
-                fresh.isEmpty() ? Runnable::run : world.workers()));
+                () ->
+                    places.forEach(
+                        at ->
+                            append(
+                                replicas.get(at), followed.byShard().get(at), followed.through())),
+                rows == 0 ? Runnable::run : world.workers()));
+        from = end;
+        rows = 0;
       }
     }
-    return Futures.all(appends);
+    return Futures.all(tasks);
+  }
+
+  private static void append(Replica replica, List<Slice> slices, Lineage through) {
+    ShardStore store = replica.store().orElseThrow();
+    long applied = store.applied();
+    if (applied < through.exposureId()) {
+      store.append(
+          slices.stream().filter(slice -> slice.visit().exposureId() > applied).toList(), through);
+    }
   }
 }

@@ -44,7 +44,9 @@ public final class TileOwner implements LocalTiles {
         new ShardMaintenance(
             world, store, shards, settings, heartbeat::syncThrough, heartbeat::isDiskNeeded);
     onDisk = store.shards();
-    SliceSource source = new SliceSource(peers, replicas, ownLogWasLedWithin);
+    SliceSource source =
+        new SliceSource(
+            peers, replicas, ownLogWasLedWithin, () -> ledger.lastWatermarks().backlog());
     Follower follower =
         new Follower(
             world,

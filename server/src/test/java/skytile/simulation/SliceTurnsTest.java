@@ -1,0 +1,120 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.simulation.Timeline.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.cluster.Charter;
+import skytile.cluster.Placement;
+import skytile.cluster.Replication;
+import skytile.exposure.Exposure;
+import skytile.exposure.Visit;
+import skytile.save.ledger.Admission;
+import skytile.simulation.Site.Machine;
+
+/** Six nodes hold a third of the shards each, so in a backlog the voters take turns at cutting. */
+class SliceTurnsTest {
+  private static final Charter CHARTER = new Charter(10, 2, 12, 2);
+  private static final int LAST = 8;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void everyReplicaGetsEveryRowThoughAVoterDiesOrFreezesInItsTurn(boolean dies) {
+    Site site = settledSite();
+    List<Integer> voters = site.first.voters();
+    int leader = site.log.leader().orElseThrow();
+    boolean[] isFollow = {false};
+    List<Integer> asked = new ArrayList<>();
+    site.links.onCall = (_, request) -> isFollow[0] = Links.isNamed(request, "Follow");
+    site.links.dropsCalls =
+        (from, to) -> {
+          if (isFollow[0] && voters.contains(from) && to != leader) {
+            asked.add(to);
+          }
+          return false;
+        };
+    LongStream.rangeClosed(1, LAST).forEach(id -> send(site, Telescope.oneMebibyte(id)));
+    assertThat(site.timeline.runUntil(() -> !asked.isEmpty(), Duration.ofSeconds(10))).isTrue();
+
+    Machine cutter = site.machines.get(asked.getFirst());
+    if (dies) {
+      cutter.life.kill();
+      site.timeline.after(4 * SECOND, () -> site.start(cutter));
+    } else {
+      cutter.life.pause(true);
+      site.timeline.after(4 * SECOND, () -> cutter.life.pause(false));
+    }
+
+    var ledger = site.machines.get(leader).services.ledger();
+    assertThat(
+            site.timeline.runUntil(
+                () -> ledger.lastWatermarks().lastPublished() == LAST, Duration.ofSeconds(3)))
+        .isTrue();
+    site.timeline.rest(Duration.ofSeconds(20));
+    assertThat(rowsOfAllReplicas(site))
+        .isEqualTo(CHARTER.replicas() * LAST * Telescope.oneMebibyte(1).size());
+    site.close();
+  }
+
+  private static Site settledSite() {
+    Site site =
+        LongStream.iterate(1, seed -> seed + 1)
+            .mapToObj(
+                seed ->
+                    new Site(
+                        new Timeline(seed),
+                        map ->
+                            map.members().size() == 6
+                                ? Placement.found(CHARTER, map.members())
+                                : map))
+            .filter(it -> it.first.members().size() == 6 && it.maxBacklog > LAST)
+            .filter(it -> it.deadAfter.toMinutes() > 1 && it.tiles.flushBytes() >= 1 << 19)
+            .findFirst()
+            .orElseThrow();
+    site.replication = Replication.of(CHARTER.replicas());
+    for (Machine machine : site.machines) {
+      machine.life.kill();
+      site.start(machine);
+    }
+    site.timeline.rest(Duration.ofSeconds(20));
+    return site;
+  }
+
+  private static void send(Site site, Exposure exposure) {
+    site.insist(
+        node -> node.ledger().save(exposure, exposure.id() - 1, false),
+        answer -> {
+          if (answer instanceof Admission.TooEarly) {
+            send(site, exposure);
+          }
+        });
+  }
+
+  private static int rowsOfAllReplicas(Site site) {
+    List<Visit> visits = new ArrayList<>();
+    for (int shard : site.first.allShards()) {
+      for (int node : site.first.replicas().get(shard)) {
+        site.ask(
+            site.machines.get(node),
+            services ->
+                services
+                    .shards()
+                    .read(
+                        shard,
+                        LAST,
+                        () -> false,
+                        Runnable::run,
+                        it -> it.visits(1, LAST, Integer.MAX_VALUE)),
+            visits::addAll,
+            Site::expectPassing);
+      }
+    }
+    site.timeline.rest(Duration.ofSeconds(1));
+    return visits.stream().mapToInt(Visit::size).sum();
+  }
+}
