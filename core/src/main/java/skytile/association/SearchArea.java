@@ -1,5 +1,6 @@
 package skytile.association;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,9 @@ import skytile.world.Bisection;
 public record SearchArea(long[] ranges, long[] masks) {
   static final int BLOCK_ORDER = 13;
   static final int CELL_ORDER = 16;
+
+  /** With so many ids to a range, it is quicker to search for each range than to walk them. */
+  private static final int SPARSE = 16;
 
   /** Every id in the ranges. */
   public static SearchArea of(long... ranges) {
@@ -94,10 +98,40 @@ public record SearchArea(long[] ranges, long[] masks) {
 
   /** The places of those of the ids that it holds. The ids never fall. */
   public int[] find(long[] ids) {
-    int[] places = new int[ids.length];
+    return find(ids, ids.length);
+  }
+
+  /** The same among the first so many. */
+  public int[] find(long[] ids, int count) {
+    if (count == 0) {
+      return new int[0];
+    }
+    int first = rangeFrom(ids[0]);
+    int last = Math.min(rangeFrom(ids[count - 1]), size() - 1);
+    return last - first < count / SPARSE
+        ? bisect(ids, count, first, last)
+        : walk(ids, count, first);
+  }
+
+  private int[] bisect(long[] ids, int count, int firstRange, int lastRange) {
+    IntArrayList places = new IntArrayList();
+    for (int range = firstRange; range <= lastRange; range++) {
+      long start = start(range);
+      for (int at = Bisection.first(count, it -> ids[it] >= start);
+          at < count && ids[at] < ranges[2 * range + 1];
+          at++) {
+        if ((masks[range] >>> Healpix.parent(ids[at], CELL_ORDER) & 1) != 0) {
+          places.add(at);
+        }
+      }
+    }
+    return places.toIntArray();
+  }
+
+  private int[] walk(long[] ids, int count, int firstRange) {
+    int[] places = new int[count];
     int found = 0;
-    int range = ids.length == 0 ? 0 : rangeFrom(ids[0]);
-    for (int at = 0; at < ids.length && range < masks.length; ) {
+    for (int at = 0, range = firstRange; at < count && range < masks.length; ) {
       // Without branches, since a field's ids and ranges take turns at random.
       long id = ids[at];
       int isPast = (int) ((ranges[2 * range + 1] - 1 - id) >>> 63);

@@ -16,10 +16,9 @@ final class IndexSums {
     long from = area.firstFrom(run.region().fromKey());
     for (boolean found = from < end && index.seek(from); found && index.key() < end; ) {
       Leaf leaf = index.leaf();
-      long[] keys = leaf.column(Field.KEY);
-      for (int entry : area.find(keys)) {
+      for (int entry : leaf.entriesIn(area)) {
         sums.add(
-            keys[entry],
+            leaf.key(entry),
             leaf.get(Field.DETECTIONS, entry),
             leaf.get(Field.EAST_SUM, entry),
             leaf.get(Field.NORTH_SUM, entry));

@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skytile.association.SearchArea;
 import skytile.wire.BitPacking;
 
 /**
@@ -90,7 +91,9 @@ final class Leaf implements SortedKeys {
     }
     sides = header.position(at);
     timesPosition = shares ? shared : position(size);
-    keys = column(Field.KEY, size + STRIDE);
+    keys = new long[size + STRIDE];
+    BitPacking.View packed = fields[Field.KEY.ordinal()];
+    BitPacking.unpackBits(bytes, packed.start(), packed.least(), packed.width(), keys, size);
     Arrays.fill(keys, size, size + STRIDE, Long.MAX_VALUE);
   }
 
@@ -98,17 +101,9 @@ final class Leaf implements SortedKeys {
     return fields[field.ordinal()].get(entry);
   }
 
-  /** One field of every entry. */
-  long[] column(Field field) {
-    return column(field, size);
-  }
-
-  private long[] column(Field field, int length) {
-    BitPacking.View packed = fields[field.ordinal()];
-    long[] values = new long[length];
-    BitPacking.unpackBits(
-        packed.in(), packed.start(), packed.least(), packed.width(), values, size);
-    return values;
+  /** The entries whose objects an area holds. */
+  int[] entriesIn(SearchArea area) {
+    return area.find(keys, size);
   }
 
   @Override

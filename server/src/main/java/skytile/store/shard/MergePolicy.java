@@ -21,7 +21,7 @@ final class MergePolicy {
   private static final int BUSY_RATIO = 1;
 
   /** A backlog lets reads get so many times as deep. */
-  private static final int BACKLOG_DEPTHS = 3;
+  private static final int BACKLOG_DEPTHS = 2;
 
   /** It bounds the manifest, and the flush files that a shard keeps alive. */
   static final int MAX_LEVELS = 96;

@@ -45,7 +45,8 @@ final class RunBody {
   }
 
   long heldBytes() {
-    return (long) core.size() + history.size();
+    // Each size takes a lock, and this is asked for every piece.
+    return holds ? (long) core.size() + history.size() : 0;
   }
 
   /** Whether the present leaf should end, to bound what is held. */

@@ -51,12 +51,11 @@ final class Warming {
 
   /** Gives the last object that it has dealt with. */
   private long add(Leaf leaf, SearchArea area, long end) {
-    long[] keys = leaf.column(Leaf.Field.KEY);
-    int[] entries = area.find(keys);
+    int[] entries = leaf.entriesIn(area);
     SideIndex.Place place = leaf.side(Side.HISTORY);
     SideIndex side =
         place.isEmpty() || entries.length == 0 ? null : new SideIndex(run.file, place, leaf.size());
-    for (int at = 0; at < entries.length && keys[entries[at]] < end; at++) {
+    for (int at = 0; at < entries.length && leaf.key(entries[at]) < end; at++) {
       int entry = entries[at];
       if (at == 0) {
         times.add(leaf.timesPosition(), leaf.timesPosition() + leaf.timesLength());
@@ -66,10 +65,10 @@ final class Warming {
         sides.add(side.position(entry), side.position(entry + 1));
       }
       if (bytes >= Layers.PAGE_BYTES) {
-        return keys[entry];
+        return leaf.key(entry);
       }
     }
-    return keys[keys.length - 1];
+    return leaf.key(leaf.size() - 1);
   }
 
   /** Bytes that are wanted, and lie close together. */
