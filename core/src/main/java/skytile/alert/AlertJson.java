@@ -1,5 +1,8 @@
 package skytile.alert;
 
+import skytile.exposure.DetectionCodec;
+import org.apache.commons.lang3.ArrayUtils;
+import skytile.world.Invariants;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
@@ -31,6 +34,10 @@ public final class AlertJson {
   private static final Field[] IDS = fields(AlertField.ALERT_ID, AlertField.EXPOSURE_ID);
   private static final Field[] DETECTION = fields(AlertField.DETECTION_ID, AlertField.FLAGS);
 
+  private interface HistoryWriter {
+    void write(int detections) throws IOException;
+  }
+
   private AlertJson() {}
 
   /** Turns Avro alerts that lie end to end into one line each. */
@@ -45,7 +52,13 @@ public final class AlertJson {
     try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, 0, length, null);
       while (!in.isEnd()) {
-        writeAlert(json, in, schema, summary, hasMatches);
+        writeAlert(json, in, schema, summary, hasMatches, count -> {
+ int from = length - in.inputStream().available();
+ var records = new DetectionCodec.Reader(alerts, from, length);
+ json.flush();
+ out.writeBytes(HistoryJson.of(records, count));
+ in.skipFixed(records.end() - from);
+});
         json.writeRaw('\n');
       }
     } catch (IOException e) {
@@ -57,23 +70,15 @@ public final class AlertJson {
   /** Writes one Avro alert as an object. */
   public static void writeAlert(JsonGenerator json, AlertSchema schema, byte[] alert)
       throws IOException {
-    writeAlert(
-        json, DecoderFactory.get().binaryDecoder(alert, null), schema, summary(schema), false);
+    BinaryDecoder in = DecoderFactory.get().binaryDecoder(alert, null);
+    writeAlert(json, in, schema, summary(schema), false, count -> { for (int at = 0; at < count; at++) { writeDetection(json, in); } });
   }
 
   /** Turns Avro detections into elements of an array, which may follow others. */
   public static byte[] elements(byte[] records, boolean areFirst) {
-    ByteArrayOutputStream out = new ByteArrayOutputStream(4 * records.length);
-    try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
-      BinaryDecoder in = DecoderFactory.get().binaryDecoder(records, null);
-      for (boolean isFirst = areFirst; !in.isEnd(); isFirst = false) {
-        json.writeRaw(isFirst ? "" : ",");
-        writeDetection(json, in);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return out.toByteArray();
+    int count = DetectionCodec.count(records, 0, records.length);
+    byte[] json = HistoryJson.of(new DetectionCodec.Reader(records, 0, records.length), count);
+    return areFirst || count == 0 ? json : ArrayUtils.addFirst(json, (byte) ',');
   }
 
   /** Writes Avro detections into an open array. */
@@ -85,7 +90,7 @@ public final class AlertJson {
   }
 
   private static void writeAlert(
-      JsonGenerator json, BinaryDecoder in, AlertSchema schema, Field[] summary, boolean hasMatches)
+      JsonGenerator json, BinaryDecoder in, AlertSchema schema, Field[] summary, boolean hasMatches, HistoryWriter history)
       throws IOException {
     json.writeStartObject();
     write(json, in, IDS);
@@ -96,10 +101,10 @@ public final class AlertJson {
       writeWithdrawnIds(json, in);
     }
     json.writeArrayFieldStart("history");
-    for (long count = in.readLong(); count > 0; count = in.readLong()) {
-      for (long i = 0; i < count; i++) {
-        writeDetection(json, in);
-      }
+    int detections = in.readInt();
+    if (detections > 0) {
+      history.write(detections);
+      Invariants.check(in.readLong() == 0, "a history is one block");
     }
     json.writeEndArray();
     if (hasMatches) {

@@ -2,6 +2,8 @@ package skytile.arrow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import skytile.exposure.DetectionCodec;
+import skytile.wire.NumberArray;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -44,7 +46,7 @@ final class ArrowColumn {
     try {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(records, 0, length, null);
       while (!in.isEnd()) {
-        table.append(in);
+        table.append(in, ByteBuffer.wrap(records, 0, length));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -79,7 +81,7 @@ final class ArrowColumn {
     return nulls.cardinality();
   }
 
-  void append(BinaryDecoder in) throws IOException {
+  private void append(BinaryDecoder in, ByteBuffer source) throws IOException {
     if (field.nullBranch() >= 0 && in.readIndex() == field.nullBranch()) {
       appendNull();
       return;
@@ -87,33 +89,67 @@ final class ArrowColumn {
     switch (type) {
       case LONG -> room(Long.BYTES).putLong(in.readLong());
       case INT -> room(Integer.BYTES).putInt(in.readInt());
-      case FLOAT -> {
-        float value = in.readFloat();
-        room(Float.BYTES).putFloat(nullIf(Float.isNaN(value)) ? 0 : value);
-      }
-      case DOUBLE -> {
-        double value = in.readDouble();
-        room(Double.BYTES).putDouble(nullIf(Double.isNaN(value)) ? 0 : value);
-      }
+      case FLOAT -> room(Float.BYTES).putFloat((float) orNull(rows, in.readFloat()));
+      case DOUBLE -> room(Double.BYTES).putDouble(orNull(rows, in.readDouble()));
       case BOOLEAN -> truths.set(rows, in.readBoolean());
       case ENUM -> appendText(field.symbol(in.readEnum()));
       case STRING -> appendText(in.readString().getBytes(UTF_8));
       case RECORD -> {
         for (ArrowColumn child : children) {
-          child.append(in);
+          child.append(in, source);
         }
       }
       case ARRAY -> {
         for (long count = in.readArrayStart(); count > 0; count = in.arrayNext()) {
-          for (long i = 0; i < count; i++) {
-            children[0].append(in);
-          }
+          children[0].append(count, in, source);
         }
         room(Integer.BYTES).putInt(children[0].rows);
       }
       default -> throw new IllegalStateException("no column has the type " + type);
     }
     rows++;
+  }
+
+  /** Nearly all bytes are in histories, which are read without asking each field for its type. */
+  private void append(long count, BinaryDecoder in, ByteBuffer source) throws IOException {
+    if (!field.isPlainDetection()) {
+      for (long i = 0; i < count; i++) {
+        append(in, source);
+      }
+      return;
+    }
+    int from = source.limit() - in.inputStream().available();
+    in.skipFixed(appendDetections(Math.toIntExact(count), source, from) - from);
+  }
+
+  private int appendDetections(int count, ByteBuffer source, int from) {
+    long[] ids = new long[count];
+    double[][] doubles = new double[3][count];
+    float[][] floats = new float[2][count];
+    int[] flags = new int[count];
+    byte[] letters = new byte[count];
+    int[] letterEnds = new int[count];
+    ArrowColumn band = children[2];
+    var next = new DetectionCodec.Reader(source.array(), from, source.limit());
+    for (int at = 0; at < count && next.next(); at++) {
+      ids[at] = next.id();
+      doubles[0][at] = children[1].orNull(rows + at, next.mjd());
+      letters[at] = band.field.symbol(next.bandCode())[0];
+      letterEnds[at] = rows + at + 1;
+      doubles[1][at] = children[3].orNull(rows + at, next.ra());
+      doubles[2][at] = children[4].orNull(rows + at, next.dec());
+      floats[0][at] = (float) children[5].orNull(rows + at, next.flux());
+      floats[1][at] = (float) children[6].orNull(rows + at, next.fluxErr());
+      flags[at] = next.flags();
+    }
+    Object[] arrays = {ids, doubles[0], letterEnds, doubles[1], doubles[2], floats[0], floats[1], flags};
+    for (int child = 0; child < arrays.length; child++) {
+      NumberArray.write(children[child].room(NumberArray.bytes(arrays[child])), arrays[child]);
+      children[child].rows += count;
+    }
+    band.text = (band.text.remaining() < count ? grown(band.text, count) : band.text).put(letters);
+    rows += count;
+    return next.end();
   }
 
   /** Its own buffers, in the order that Arrow's format gives for its type. */
@@ -143,11 +179,13 @@ final class ArrowColumn {
     }
   }
 
-  private boolean nullIf(boolean isNull) {
-    if (isNull) {
-      nulls.set(rows);
+  /** NaN becomes a null, which is stored as zero. */
+  private double orNull(int row, double value) {
+    if (Double.isNaN(value)) {
+      nulls.set(row);
+      return 0;
     }
-    return isNull;
+    return value;
   }
 
   private void appendText(byte[] utf8) {

@@ -16,11 +16,14 @@ import org.apache.avro.Schema;
  * unsigned. An enum is a string, because DuckDB cannot read a dictionary inside a list.
  */
 final class ArrowField {
+  private static final List<String> DETECTION = List.of("detectionId", "mjd", "band", "ra", "dec", "flux", "fluxErr", "flags");
+
   private final String name;
   private final Schema schema;
   private final int nullBranch;
   private final List<ArrowField> children;
   private final byte[][] symbols;
+  private final boolean isPlainDetection;
 
   ArrowField(String name, Schema declared) {
     this.name = name;
@@ -38,6 +41,12 @@ final class ArrowField {
         };
     List<String> names = schema.getType() == Schema.Type.ENUM ? schema.getEnumSymbols() : List.of();
     symbols = names.stream().map(symbol -> symbol.getBytes(UTF_8)).toArray(byte[][]::new);
+    isPlainDetection = children.stream().map(ArrowField::name).toList().equals(DETECTION);
+  }
+
+  /** Whether it is a record that {@link skytile.exposure.DetectionCodec} reads. */
+  boolean isPlainDetection() {
+    return isPlainDetection;
   }
 
   String name() {

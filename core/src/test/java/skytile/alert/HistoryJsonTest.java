@@ -1,0 +1,44 @@
+package skytile.alert;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import skytile.exposure.DetectionCodec;
+
+class HistoryJsonTest {
+  private static final double[] ODD = {0, -0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.MIN_VALUE, 2e23, 1e7, 1e-3};
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void aHistoryHasTheTextThatJacksonGivesIt() throws IOException {
+    byte[] records = new byte[20_000 * DetectionCodec.MAX_BYTES];
+    int end = 0;
+    for (int row = 0; row < 20_000; row++) {
+      end = DetectionCodec.write(random.nextLong() >>> random.nextInt(1, 64), number(), row % 6, number(), number(), random.nextInt() >> random.nextInt(32), Float.floatToIntBits((float) number()), random.nextInt() >> random.nextInt(32), records, end);
+    }
+    records = Arrays.copyOf(records, end);
+    StringWriter expected = new StringWriter();
+    try (var json = JsonFactory.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build().createGenerator(expected)) {
+      json.writeStartArray();
+      AlertJson.writeDetections(json, records);
+      json.writeEndArray();
+    }
+    assertThat("[" + new String(AlertJson.elements(records, true), UTF_8) + "]").isEqualTo(expected.toString());
+  }
+
+  private double number() {
+    return switch (random.nextInt(3)) {
+      case 0 -> ODD[random.nextInt(ODD.length)];
+      case 1 -> Double.longBitsToDouble(random.nextLong());
+      default -> random.nextDouble(-90, 360);
+    };
+  }
+}
