@@ -60,6 +60,13 @@ groups:
         annotations:
           summary: Kafka gets no alerts. "skytile status" says why.
 
+      - alert: SkytilePastCapacity
+        expr: skytile_delivery_late_seconds > 10
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} hands alerts {{ $value }} s late to readers that keep up."
+
       - alert: SkytileSubscribersLate
         expr: sum(skytile_streams_late) > 0.1 * sum(skytile_streams_open)
         for: 1m

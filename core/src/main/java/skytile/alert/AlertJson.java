@@ -1,8 +1,5 @@
 package skytile.alert;
 
-import skytile.exposure.DetectionCodec;
-import org.apache.commons.lang3.ArrayUtils;
-import skytile.world.Invariants;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
@@ -14,7 +11,10 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.commons.lang3.ArrayUtils;
 import skytile.exposure.Band;
+import skytile.exposure.DetectionCodec;
+import skytile.world.Invariants;
 
 /**
  * Alerts and light curves as strict JSON: ids are strings, flags are unsigned, and a number that is
@@ -52,13 +52,19 @@ public final class AlertJson {
     try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, 0, length, null);
       while (!in.isEnd()) {
-        writeAlert(json, in, schema, summary, hasMatches, count -> {
- int from = length - in.inputStream().available();
- var records = new DetectionCodec.Reader(alerts, from, length);
- json.flush();
- out.writeBytes(HistoryJson.of(records, count));
- in.skipFixed(records.end() - from);
-});
+        writeAlert(
+            json,
+            in,
+            schema,
+            summary,
+            hasMatches,
+            count -> {
+              int from = length - in.inputStream().available();
+              var records = new DetectionCodec.Reader(alerts, from, length);
+              json.flush();
+              out.writeBytes(HistoryJson.of(records, count));
+              in.skipFixed(records.end() - from);
+            });
         json.writeRaw('\n');
       }
     } catch (IOException e) {
@@ -71,7 +77,17 @@ public final class AlertJson {
   public static void writeAlert(JsonGenerator json, AlertSchema schema, byte[] alert)
       throws IOException {
     BinaryDecoder in = DecoderFactory.get().binaryDecoder(alert, null);
-    writeAlert(json, in, schema, summary(schema), false, count -> { for (int at = 0; at < count; at++) { writeDetection(json, in); } });
+    writeAlert(
+        json,
+        in,
+        schema,
+        summary(schema),
+        false,
+        count -> {
+          for (int at = 0; at < count; at++) {
+            writeDetection(json, in);
+          }
+        });
   }
 
   /** Turns Avro detections into elements of an array, which may follow others. */
@@ -90,7 +106,12 @@ public final class AlertJson {
   }
 
   private static void writeAlert(
-      JsonGenerator json, BinaryDecoder in, AlertSchema schema, Field[] summary, boolean hasMatches, HistoryWriter history)
+      JsonGenerator json,
+      BinaryDecoder in,
+      AlertSchema schema,
+      Field[] summary,
+      boolean hasMatches,
+      HistoryWriter history)
       throws IOException {
     json.writeStartObject();
     write(json, in, IDS);

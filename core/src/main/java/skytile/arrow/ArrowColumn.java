@@ -2,8 +2,6 @@ package skytile.arrow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import skytile.exposure.DetectionCodec;
-import skytile.wire.NumberArray;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,6 +12,8 @@ import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import skytile.exposure.DetectionCodec;
+import skytile.wire.NumberArray;
 
 /** Collects Avro values of one field in Arrow's columnar layout, for one record batch. */
 final class ArrowColumn {
@@ -142,7 +142,9 @@ final class ArrowColumn {
       floats[1][at] = (float) children[6].orNull(rows + at, next.fluxErr());
       flags[at] = next.flags();
     }
-    Object[] arrays = {ids, doubles[0], letterEnds, doubles[1], doubles[2], floats[0], floats[1], flags};
+    Object[] arrays = {
+      ids, doubles[0], letterEnds, doubles[1], doubles[2], floats[0], floats[1], flags
+    };
     for (int child = 0; child < arrays.length; child++) {
       NumberArray.write(children[child].room(NumberArray.bytes(arrays[child])), arrays[child]);
       children[child].rows += count;

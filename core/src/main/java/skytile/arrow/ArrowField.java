@@ -16,7 +16,8 @@ import org.apache.avro.Schema;
  * unsigned. An enum is a string, because DuckDB cannot read a dictionary inside a list.
  */
 final class ArrowField {
-  private static final List<String> DETECTION = List.of("detectionId", "mjd", "band", "ra", "dec", "flux", "fluxErr", "flags");
+  private static final List<String> DETECTION =
+      List.of("detectionId", "mjd", "band", "ra", "dec", "flux", "fluxErr", "flags");
 
   private final String name;
   private final Schema schema;

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import skytile.exposure.DetectionCodec;
 
 class HistoryJsonTest {
-  private static final double[] ODD = {0, -0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.MIN_VALUE, 2e23, 1e7, 1e-3};
+  private static final double[] ODD = {
+    0, -0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.MIN_VALUE, 2e23, 1e7, 1e-3
+  };
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -22,16 +24,32 @@ class HistoryJsonTest {
     byte[] records = new byte[20_000 * DetectionCodec.MAX_BYTES];
     int end = 0;
     for (int row = 0; row < 20_000; row++) {
-      end = DetectionCodec.write(random.nextLong() >>> random.nextInt(1, 64), number(), row % 6, number(), number(), random.nextInt() >> random.nextInt(32), Float.floatToIntBits((float) number()), random.nextInt() >> random.nextInt(32), records, end);
+      end =
+          DetectionCodec.write(
+              random.nextLong() >>> random.nextInt(1, 64),
+              number(),
+              row % 6,
+              number(),
+              number(),
+              random.nextInt() >> random.nextInt(32),
+              Float.floatToIntBits((float) number()),
+              random.nextInt() >> random.nextInt(32),
+              records,
+              end);
     }
     records = Arrays.copyOf(records, end);
     StringWriter expected = new StringWriter();
-    try (var json = JsonFactory.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build().createGenerator(expected)) {
+    try (var json =
+        JsonFactory.builder()
+            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .build()
+            .createGenerator(expected)) {
       json.writeStartArray();
       AlertJson.writeDetections(json, records);
       json.writeEndArray();
     }
-    assertThat("[" + new String(AlertJson.elements(records, true), UTF_8) + "]").isEqualTo(expected.toString());
+    assertThat("[" + new String(AlertJson.elements(records, true), UTF_8) + "]")
+        .isEqualTo(expected.toString());
   }
 
   private double number() {

@@ -416,7 +416,8 @@ final class NodeReports {
             Optional.ofNullable(heard.get(id)).map(last -> last.report().version()),
             behind.isEmpty()
                 && logWaitsForNothing(id)
-                && fresh(id).map(Heard::report).filter(NodeReports::servesMeanwhile).isPresent());
+                && fresh(id).map(Heard::report).filter(NodeReports::servesMeanwhile).isPresent(),
+            fresh(id).map(last -> last.report().lateSeconds()).orElse(0.0));
     return fresh(id)
         .flatMap(last -> arrears(map, last, lastDecided))
         .map(node::waitingAlsoFor)

@@ -100,6 +100,7 @@ public final class Mirror {
             freshness,
             config,
             () -> streams().longestLiveWait(),
+            () -> follower().sender().lateness(),
             () -> feed().lastSaved());
     Peers peers =
         new Peers(MirrorRegister.SELF.id(), List.of(MirrorRegister.SELF), loop, new NoNetwork());

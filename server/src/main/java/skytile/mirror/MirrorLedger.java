@@ -53,6 +53,8 @@ final class MirrorLedger implements LedgerClient {
   /** How long live subscribers have been waiting for alerts that the tiles hold. */
   private final Supplier<Duration> liveWait;
 
+  private final Supplier<Duration> lateness;
+
   /** A quorum read of the cluster's last saved exposure. */
   private final Supplier<CompletableFuture<Long>> lastSaved;
 
@@ -69,9 +71,11 @@ final class MirrorLedger implements LedgerClient {
       Freshness freshness,
       Mirror.Config config,
       Supplier<Duration> liveWait,
+      Supplier<Duration> lateness,
       Supplier<CompletableFuture<Long>> lastSaved) {
     this.lastSaved = lastSaved;
     this.liveWait = liveWait;
+    this.lateness = lateness;
     this.loop = loop;
     this.register = register;
     this.freshness = freshness;
@@ -209,7 +213,9 @@ final class MirrorLedger implements LedgerClient {
             map().map(known -> known.charter().shards()).orElse(0),
             true,
             freshness.waitingFor(),
-            Optional.of(config.version()));
+            Optional.of(config.version()),
+            false,
+            lateness.get().toMillis() / 1e3);
     int current = currentShards;
     double waitSeconds = liveWait.get().toMillis() / 1e3;
     int leader = freshness.isFit() ? MirrorRegister.SELF.id() : -1;

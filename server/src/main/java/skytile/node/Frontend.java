@@ -64,6 +64,14 @@ final class Frontend {
         kafka.map(chosen -> new Publisher(chosen, follower.peers(), follower.ledger(), lookups));
     metrics.gauge("streams.open", "This node's subscribers", streams::openStreams);
     metrics.gauge(
+        "delivery.late.seconds",
+        "How late this server itself is in handing alerts to readers that keep up",
+        () -> follower.sender().lateness().toMillis() / 1e3);
+    metrics.gauge(
+        "stream.unsent.bytes",
+        "The memory that streams' unsent blocks keep alive",
+        follower.sender()::unsentBytes);
+    metrics.gauge(
         "kafka.stopped",
         "1 on a leader that cannot publish to Kafka",
         () -> publisher.filter(Publisher::isStopped).isPresent() ? 1 : 0);

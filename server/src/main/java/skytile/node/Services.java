@@ -227,7 +227,8 @@ public final class Services {
                   follower.tiles(),
                   keeper::standing,
                   files::isSlowAndAsked,
-                  follower.streams()::longestLiveWait);
+                  follower.streams()::longestLiveWait,
+                  follower.sender()::lateness);
               peers.distances().start();
               keeper.start();
               registerFollower.start(shardsCleared, follower.tiles());

@@ -105,6 +105,7 @@ class NodeReportsTest {
             "2.0.0",
             0,
             0,
+            0,
             List.of(),
             true,
             3,
@@ -119,6 +120,7 @@ class NodeReportsTest {
             List.of(),
             2,
             "2.0.0",
+            0,
             0,
             0,
             List.of(),
@@ -136,6 +138,7 @@ class NodeReportsTest {
             List.of(),
             1,
             "2.0.0",
+            0,
             0,
             0,
             List.of(),
@@ -168,6 +171,7 @@ class NodeReportsTest {
               "3.0.0",
               4096,
               0,
+              0,
               List.of(),
               true,
               3,
@@ -195,6 +199,7 @@ class NodeReportsTest {
               replicas,
               1,
               "3.0.0",
+              0,
               0,
               0,
               List.of(),
@@ -228,7 +233,7 @@ class NodeReportsTest {
         var files = new NodeReport.Files("", false, false, false, List.of(), 550, 0, 0);
         nodeReports.add(
             new NodeReport(
-                node, 1, "", 0, files, replicas, 1, "2.0.0", 0, 0, List.of(), false, 3, false));
+                node, 1, "", 0, files, replicas, 1, "2.0.0", 0, 0, 0, List.of(), false, 3, false));
       }
       var _ = nodeReports.noteAbsences(map);
       map = rebalancer.step(map, 0).orElse(map);
@@ -253,10 +258,10 @@ class NodeReportsTest {
     var held = List.of(new NodeReport.Replica(0, 0, 0, true, 100));
     nodeReports.add(
         new NodeReport(
-            0, 1, "", 0, NodeReport.Files.WELL, held, 1, "", 0, 0, List.of(), true, 3, false));
+            0, 1, "", 0, NodeReport.Files.WELL, held, 1, "", 0, 0, 0, List.of(), true, 3, false));
     nodeReports.add(
         new NodeReport(
-            1, 1, "", 0, files, List.of(), 1, "", 0, 0, List.of(), true, replicasWanted, false));
+            1, 1, "", 0, files, List.of(), 1, "", 0, 0, 0, List.of(), true, replicasWanted, false));
     return new MoveRoom(map, nodeReports).take(0, List.of(1));
   }
 
@@ -283,6 +288,7 @@ class NodeReportsTest {
             replicas,
             1,
             "2.0.0",
+            0,
             0,
             0,
             List.of(),

@@ -40,7 +40,12 @@ class HeartbeatTest {
             3,
             /* isInLeadZone= */ false,
             4096);
-    heartbeat.start(List::of, _ -> NodeReport.Files.WELL, () -> false, () -> Duration.ZERO);
+    heartbeat.start(
+        List::of,
+        _ -> NodeReport.Files.WELL,
+        () -> false,
+        () -> Duration.ZERO,
+        () -> Duration.ZERO);
     life.every(Duration.ofMillis(100), heartbeat::reportSoon);
     timeline.rest(Duration.ofSeconds(1));
     assertThat(heartbeat.watermarks().lastSaved()).isEqualTo(1);

@@ -27,6 +27,9 @@ public record ClusterStatus(
   /** A third of the promised minute, so that an operator is warned before the promise breaks. */
   public static final Duration LONG_WAIT = Duration.ofSeconds(20);
 
+  /** Longer than a node that keeps up takes over a crowded exposure. */
+  private static final Duration OVERLOADED = Duration.ofSeconds(10);
+
   /** For one who does not lead. */
   public ClusterStatus(
       Watermarks watermarks, int leader, List<Node> nodes, Tiles tiles, Flow flow) {
@@ -72,6 +75,13 @@ public record ClusterStatus(
     if (tiles.unavailable() > 0) {
       found.add("No replica answers for %s of the shards.".formatted(tiles.unavailable()));
     }
+    for (Node node : nodes) {
+      if (node.lateSeconds() > OVERLOADED.toSeconds()) {
+        found.add(
+            "The server at %s:%s is past its capacity: it hands alerts %s s late to readers that keep up."
+                .formatted(node.member().host(), node.member().port(), (long) node.lateSeconds()));
+      }
+    }
     found.addAll(hazards);
     return found;
   }
@@ -82,6 +92,7 @@ public record ClusterStatus(
    * @param waitingFor what keeps a connected node from its full part, in words; or empty
    * @param version its release, as it last reported it
    * @param servesMeanwhile whether what it waits for keeps it from no stream or look-up
+   * @param lateSeconds how late it is itself in handing alerts to readers that keep up
    */
   public record Node(
       Member member,
@@ -90,7 +101,8 @@ public record ClusterStatus(
       boolean connected,
       String waitingFor,
       Optional<String> version,
-      boolean servesMeanwhile) {
+      boolean servesMeanwhile,
+      double lateSeconds) {
     public Node(
         Member member,
         boolean voter,
@@ -98,7 +110,7 @@ public record ClusterStatus(
         boolean connected,
         String waitingFor,
         Optional<String> version) {
-      this(member, voter, shards, connected, waitingFor, version, false);
+      this(member, voter, shards, connected, waitingFor, version, false, 0);
     }
 
     /**
@@ -111,7 +123,9 @@ public record ClusterStatus(
 
     /** The same node, with one more thing to wait for, which keeps it from no stream or look-up. */
     public Node waitingAlsoFor(String words) {
-      return reachable() ? new Node(member, voter, shards, connected, words, version, true) : this;
+      return reachable()
+          ? new Node(member, voter, shards, connected, words, version, true, lateSeconds)
+          : this;
     }
 
     /** Connected both ways, let back in and caught up. */

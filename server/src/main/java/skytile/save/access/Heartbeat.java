@@ -60,6 +60,7 @@ public final class Heartbeat implements Supervision {
   private Optional<LocalTiles> tiles = Optional.empty();
   private Function<List<NodeReport.Replica>, NodeReport.Files> files = _ -> NodeReport.Files.WELL;
   private BooleanSupplier isSlowAndAsked = () -> false;
+  private Supplier<Duration> lateness = () -> Duration.ZERO;
   private Supplier<Duration> alertWait = () -> Duration.ZERO;
   private long deleteWatermark;
   private long incarnation;
@@ -106,7 +107,9 @@ public final class Heartbeat implements Supervision {
       LocalTiles local,
       Function<List<NodeReport.Replica>, NodeReport.Files> ownFiles,
       BooleanSupplier isDiskSlowAndAsked,
-      Supplier<Duration> ownAlertWait) {
+      Supplier<Duration> ownAlertWait,
+      Supplier<Duration> ownLateness) {
+    lateness = ownLateness;
     alertWait = ownAlertWait;
     isSlowAndAsked = isDiskSlowAndAsked;
     tiles = Optional.of(local);
@@ -346,6 +349,7 @@ public final class Heartbeat implements Supervision {
             version,
             memoryMib,
             alertWait.get().toMillis() / 1e3,
+            lateness.get().toMillis() / 1e3,
             peers.duties().leftToPeers(),
             log.waitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD, false),
             replicasWanted,

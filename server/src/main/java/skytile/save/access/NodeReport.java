@@ -18,6 +18,7 @@ import skytile.save.ledger.Watermarks;
  * @param incarnation the count of its rejoinings that it last heard of, which makes its replicas'
  *     positions receipts; -1 while it is unsure of the epoch
  * @param alertWaitSeconds how long it has been waiting for alerts that its live subscribers want
+ * @param lateSeconds as in {@link ClusterStatus.Node}; 0 before release 4
  * @param failing the duties that it leaves to its peers
  * @param couldLead whether its log runs, and it has not lately failed as the leader
  * @param replicasWanted by its settings; 0 from release 3.0.0
@@ -34,6 +35,7 @@ public record NodeReport(
     String version,
     int memoryMib,
     double alertWaitSeconds,
+    double lateSeconds,
     List<Duty.Failure> failing,
     boolean couldLead,
     int replicasWanted,

@@ -41,7 +41,8 @@ final class StatusRoutes {
       int shards,
       boolean connected,
       String waitingFor,
-      Optional<String> version) {
+      Optional<String> version,
+      double lateSeconds) {
     static NodeView of(ClusterStatus.Node node) {
       return new NodeView(
           node.member().id(),
@@ -52,7 +53,8 @@ final class StatusRoutes {
           node.shards(),
           node.connected(),
           node.waitingFor(),
-          node.version());
+          node.version(),
+          node.lateSeconds());
     }
   }
 

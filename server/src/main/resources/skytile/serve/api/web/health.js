@@ -38,7 +38,11 @@ function roleOf(node, status) {
 
 function stateOf(node) {
   if (node.reachable) {
-    return html("span", { class: "good" }, "reachable");
+    const late = Math.round(node.lateSeconds ?? 0);
+    return [
+      html("span", { class: "good" }, "reachable"),
+      ...(late > 1 ? [html("small", {}, `hands alerts over ${late} s late`)] : []),
+    ];
   }
   return [
     html("span", { class: "bad" }, node.connected ? "not ready" : "away"),

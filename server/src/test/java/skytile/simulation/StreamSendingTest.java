@@ -1,0 +1,221 @@
+package skytile.simulation;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.simulation.SimulatedSocket.NEVER;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.alert.AlertSchema;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.filter.Filter;
+import skytile.filter.Watchlist;
+import skytile.filter.Where;
+import skytile.owner.StreamPart;
+import skytile.publish.send.ArrowStream;
+import skytile.publish.send.AvroContainer;
+import skytile.publish.send.Framing;
+import skytile.publish.send.JsonLines;
+import skytile.publish.send.StreamFormat;
+import skytile.publish.send.StreamSender;
+import skytile.publish.stream.Selection;
+import skytile.save.access.ClusterStatus;
+
+/** From alerts to sockets: dropped blocks, progress marks, and the node's own lateness. */
+class StreamSendingTest {
+  private static final Framing ALONE = new Framing(false, 0, 1);
+  private static final int BUDGET_BYTES = 3 << 20;
+
+  private record Asked(
+      Optional<Filter> filter, Function<AlertSchema, StreamFormat> formats, Framing framing) {}
+
+  private final Site site =
+      Site.where(each -> each.machines.size() == 1 && each.streams.chunkBytes() == 32_768);
+  private final Site.Machine machine = site.machines.getFirst();
+  private StreamSender sender = machine.services.sender();
+  private long last;
+
+  /** Those that never read make the node drop what the others have yet to send, again and again. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aReaderWhoseBlocksAreDroppedGetsTheSameBytes(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    IntStream.range(0, 3).forEach(_ -> expose(random.nextInt(600, 1400), Duration.ofSeconds(5)));
+    List<Asked> asked = List.of(draw(seed, random), draw(0, random));
+    List<byte[]> expected = asked.stream().map(it -> finish(open(it, last, () -> 0))).toList();
+
+    sender = new StreamSender(machine.life.world(), BUDGET_BYTES, 1);
+    List<SimulatedSocket> readers = asked.stream().map(it -> open(it, last, () -> NEVER)).toList();
+    readers.forEach(
+        it -> it.roomBytes = () -> 1 + random.nextInt(random.nextBoolean() ? 30 : 150_000));
+    for (int round = 0; round < 6; round++) {
+      for (int write = random.nextInt(3); write >= 0; write--) {
+        readers.forEach(SimulatedSocket::take);
+        site.timeline.rest(Duration.ofMillis(random.nextInt(600)));
+      }
+      List<SimulatedSocket> flood = Stream.generate(this::hoard).limit(8).toList();
+      assertThat(sender.unsentBytes()).isBetween(1L, (long) BUDGET_BYTES);
+      assertThat(flood).noneMatch(it -> it.wasCut);
+      flood.forEach(SimulatedSocket::abort);
+    }
+    for (SimulatedSocket reader : readers) {
+      reader.pauseNanos = () -> 0;
+      reader.take();
+      assertThat(finish(reader)).isEqualTo(expected.get(readers.indexOf(reader)));
+    }
+    assertThat(sender.unsentBytes()).isZero();
+  }
+
+  @Test
+  void blocksEndEarlyWhileUnfinishedOnesHoldTooMuch() throws IOException {
+    expose(1500, Duration.ofSeconds(5));
+    Asked asked = new Asked(Optional.empty(), _ -> AvroContainer.PLAIN, ALONE);
+    byte[] usual = finish(open(asked, last, () -> 0));
+    sender = new StreamSender(machine.life.world(), 200_000, 1);
+    byte[] early = finish(open(asked, last, () -> 0));
+    assertThat(early.length).isGreaterThan(usual.length);
+    assertThat(records(early)).hasSize(1500).isEqualTo(records(usual));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "deflate", "zstandard"})
+  void aLaterMarkStandsForEarlierOnesAndTheLastComesSoon(String codec) throws IOException {
+    expose(1, Duration.ofSeconds(5));
+    Asked asked = new Asked(Optional.empty(), _ -> new AvroContainer(codec, true, false), ALONE);
+    SimulatedSocket reader = open(asked, Long.MAX_VALUE, () -> 0);
+    IntStream.range(0, 40).forEach(_ -> expose(1, Duration.ofMillis(50)));
+    while (machine.services.ledger().lastWatermarks().lastPublished() < last) {
+      site.timeline.rest(Duration.ofMillis(50));
+    }
+    site.timeline.rest(Duration.ofSeconds(1));
+    List<GenericRecord> records = records(reader.bytes.toByteArray());
+    assertThat(records).filteredOn(it -> it.hasField("alertId")).hasSize(41);
+    assertThat(records).filteredOn(it -> it.hasField("padding")).hasSizeBetween(3, 25);
+    assertThat(records.getLast().get("completeThrough")).isEqualTo(last);
+  }
+
+  @Test
+  void aNodeSaysWhenItIsLateAndNoSlowReaderMakesItSaySo() {
+    expose(1, Duration.ofSeconds(5));
+    Asked all = new Asked(Optional.empty(), _ -> AvroContainer.PLAIN, ALONE);
+    open(all, Long.MAX_VALUE, () -> NEVER);
+    open(all, Long.MAX_VALUE, () -> Timeline.SECOND / 2).roomBytes = () -> 2000;
+    IntStream.range(0, 6).forEach(_ -> expose(1200, Duration.ofSeconds(5)));
+    assertThat(status().nodes().getFirst().lateSeconds()).isLessThan(1);
+    assertThat(status().problems()).noneMatch(it -> it.contains("capacity"));
+
+    // Its socket takes everything at once, but its thread is seldom free.
+    SimulatedSocket starved =
+        new SimulatedSocket(machine.life, () -> 0) {
+          @Override
+          public void execute(Runnable task) {
+            schedule(Duration.ofSeconds(4), task);
+          }
+        };
+    connect(all, last, Long.MAX_VALUE, starved);
+    site.timeline.rest(Duration.ofSeconds(15));
+    assertThat(status().nodes().getFirst().lateSeconds()).isBetween(12.0, 18.0);
+    assertThat(status().problems()).anyMatch(it -> it.contains("past its capacity"));
+    starved.abort();
+    site.timeline.rest(Duration.ofSeconds(3));
+    assertThat(status().problems()).noneMatch(it -> it.contains("capacity"));
+  }
+
+  private ClusterStatus status() {
+    List<ClusterStatus> answer = new ArrayList<>();
+    site.insist(node -> node.ledger().status(), answer::add);
+    site.timeline.rest(Duration.ofMillis(500));
+    return answer.getFirst();
+  }
+
+  private static Asked draw(int kind, SplittableRandom random) {
+    boolean matches = random.nextInt(3) == 0;
+    Filter filter = matches ? everywhere() : Where.parse("alertId % 7 > " + random.nextInt(-1, 3));
+    int stripes = random.nextInt(1, 3);
+    return new Asked(
+        Optional.of(filter),
+        schema ->
+            switch (kind % 4) {
+              case 0 -> new AvroContainer("null", false, matches);
+              case 1 -> new JsonLines(schema, false, matches);
+              case 2 -> new ArrowStream(schema, false, false, matches);
+              default -> new AvroContainer("zstandard", false, matches);
+            },
+        new Framing(false, random.nextInt(stripes), stripes));
+  }
+
+  private static Filter everywhere() {
+    return Watchlist.read(
+        "ra,dec\n20,0\n30,1\n".getBytes(US_ASCII), OptionalDouble.of(100_000), true, 9);
+  }
+
+  /** A reader that stops within its first block, which it shares with nobody. */
+  private SimulatedSocket hoard() {
+    Asked own =
+        new Asked(Optional.of(everywhere()), schema -> new JsonLines(schema, false, true), ALONE);
+    SimulatedSocket reader = open(own, last, () -> NEVER);
+    site.timeline.rest(Duration.ofMillis(500));
+    return reader;
+  }
+
+  private void expose(int rows, Duration rest) {
+    Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, rows);
+    for (int row = 0; row < rows; row++) {
+      exposure.keys()[row] = row;
+      exposure.ra()[row] = 10 + row * 0.02;
+    }
+    site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
+    site.timeline.rest(rest);
+  }
+
+  private SimulatedSocket open(Asked asked, long until, LongSupplier pauseNanos) {
+    SimulatedSocket reader = new SimulatedSocket(machine.life, pauseNanos);
+    connect(asked, 1, until, reader);
+    return reader;
+  }
+
+  private void connect(Asked asked, long from, long until, SimulatedSocket reader) {
+    var selection =
+        new Selection(Selection.Bounds.between(from, until), StreamPart.WHOLE, asked.filter, true);
+    site.insist(
+        node -> node.streams().open(selection, reader),
+        stream -> sender.connect(stream, asked.formats, asked.framing, reader));
+    site.timeline.rest(Duration.ofMillis(20));
+  }
+
+  private byte[] finish(SimulatedSocket reader) {
+    for (int second = 0; second < 100 && !reader.closed.isDone(); second++) {
+      site.timeline.rest(Duration.ofSeconds(1));
+    }
+    assertThat(reader.closed).isCompleted();
+    assertThat(reader.wasCut).isFalse();
+    return reader.bytes.toByteArray();
+  }
+
+  private static List<GenericRecord> records(byte[] stream) throws IOException {
+    List<GenericRecord> records = new ArrayList<>();
+    try (var file =
+        new DataFileStream<GenericRecord>(
+            new ByteArrayInputStream(stream), new GenericDatumReader<>())) {
+      file.forEach(records::add);
+    }
+    return records;
+  }
+}
