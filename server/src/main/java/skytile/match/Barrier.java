@@ -63,7 +63,7 @@ public final class Barrier {
                 .ifPresent(at -> fail(result, nodes.get(at), "it lags the other owners"));
     for (int at = 0; at < calls.size(); at++) {
       int node = nodes.get(at);
-      health.watch(node, calls.get(at), Timeouts.LASTING, () -> fail(result, node, "it is silent"));
+      onSilence(loop, health, node, calls.get(at), () -> fail(result, node, "it is silent"));
       Futures.listen(
           calls.get(at),
           _ -> {
@@ -77,6 +77,21 @@ public final class Barrier {
     Futures.listen(Futures.all(calls), result::complete, _ -> {});
     Futures.listen(result, _ -> {}, _ -> calls.forEach(one -> one.cancel(false)));
     return result;
+  }
+
+  /** Giving a node up costs all the work under way, so its silence must last through the grace. */
+  static void onSilence(
+      Scheduler loop, PeerHealth health, int node, CompletableFuture<?> call, Runnable giveUp) {
+    Runnable lookAgain =
+        () -> {
+          if (health.heardWithin(node, GRACE)) {
+            onSilence(loop, health, node, call, giveUp);
+          } else {
+            giveUp.run();
+          }
+        };
+    health.watch(
+        node, call, Timeouts.LASTING, () -> Futures.unlessDone(loop, GRACE, call, lookAgain));
   }
 
   private static void fail(CompletableFuture<?> result, int node, String why) {

@@ -88,17 +88,24 @@ public final class Coordinator {
                                   new Coordinator(world, peers, sizes, mandate, requester, rows)
                                       .run(),
                               world.workers());
-                  return inTime(world, call.detections(), begun).thenCompose(Function.identity());
+                  return inTime(world, mandate, call.detections(), begun)
+                      .thenCompose(Function.identity());
                 }));
   }
 
-  /** The leader cannot tell a slow coordinator from a cold field, so each times its own steps. */
-  private static <T> CompletableFuture<T> inTime(World world, int rows, CompletableFuture<T> step) {
-    return Futures.within(
-        world.loop(),
-        Barrier.graceFor(rows).multipliedBy(2),
-        step,
-        () -> "it is slow to coordinate");
+  /**
+   * The leader cannot tell a slow coordinator from a cold field, so each times its own steps, if
+   * there is another to turn to.
+   */
+  private static <T> CompletableFuture<T> inTime(
+      World world, Mandate mandate, int rows, CompletableFuture<T> step) {
+    return mandate.owners().nodes().size() == 1
+        ? step
+        : Futures.within(
+            world.loop(),
+            Barrier.graceFor(rows).multipliedBy(2),
+            step,
+            () -> "it is slow to coordinate");
   }
 
   private int rowsOf(int node) {
@@ -148,6 +155,7 @@ public final class Coordinator {
             answers ->
                 inTime(
                     world,
+                    mandate,
                     exposure.size(),
                     CompletableFuture.supplyAsync(() -> next.apply(answers), world.workers())))
         .thenCompose(Function.identity());

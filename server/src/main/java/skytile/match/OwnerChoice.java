@@ -63,7 +63,7 @@ final class OwnerChoice {
   private boolean isFit(int node) {
     Rest rest = rests.get(node);
     return replicas.isNear(node)
-        && !health.isSilent(node)
+        && (!health.isSilent(node) || health.heardWithin(node, Timeouts.LATE))
         && !health.isAbsentFor(node, Timeouts.LATE)
         && (rest == null || loop.hasPassed(rest.length(), rest.sinceNanos()));
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
@@ -63,18 +64,21 @@ public final class OwnerMatching {
 
   private final Scheduler loop;
   private final Peers peers;
+  private final Supplier<ClusterMap> map;
   private final OwnerChoice choice;
   private int sharedOut;
 
-  public OwnerMatching(Scheduler loop, Peers peers, ReplicaCalls replicas) {
+  public OwnerMatching(
+      Scheduler loop, Peers peers, ReplicaCalls replicas, Supplier<ClusterMap> map) {
+    this.map = map;
     this.loop = loop;
     this.peers = peers;
     choice = new OwnerChoice(loop, peers.health(), replicas);
   }
 
   /** Those that could match now, if every shard has one. */
-  public Optional<Owners> owners(ClusterMap map) {
-    return choice.of(map);
+  public Optional<Owners> owners() {
+    return choice.of(map.get());
   }
 
   /** A chain with no exposure yet. */
@@ -145,15 +149,15 @@ public final class OwnerMatching {
 
   /** An exposure that is alone stays here, where its rows are. A backlog is shared out. */
   private CompletableFuture<Matched> send(Mandate mandate, Job job, CompletableFuture<?> before) {
-    List<Integer> owners = mandate.owners().nodes();
+    List<Integer> coordinators = coordinators(mandate.owners());
     int node =
         before.isDone() || job.rows() instanceof Payload.InLog
             ? peers.self()
-            : owners.get(Math.floorMod(sharedOut++, owners.size()));
+            : coordinators.get(Math.floorMod(sharedOut++, coordinators.size()));
     CompletableFuture<Outcome> call =
         peers.call(node, new Coordinate(mandate, job.rows(), job.detections()));
     Runnable giveUp = () -> call.completeExceptionally(new Unavailable("it is silent or slow"));
-    peers.health().watch(node, call, Timeouts.LASTING, giveUp);
+    Barrier.onSilence(loop, peers.health(), node, call, giveUp);
     CompletableFuture<Matched> decision = new CompletableFuture<>();
     // Only now is a delay or a failure this exposure's own, and not an earlier one's.
     Futures.listen(
@@ -176,9 +180,19 @@ public final class OwnerMatching {
         _ -> {},
         _ -> {
           call.cancel(false);
-          owners.forEach(owner -> abandon(owner, mandate.turn()));
+          mandate.owners().nodes().forEach(owner -> abandon(owner, mandate.turn()));
         });
     return decision;
+  }
+
+  /**
+   * Voters already store and slice every row, so they are spared where most owners have no vote.
+   */
+  private List<Integer> coordinators(Owners owners) {
+    List<Integer> all = owners.nodes();
+    List<Integer> voters = map.get().voters();
+    List<Integer> others = all.stream().filter(node -> !voters.contains(node)).toList();
+    return 2 * others.size() > all.size() ? others : all;
   }
 
   private void end(CompletableFuture<Matched> decision, Outcome outcome) {

@@ -147,7 +147,11 @@ public final class Services {
     FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
     Proposals proposals = new Proposals(world, replicas, fieldIndex, config.memoryMib());
     Venues venues =
-        new Venues(new OwnerMatching(world.loop(), peers, replicas), fieldIndex, config.matching());
+        new Venues(
+            new OwnerMatching(
+                world.loop(), peers, replicas, () -> stateMachine.ledger().map().orElseThrow()),
+            fieldIndex,
+            config.matching());
     resolver = new Resolver(world, stateMachine, venues, proposals, payloads);
     files.onArrival(resolver::foresee);
     OutlookService outlook = new OutlookService(world.loop(), stateMachine, peers, log);
