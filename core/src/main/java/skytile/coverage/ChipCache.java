@@ -91,7 +91,7 @@ final class ChipCache {
       return flux;
     }
     Coverage coverage = pages.of(visits.ids[at]);
-    if (summary == null || summary instanceof Camera.Pose) {
+    if (summary == null || summary instanceof ChipPattern.Pose) {
       if (at >= visits.size - RECENT_VISITS || visits.costs[at] >= MAP_COST) {
         keepMap(visits, at, ChipSummary.of(coverage));
       } else {

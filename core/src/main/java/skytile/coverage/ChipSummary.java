@@ -4,7 +4,7 @@ import skytile.exposure.Coverage;
 import skytile.sky.Vector;
 
 /** What is kept of one exposure's chips, to test many points quickly. */
-sealed interface ChipSummary permits ChipMap, ChipBands, Camera.Pose {
+sealed interface ChipSummary permits ChipMap, ChipBands, ChipPattern.Pose {
   static ChipSummary of(Coverage coverage) {
     return ChipBands.ifThin(coverage)
         .map(ChipSummary.class::cast)

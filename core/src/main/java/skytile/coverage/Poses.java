@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skytile.coverage.Camera.Outline;
-import skytile.coverage.Camera.Pose;
+import skytile.coverage.ChipPattern.Outline;
+import skytile.coverage.ChipPattern.Pose;
 import skytile.exposure.Coverage;
 import skytile.world.BoundedCache;
 
@@ -17,7 +17,7 @@ final class Poses {
   private static final int MISFITS_A_CAMERA = 64;
 
   private final BoundedCache<Long, Pose> byExposure;
-  private volatile List<Camera> cameras = List.of();
+  private volatile List<ChipPattern> cameras = List.of();
   private long misfits;
 
   Poses(long bytes) {
@@ -42,9 +42,9 @@ final class Poses {
     }
   }
 
-  private synchronized Optional<Camera> newCamera(Coverage coverage, List<Outline> chips) {
-    Optional<Camera> camera =
-        misfits++ % MISFITS_A_CAMERA == 0 ? Camera.of(coverage, chips) : Optional.empty();
+  private synchronized Optional<ChipPattern> newCamera(Coverage coverage, List<Outline> chips) {
+    Optional<ChipPattern> camera =
+        misfits++ % MISFITS_A_CAMERA == 0 ? ChipPattern.of(coverage, chips) : Optional.empty();
     cameras = Stream.concat(camera.stream(), cameras.stream()).limit(MAX_CAMERAS).toList();
     return camera;
   }

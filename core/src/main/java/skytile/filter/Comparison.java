@@ -114,7 +114,7 @@ enum Comparison {
         });
   }
 
-  private Condition condition(Numeric left, Numeric right, Function<Batch, Truth> truth) {
+  private Condition condition(Numeric left, Numeric right, Function<TestedRows, Truth> truth) {
     return new Condition(
         Form.of(name(), left.form(), right.form()),
         truth,

@@ -151,7 +151,7 @@ final class Derived {
   }
 
   /** Each detection's cell. No id has the bits of a NaN, so a column of doubles keeps them all. */
-  static long[] cells(Batch batch, int order) {
+  static long[] cells(TestedRows batch, int order) {
     double[] ra = batch.alerts().doubles(AlertField.RA);
     double[] dec = batch.alerts().doubles(AlertField.DEC);
     double[] bits =

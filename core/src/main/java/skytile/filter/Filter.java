@@ -36,7 +36,7 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
 
   /** A new set of the rows whose alerts pass. */
   public final BitSet passing(AlertColumns alerts) {
-    Batch batch = Batch.of(alerts);
+    TestedRows batch = TestedRows.of(alerts);
     BitSet rows = new BitSet(alerts.size());
     rows.set(0, alerts.size());
     gate.narrow(rows, (check, some) -> check.test(batch, some));

@@ -48,24 +48,8 @@ public final class FilterIndex {
     }
   }
 
-  /**
-   * An entry's filter, with a gate whose checks have their slots.
-   *
-   * @param required the slots of checks that each passing row must pass
-   */
-  record Member(Entry entry, Filter filter, Gate gate, int[] required, long fields) {
-    Member(Entry entry, Filter filter, Gate gate) {
-      this(
-          entry,
-          filter,
-          gate,
-          (gate instanceof Gate.All all ? Stream.of(all.parts()) : Stream.of(gate))
-              .filter(Check.class::isInstance)
-              .mapToInt(check -> ((Check) check).slot())
-              .toArray(),
-          filter.condition.form().fields);
-    }
-  }
+  /** An entry's filter, with a gate whose checks have their slots, and its form's fields. */
+  record Member(Entry entry, Filter filter, Gate gate, long fields) {}
 
   private final ReentrantLock changing = new ReentrantLock();
 
@@ -110,7 +94,8 @@ public final class FilterIndex {
     try {
       Entry fresh = new Entry(numbers.nextClearBit(0), version + 1);
       if (entries.add(filter, fresh)) {
-        place(fresh.number, new Member(fresh, filter, filter.gate.replacing(this::share)));
+        Gate gate = filter.gate.replacing(this::share);
+        place(fresh.number, new Member(fresh, filter, gate, filter.condition.form().fields));
       }
       return entries.get(filter);
     } finally {

@@ -100,8 +100,8 @@ sealed interface Gate {
     }
 
     /** Works the condition out for just these rows, and clears those in which it is not true. */
-    void test(Batch batch, BitSet rows) {
-      Batch some = batch.select(rows);
+    void test(TestedRows batch, BitSet rows) {
+      TestedRows some = batch.select(rows);
       BitSet yes = condition.truth().apply(some).yes();
       if (some.size() == batch.size()) {
         rows.and(yes);

@@ -65,7 +65,7 @@ record Ladder(Real value, int sign, double[] thresholds, int[] slots) {
    *
    * @param none stands for no rows
    */
-  void climb(Batch batch, BitSet none, ObjIntConsumer<BitSet> passing) {
+  void climb(TestedRows batch, BitSet none, ObjIntConsumer<BitSet> passing) {
     double[] values = value.values().apply(batch);
     int rowMask = Comparison.rowMask(values.length);
     // For each threshold, a chain of the rows that pass none above it. Rows count from 1 here.

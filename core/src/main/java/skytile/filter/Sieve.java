@@ -27,6 +27,12 @@ public final class Sieve {
   /** Starting a test costs as much as this many rows of it. */
   private static final int START_ROWS = 48;
 
+  /** A cone's keys find about twice as many rows as it holds. */
+  private static final int SEARCHES_A_ROW = 4;
+
+  /** A keyed check of this many steps is a search, and no mere comparison. */
+  private static final int SEARCH_STEPS = 8;
+
   private final long version;
   private final @Nullable Member[] members;
   private final int slots;
@@ -35,11 +41,6 @@ public final class Sieve {
   private final List<Probe> probes;
   private final KeyTable table;
   private final long fields;
-
-  /** The entries' required slots end to end, so that an idle entry is not even touched. */
-  private final int[] required;
-
-  private final int[] requiredFrom;
 
   Sieve(
       long version,
@@ -56,18 +57,13 @@ public final class Sieve {
     this.ladders = ladders;
     this.probes = probes;
     this.table = table;
-    IntArrayList all = new IntArrayList(2 * members.length);
-    requiredFrom = new int[members.length + 1];
     long named = 0;
     for (int number = 0; number < members.length; number++) {
       Member member = members[number];
       if (member != null) {
-        all.addElements(all.size(), member.required());
         named |= member.fields();
       }
-      requiredFrom[number + 1] = all.size();
     }
-    required = all.elements();
     fields = named;
   }
 
@@ -85,12 +81,15 @@ public final class Sieve {
     return sift(alerts, Integer.MAX_VALUE);
   }
 
-  /** The same, but it gives up on each entry that passes more rows than this. */
+  /**
+   * The same, but it gives up on each entry that passes more rows than this, or that has its own
+   * cones or regions searched for several times as many.
+   */
   public Sifted sift(AlertColumns alerts, int maxRows) {
     Hits hits = new Hits(maxRows);
     for (int first = 0; first < alerts.size(); first += BLOCK_ROWS) {
       int size = Math.min(BLOCK_ROWS, alerts.size() - first);
-      new Block(new Batch(alerts, first, null, size)).sift(hits);
+      new Block(new TestedRows(alerts, first, null, size)).sift(hits);
     }
     return hits.sifted();
   }
@@ -98,6 +97,7 @@ public final class Sieve {
   /** The rows that each entry has passed so far. */
   private final class Hits {
     private final @Nullable IntArrayList[] byNumber = new IntArrayList[members.length];
+    private final int[] searched = new int[members.length];
     private final int maxRows;
     final BitSet broad = new BitSet();
 
@@ -105,10 +105,12 @@ public final class Sieve {
       this.maxRows = maxRows;
     }
 
-    void add(int number, int first, BitSet rows) {
+    void add(int number, int first, BitSet rows, int searches) {
+      searched[number] += searches;
       IntArrayList all = byNumber[number];
       int more = rows.cardinality();
-      if (more > maxRows - (all == null ? 0 : all.size())) {
+      if (more > maxRows - (all == null ? 0 : all.size())
+          || searched[number] / SEARCHES_A_ROW > maxRows) {
         broad.set(number);
         byNumber[number] = null;
       } else if (more > 0) {
@@ -133,7 +135,7 @@ public final class Sieve {
 
   /** What is known so far of the checks in some rows. */
   private final class Block implements Gate.Judge {
-    private final Batch batch;
+    private final TestedRows batch;
     private final BitSet none = new BitSet();
 
     /** The checks that are known to be true in no row. */
@@ -148,7 +150,10 @@ public final class Sieve {
     /** The rows that each check was tested on, or for its lowest rung, all of a ladder's checks. */
     private final short[] spent = new short[slots];
 
-    Block(Batch batch) {
+    /** The rows that were searched for on behalf of the entry at hand. */
+    private int searches;
+
+    Block(TestedRows batch) {
       this.batch = batch;
       idle.or(keyedSlots);
       // A probe of a filter that was being added or removed may read a column that is not there.
@@ -159,24 +164,13 @@ public final class Sieve {
       BitSet rows = new BitSet(batch.size());
       for (int number = 0; number < members.length; number++) {
         Member member = members[number];
-        if (!isIdle(number)
-            && !hits.broad.get(number)
-            && member != null
-            && member.gate().mayPass(this)) {
+        if (!hits.broad.get(number) && member != null && member.gate().mayPass(this)) {
           rows.set(0, batch.size());
+          searches = 0;
           member.gate().narrow(rows, this);
-          hits.add(number, batch.first(), rows);
+          hits.add(number, batch.first(), rows, searches);
         }
       }
-    }
-
-    private boolean isIdle(int number) {
-      for (int at = requiredFrom[number]; at < requiredFrom[number + 1]; at++) {
-        if (idle.get(required[at])) {
-          return true;
-        }
-      }
-      return false;
     }
 
     private void lookUp(Probe probe) {
@@ -217,6 +211,9 @@ public final class Sieve {
       }
       if (settled.get(check.slot()) || rows.isEmpty()) {
         return;
+      }
+      if (check.keys() != null && check.condition().form().steps >= SEARCH_STEPS) {
+        searches += rows.cardinality();
       }
       Ladder ladder = check.rung() == null ? null : ladders.get(check.rung().side());
       int account = ladder == null ? check.slot() : ladder.slots()[0];

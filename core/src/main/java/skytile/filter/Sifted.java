@@ -25,7 +25,7 @@ public final class Sifted {
     return entry.isIn(version);
   }
 
-  /** Whether it passes more rows than were asked for. Then none of them are given. */
+  /** Whether the sieve gave up on it. Then none of its rows are given, and it must run alone. */
   public boolean isBroad(Entry entry) {
     return holds(entry) && broadNumbers.get(entry.number);
   }

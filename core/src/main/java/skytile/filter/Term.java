@@ -24,7 +24,7 @@ sealed interface Term {
     Real toReal();
   }
 
-  record Real(Form form, Function<Batch, double[]> values) implements Numeric {
+  record Real(Form form, Function<TestedRows, double[]> values) implements Numeric {
     static Real of(double value) {
       double[] one = {value};
       return new Real(Form.costing(0, value), _ -> one);
@@ -37,12 +37,12 @@ sealed interface Term {
 
     /** Of a term that reads no field. */
     double constant() {
-      return values.apply(Batch.NO_FIELDS)[0];
+      return values.apply(TestedRows.NO_FIELDS)[0];
     }
   }
 
   /** A mask is the result of {@code &}. As a condition, it is true where any bit is set. */
-  record Whole(Form form, Function<Batch, long[]> values, boolean isMask) implements Numeric {
+  record Whole(Form form, Function<TestedRows, long[]> values, boolean isMask) implements Numeric {
     static Whole of(long value) {
       long[] one = {value};
       return new Whole(Form.costing(0, value), _ -> one, false);
@@ -64,7 +64,7 @@ sealed interface Term {
 
     /** Of a term that reads no field. */
     long constant() {
-      return values.apply(Batch.NO_FIELDS)[0];
+      return values.apply(TestedRows.NO_FIELDS)[0];
     }
   }
 
@@ -88,7 +88,7 @@ sealed interface Term {
   /** A band, whose code is a whole number, or a real one where it may be null. */
   record BandOfAlert(Term code) implements Term {}
 
-  record Condition(Form form, Function<Batch, Truth> truth, Scope scope, Shape shape)
+  record Condition(Form form, Function<TestedRows, Truth> truth, Scope scope, Shape shape)
       implements Term {
     Condition not() {
       return shape instanceof Shape.Not(Condition opposite)
@@ -127,7 +127,7 @@ sealed interface Term {
 
     /** True in some rows, which all lie in these fields, and false in the others. */
     static Condition known(
-        Form form, Function<Batch, BitSet> yes, Predicate<Cone> fields, Shape shape) {
+        Form form, Function<TestedRows, BitSet> yes, Predicate<Cone> fields, Shape shape) {
       return new Condition(
           form, batch -> Truth.known(yes.apply(batch), batch.size()), Scope.within(fields), shape);
     }

@@ -59,7 +59,7 @@ public final class Watchlist extends Filter {
     cones = tree;
   }
 
-  private static BitSet holding(BallTree cones, Batch batch) {
+  private static BitSet holding(BallTree cones, TestedRows batch) {
     if (batch.hasAllAlerts() && cones.size() > FEW) {
       return cones.holding(Derived.positions(batch.alerts()));
     }

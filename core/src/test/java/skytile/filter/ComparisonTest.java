@@ -68,7 +68,7 @@ class ComparisonTest {
             case AT_LEAST -> atLeast;
             case EQUAL -> atMost && atLeast;
           };
-      Truth truth = compare.apply(comparison).truth().apply(Batch.of(ONE));
+      Truth truth = compare.apply(comparison).truth().apply(TestedRows.of(ONE));
       assertThat(truth.yes().get(0)).as("%s %s", comparison, pair).isEqualTo(known && holds);
       assertThat(truth.no().get(0)).as("not %s %s", comparison, pair).isEqualTo(known && !holds);
     }

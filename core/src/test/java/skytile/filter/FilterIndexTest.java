@@ -151,8 +151,8 @@ class FilterIndexTest {
       int most = alerts.size() / 2;
       Sifted narrow = sieve.sift(alerts, most);
       for (Added each : held) {
-        boolean isBroad = each.rows().length > most;
-        assertThat(narrow.isBroad(each.entry())).isEqualTo(isBroad);
+        boolean isBroad = narrow.isBroad(each.entry());
+        assertThat(narrow.rows(each.entry())).hasSizeLessThanOrEqualTo(most);
         assertThat(narrow.rows(each.entry())).isEqualTo(isBroad ? new int[0] : each.rows());
         assertThat(sieve.holds(each.entry())).isTrue();
         assertThat(sifted.rows(each.entry())).as(each.name()).isEqualTo(each.rows());
@@ -247,6 +247,25 @@ class FilterIndexTest {
     assertThat(index.hasRoomFor(Where.parse("snr > 6"))).isTrue();
     odd.forEach(index::remove);
     assertThat(index.hasRoomFor(Where.parse("dec + ".repeat(25) + "1 > 0"))).isTrue();
+  }
+
+  @Test
+  void givesUpOnWhatPassesOrIsSearchedForTooManyRows() {
+    AlertColumns alerts = Batches.of(2000, new SplittableRandom(1));
+    FilterIndex index = new FilterIndex();
+    List<Entry> entries =
+        Stream.of(
+                "dec > 0",
+                "cone(1, 2, 1e6) AND power(dec, 2) < 0",
+                "cone(3, 4, 1e6) AND dec > 91",
+                "cone(100, 20, 20000)",
+                "isPrimary AND flags = 0 AND nHistory = 0")
+            .map(Where::parse)
+            .map(index::add)
+            .toList();
+    assertThat(entries)
+        .map(index.sieve().sift(alerts, 100)::isBroad)
+        .containsExactly(true, true, false, false, false);
   }
 
   @Test

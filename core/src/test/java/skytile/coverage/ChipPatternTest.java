@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import skytile.coverage.Camera.Outline;
-import skytile.coverage.Camera.Pose;
+import skytile.coverage.ChipPattern.Outline;
+import skytile.coverage.ChipPattern.Pose;
 import skytile.exposure.Coverage;
 import skytile.sky.Position;
 import skytile.sky.Vector;
 
-class CameraTest {
+class ChipPatternTest {
   /** The camera moves anywhere, turns, warps and loses chips. Points lie on corners and edges. */
   @Test
   void aPoseRulesOutMostOfTheGapsAndNoPointOfAChip() {
@@ -23,7 +23,7 @@ class CameraTest {
       SplittableRandom random = new SplittableRandom(seed);
       double pitch = Math.pow(10, random.nextDouble(-1.5, 0.6));
       Coverage pattern = new Cameras(10, 20).mosaic(4, pitch, 0.9, 0, 0, 0, random);
-      Camera camera = Camera.of(pattern, Outline.allOf(pattern)).orElseThrow();
+      ChipPattern camera = ChipPattern.of(pattern, Outline.allOf(pattern)).orElseThrow();
       Cameras sky = new Cameras(0, new double[] {0, 90, -89.9, 50}[seed % 4]);
       Coverage rigid = sky.mosaic(4, pitch, 0.9, 0, 0, random.nextDouble(7), random);
       Coverage visit = warped(rigid, Math.pow(10, random.nextDouble(-9, -2)), random);
@@ -53,7 +53,7 @@ class CameraTest {
   @Test
   void chipsInOneLineMakeNoPattern() {
     Coverage one = new Cameras(10, 20).mosaic(1, 1, 0.9, 0, 0, 0, new SplittableRandom(1));
-    assertThat(Camera.of(one, Outline.allOf(one))).isEmpty();
+    assertThat(ChipPattern.of(one, Outline.allOf(one))).isEmpty();
   }
 
   private static Coverage warped(Coverage coverage, double degrees, SplittableRandom random) {

@@ -18,7 +18,7 @@ import skytile.sky.Vector;
  *
  * <p>How close is measured for each exposure. So no answer rests on the camera being rigid.
  */
-final class Camera {
+final class ChipPattern {
   /** Gaps between chips are some tens of arcsec wide, so a worse fit would rule out too little. */
   private static final double MOST_SLACK = Vector.radians(5);
 
@@ -78,15 +78,15 @@ final class Camera {
   private final ChipMap map;
   private final Map<Integer, Outline> byChip;
 
-  private Camera(Coverage coverage, List<Outline> chips) {
+  private ChipPattern(Coverage coverage, List<Outline> chips) {
     map = new ChipMap(coverage, MOST_SLACK);
     byChip = chips.stream().collect(Collectors.toMap(Outline::chip, it -> it));
   }
 
   /** The exposure as a pattern, if it fits at least itself. */
-  static Optional<Camera> of(Coverage coverage, List<Outline> chips) {
+  static Optional<ChipPattern> of(Coverage coverage, List<Outline> chips) {
     return chips.stream().allMatch(Outline::isSmall)
-        ? Optional.of(new Camera(coverage, chips)).filter(it -> it.fit(chips).isPresent())
+        ? Optional.of(new ChipPattern(coverage, chips)).filter(it -> it.fit(chips).isPresent())
         : Optional.empty();
   }
 

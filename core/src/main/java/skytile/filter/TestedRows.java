@@ -11,12 +11,12 @@ import skytile.alert.AlertColumns;
  *
  * @param rows their rows among the alerts, or null if they lie side by side from {@code first} on
  */
-record Batch(AlertColumns alerts, int first, int @Nullable [] rows, int size) {
+record TestedRows(AlertColumns alerts, int first, int @Nullable [] rows, int size) {
   /** For terms that read no field. */
-  static final Batch NO_FIELDS = of(AlertColumns.of(Map.of(), Map.of(), 1));
+  static final TestedRows NO_FIELDS = of(AlertColumns.of(Map.of(), Map.of(), 1));
 
-  static Batch of(AlertColumns alerts) {
-    return new Batch(alerts, 0, null, alerts.size());
+  static TestedRows of(AlertColumns alerts) {
+    return new TestedRows(alerts, 0, null, alerts.size());
   }
 
   boolean hasAllAlerts() {
@@ -27,7 +27,7 @@ record Batch(AlertColumns alerts, int first, int @Nullable [] rows, int size) {
     return rows == null ? first + row : rows[row];
   }
 
-  Batch select(BitSet chosen) {
+  TestedRows select(BitSet chosen) {
     int count = chosen.cardinality();
     if (count == size) {
       return this;
@@ -37,7 +37,7 @@ record Batch(AlertColumns alerts, int first, int @Nullable [] rows, int size) {
       row = chosen.nextSetBit(row + 1);
       some[each] = alertRow(row);
     }
-    return new Batch(alerts, 0, some, count);
+    return new TestedRows(alerts, 0, some, count);
   }
 
   /** Its part of a column of all the alerts. */
