@@ -35,10 +35,10 @@ sealed interface Layer permits MemoryLayer, Run {
   boolean visits(long first, long last, Predicate<Visit> taker);
 
   interface Cursor {
-    /** Moves forward to the first object at or past this id; false if there is none. */
-    boolean seek(long key);
-
-    long key();
+    /**
+     * Moves forward to the first object at or past this id, and gives it, or {@link Region#END}.
+     */
+    long seek(long key);
 
     /** Moves to the same object's next piece, if it has one. */
     default boolean nextPiece() {

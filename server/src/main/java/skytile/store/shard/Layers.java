@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.DetectionCodec;
@@ -50,15 +52,15 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     return layers.stream().filter(layer -> layer.meets(asked)).toList();
   }
 
-  /** Stops the cursor at each of a layer's objects in the ranges, for as long as it is asked to. */
-  private static void scan(Layer layer, long[] ranges, Predicate<Layer.Cursor> goesOn) {
+  /** Shows each of a layer's objects in the ranges, for as long as it is asked to. */
+  private static void scan(Layer layer, long[] ranges, LongPredicate goesOn) {
     Region region = layer.region();
     Layer.Cursor cursor = layer.objects(SeekHints.ranges(ranges));
     for (int range = 0; range < ranges.length; range += 2) {
       long end = Math.min(ranges[range + 1], region.toObjectId());
       long from = Math.max(ranges[range], region.fromKey());
-      for (; from < end && cursor.seek(from) && cursor.key() < end; from = cursor.key() + 1) {
-        if (!goesOn.test(cursor)) {
+      for (long id = from < end ? cursor.seek(from) : end; id < end; id = cursor.seek(id + 1)) {
+        if (!goesOn.test(id)) {
           return;
         }
       }
@@ -71,15 +73,15 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     for (Layer layer : within(ranges, through).reversed()) {
       LongArrayList found = new LongArrayList();
       if (layer.region().through() <= through) {
-        scan(layer, ranges, cursor -> found.add(cursor.key()) && found.size() < limit);
+        scan(layer, ranges, id -> found.add(id) && found.size() < limit);
       } else {
         Layers alone = new Layers(List.of(layer));
         LongArrayList unsure = new LongArrayList();
         scan(
             layer,
             ranges,
-            cursor -> {
-              if (unsure.add(cursor.key()) && unsure.size() == FIRST_PIECES) {
+            id -> {
+              if (unsure.add(id) && unsure.size() == FIRST_PIECES) {
                 alone.moveFounded(unsure, through, found);
               }
               return found.size() < limit;
@@ -114,31 +116,55 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     return Arrays.copyOf(both, size);
   }
 
-  /** A layer's history is read only if it has no sums, or they take in later exposures. */
+  /**
+   * Of a run's histories it reads only what is later than the exposure, or all if it has no sums.
+   */
   KnownObjects objects(SearchArea area, long through, int limit) {
     KnownObjects all = KnownObjects.NONE;
     // Newest first, so that the largest list is copied only once.
     for (Layer layer : within(area.ranges(), through).reversed()) {
-      boolean isWhole = layer.region().through() <= through;
+
       all =
           all.plus(
               switch (layer) {
-                case MemoryLayer memory when isWhole -> memory.sumsIn(area);
-                case PackedRun run when isWhole -> IndexSums.of(run, area, limit);
-                default -> new Layers(List.of(layer)).sumHistories(area, through, limit);
+                case MemoryLayer memory -> memory.sumsIn(area, through);
+                case PackedRun run when run.region().through() <= through ->
+                    IndexSums.of(run, area, limit);
+                case PackedRun run -> sumsBefore(run, area, through);
+                case PlainRun run -> new Layers(List.of(run)).sumHistories(area, through, limit);
               });
       all = all.resized(Math.min(all.size(), limit));
     }
     return all;
   }
 
+  /** The index's sums, less what the exposures after this one added. */
+  private static KnownObjects sumsBefore(PackedRun run, SearchArea area, long through) {
+    KnownObjects all = IndexSums.of(run, area, Integer.MAX_VALUE);
+    Region since = Region.ofExposures(through, run.region().through());
+    KnownObjects later = new Layers(List.of(run)).sumHistories(all.ids(), since, Integer.MAX_VALUE);
+    for (int row = 0, at = 0; row < later.size(); row++) {
+      at = Arrays.binarySearch(all.ids(), at, all.size(), later.ids()[row]);
+      all.counts()[at] -= later.counts()[row];
+      all.eastSums()[at] -= later.eastSums()[row];
+      all.northSums()[at] -= later.northSums()[row];
+    }
+    return all.at(IntStream.range(0, all.size()).filter(at -> all.counts()[at] > 0).toArray());
+  }
+
   private KnownObjects sumHistories(SearchArea area, long through, int limit) {
-    RunningSums sums = new RunningSums();
     long[] inRanges = anchors(area.ranges(), Long.MAX_VALUE, Integer.MAX_VALUE);
     long[] ids = Arrays.stream(area.find(inRanges)).mapToLong(at -> inRanges[at]).toArray();
+    return sumHistories(ids, Region.ofExposures(0, through), limit);
+  }
+
+  private KnownObjects sumHistories(long[] ids, Region exposures, int limit) {
+    RunningSums sums = new RunningSums();
     long afterId = CurveReader.WHOLE;
     for (int next = 0; next < ids.length && sums.objects() <= limit; ) {
-      CurveReader reader = reader(ids, through, ExtrasWanted.NONE, PAGE_BYTES);
+      CurveReader reader =
+          new CurveReader(
+              layers, exposures.around(ids), SeekHints.keys(ids), ExtrasWanted.NONE, PAGE_BYTES);
       while (next < ids.length && !reader.isFull()) {
         afterId = reader.take(ids[next], afterId);
         next += afterId == CurveReader.WHOLE ? 1 : 0;

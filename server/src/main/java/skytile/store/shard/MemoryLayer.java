@@ -175,11 +175,13 @@ final class MemoryLayer implements Layer {
     return first < ids.length && ids[first] < toKey;
   }
 
-  KnownObjects sumsIn(SearchArea area) {
+  KnownObjects sumsIn(SearchArea area, long through) {
     RunningSums sums = new RunningSums();
     for (int entry : area.find(ids)) {
-      long[] offsets = held(entry).places().offsets();
-      sums.add(ids[entry], 1, offsets[2 * row(entry)], offsets[2 * row(entry) + 1]);
+      if (exposureId(entry) <= through) {
+        long[] offsets = held(entry).places().offsets();
+        sums.add(ids[entry], 1, offsets[2 * row(entry)], offsets[2 * row(entry) + 1]);
+      }
     }
     return sums.finish();
   }
@@ -209,14 +211,9 @@ final class MemoryLayer implements Layer {
       private int at;
 
       @Override
-      public boolean seek(long key) {
+      public long seek(long key) {
         at = ceiling(key, at);
-        return at < ids.length;
-      }
-
-      @Override
-      public long key() {
-        return ids[at];
+        return at < ids.length ? ids[at] : Region.END;
       }
 
       @Override

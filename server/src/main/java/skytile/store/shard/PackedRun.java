@@ -96,13 +96,9 @@ final class PackedRun extends Run {
     }
 
     @Override
-    public boolean seek(long key) {
-      return table.seek(key) && table.key() < Region.VISITS;
-    }
-
-    @Override
-    public long key() {
-      return table.key();
+    public long seek(long key) {
+      long found = table.seek(key) ? table.key() : Region.END;
+      return found < Region.VISITS ? found : Region.END;
     }
 
     @Override

@@ -9,6 +9,10 @@ import skytile.exposure.Ids;
 final class PlaceCursor {
   private final Region[] regions;
   private final Layer.Cursor[] cursors;
+
+  /** For each layer, an id below which it has no further object. */
+  private final long[] floors;
+
   private final long throughId;
 
   private long objectId;
@@ -24,9 +28,11 @@ final class PlaceCursor {
     some.removeIf(it -> !it.meets(region));
     regions = new Region[some.size()];
     cursors = new Layer.Cursor[some.size()];
+    floors = new long[some.size()];
     for (int at = 0; at < cursors.length; at++) {
       regions[at] = some.get(at).region();
       cursors[at] = some.get(at).objects(wanted);
+      floors[at] = regions[at].fromKey();
     }
     throughId = Ids.lastOf(region.through());
   }
@@ -35,9 +41,7 @@ final class PlaceCursor {
   long nextObject(long from) {
     long next = Region.END;
     for (Layer.Cursor cursor : cursors) {
-      if (cursor.seek(from)) {
-        next = Math.min(next, cursor.key());
-      }
+      next = Math.min(next, cursor.seek(from));
     }
     return next;
   }
@@ -46,35 +50,41 @@ final class PlaceCursor {
   void start(long objectId, long afterId) {
     this.objectId = objectId;
     this.afterId = afterId;
-    layer = 0;
+    layer = -1;
     place = null;
   }
 
   /** Null after the last. */
   Layer.@Nullable Place next() {
-    while (layer < cursors.length) {
-      Layer.Cursor cursor = cursors[layer];
-      if (!advance(cursor)) {
-        layer++;
-        place = null;
-        continue;
-      }
-      place = cursor.place();
-      if (place.lastId() > afterId) {
-        return place;
-      }
-    }
-    return null;
+    do {
+      place = goesOn() || findLayer() ? cursors[layer].place() : null;
+    } while (place != null && place.lastId() <= afterId);
+    return place;
   }
 
-  private boolean advance(Layer.Cursor cursor) {
+  /** Moves to the object's next piece in the same layer. */
+  private boolean goesOn() {
     if (place == null) {
-      return regions[layer].holds(objectId)
-          && Ids.lastOf(regions[layer].through()) > afterId
-          && cursor.seek(objectId)
-          && cursor.key() == objectId;
+      return false;
     }
     long lastId = place.lastId();
-    return lastId < throughId && (lastId > afterId ? cursor.nextPiece() : cursor.skipTo(afterId));
+    return lastId < throughId
+        && (lastId > afterId ? cursors[layer].nextPiece() : cursors[layer].skipTo(afterId));
+  }
+
+  /** Moves to the next layer that has the object. */
+  private boolean findLayer() {
+    for (int at = layer + 1; at < floors.length; at++) {
+      if (floors[at] <= objectId
+          && objectId < regions[at].toKey()
+          && Ids.lastOf(regions[at].through()) > afterId) {
+        floors[at] = cursors[at].seek(objectId);
+        if (floors[at] == objectId) {
+          layer = at;
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

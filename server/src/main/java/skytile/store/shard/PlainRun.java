@@ -92,14 +92,9 @@ final class PlainRun extends Run {
       private int part;
 
       @Override
-      public boolean seek(long key) {
+      public long seek(long key) {
         part = 0;
-        return table.seek(key);
-      }
-
-      @Override
-      public long key() {
-        return table.key();
+        return table.seek(key) ? table.key() : Region.END;
       }
 
       private List<PlainPiece> parts() {

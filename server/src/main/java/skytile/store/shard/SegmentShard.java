@@ -28,7 +28,7 @@ final class SegmentShard implements ShardStore {
   /** What a flush takes: the layers that lead from the one position to the other. */
   record Unflushed(SegmentShard shard, Lineage from, Lineage to, List<MemoryLayer> layers) {
     long bytes() {
-      return layers.stream().mapToLong(MemoryLayer::memoryBytes).sum();
+      return memoryBytes(layers);
     }
 
     /** So that a flush under way keeps no memory that its shard has dropped. */
@@ -57,12 +57,17 @@ final class SegmentShard implements ShardStore {
   private boolean hasWrittenManifest;
   private boolean closed;
 
+  // Kept, since the control thread asks every shard for them at each exposure.
+  private long unflushedBytes;
+  private long diskBytes;
+
   /** Takes over the runs, which the manifest names with this position. */
   SegmentShard(ShardFiles files, List<Run> runs, Lineage position, boolean justWritten) {
     this.files = files;
     manifestLock = files.manifests();
     token = files.caches().histories().newToken();
     this.runs = runs;
+    diskBytes = bytesOf(runs);
     applied = position;
     synced = position;
     hasWrittenManifest = justWritten;
@@ -94,16 +99,25 @@ final class SegmentShard implements ShardStore {
   @Override
   public synchronized long unflushedBytes() {
     checkOpen();
+    return unflushedBytes;
+  }
+
+  @Override
+  public synchronized long diskBytes() {
+    checkOpen();
+    return diskBytes;
+  }
+
+  private static long memoryBytes(List<MemoryLayer> layers) {
     long bytes = 0;
-    for (MemoryLayer batch : batches) {
-      bytes += batch.memoryBytes();
+    for (MemoryLayer layer : layers) {
+      bytes += layer.memoryBytes();
     }
     return bytes;
   }
 
-  @Override
-  public long diskBytes() {
-    return runs().stream().mapToLong(Run::bytes).sum();
+  private static long bytesOf(List<Run> runs) {
+    return runs.stream().mapToLong(Run::bytes).sum();
   }
 
   @Override
@@ -120,6 +134,7 @@ final class SegmentShard implements ShardStore {
     List<MemoryLayer> next = new ArrayList<>(batches);
     slices.forEach(slice -> MemoryLayer.push(next, flushingThrough, MemoryLayer.of(slice)));
     batches = next;
+    unflushedBytes = memoryBytes(next);
     applied = through;
   }
 
@@ -282,6 +297,8 @@ final class SegmentShard implements ShardStore {
       applied = position.exposureId() > applied.exposureId() ? position : applied;
       hasWrittenManifest = true;
       batches.removeIf(batch -> batch.region().through() <= position.exposureId());
+      unflushedBytes = memoryBytes(batches);
+      diskBytes = bytesOf(next);
     }
     files.sweep(Manifest.of(position, next));
   }
