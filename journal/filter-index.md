@@ -34,9 +34,9 @@ Whole checks and the expressions of ladders are shared. A part of two different 
 
 | rows in a batch | 200 | 5,000 | 100,000 |
 | --- | --- | --- | --- |
-| each filter alone, ns a row | | 21,000 to 23,000 | |
+| each filter alone, ns a row | | 20,000 to 24,000 | |
 | the first index (925c4caa) | 4,000 to 4,300 | 2,900 | 1,700 to 2,100 |
-| **now** | **1,300 to 2,100** | **1,100 to 1,700** | **800** |
+| **now** | **1,300 to 2,100** | **1,000 to 1,700** | **800 to 1,050** |
 
 So 100,000 rows a second take a tenth to a fifth of a core. Each idea was then taken out alone:
 
@@ -54,7 +54,10 @@ The last four are within or near the noise here, where only three sites are aske
 
 The wrong guess was that the loop over 5,000 filters would be the cost. Over half of the first index's time was waiting for memory, in the table's chains and in the trees of watchlists whose cones of 3 arcsec only shared a cube of 50 with the row.
 A flat array of each filter's required checks, which spared touching idle filters, gained 4 to 9% at 200 rows and nothing that could be measured at 5,000, and had to be made for every view.
-"Give up on a filter whose searches find little" removed it.
+"Give up on a filter whose searches find little" (4658b5f4) removed it, and a subscriber's return with a new view went from 160 µs to 77.
+
+One filter alone first became a quarter slower in `FilterBenchmark`, since picking out half of the rows costs more than comparing them all. A cheap check now tests all rows unless few are left,
+and 280 conditions take 0.76 to 0.92 s, where they took 0.68 to 0.82.
 
 ## Keeping one filter from delaying the rest
 

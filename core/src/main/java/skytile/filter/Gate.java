@@ -88,6 +88,9 @@ sealed interface Gate {
       implements Gate {
     private static final int NO_SLOT = -1;
 
+    /** What it costs to pick a row out, and to put its result back. */
+    private static final int SELECTING_STEPS = 6;
+
     private static Check of(Condition condition, Shape.Compared compared, boolean isNegated) {
       Keys keys =
           !isNegated
@@ -99,9 +102,11 @@ sealed interface Gate {
       return new Check(condition, Rung.of(compared, isNegated), keys, NO_SLOT);
     }
 
-    /** Works the condition out for just these rows, and clears those in which it is not true. */
+    /** Clears the rows in which the condition is not true. If they are few, it tests no others. */
     void test(TestedRows batch, BitSet rows) {
-      TestedRows some = batch.select(rows);
+      long steps = condition.form().steps;
+      boolean areFew = rows.cardinality() * (steps + SELECTING_STEPS) < batch.size() * steps;
+      TestedRows some = areFew ? batch.select(rows) : batch;
       BitSet yes = condition.truth().apply(some).yes();
       if (some.size() == batch.size()) {
         rows.and(yes);
