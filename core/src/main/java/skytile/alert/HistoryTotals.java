@@ -6,11 +6,11 @@ import org.jspecify.annotations.Nullable;
  * The part of a {@link Summary} that a history adds up to. It takes detections in order of time.
  */
 final class HistoryTotals {
-  // For each band, of its finite fluxes. FINEST is the least value of a last bit among them.
+  // For each band, of its finite fluxes. LEAST_SIZE leaves out zeros.
   private static final int COUNT = 0;
   private static final int SUM = 1;
   private static final int SUM_OF_SIZES = 2;
-  private static final int FINEST = 3;
+  private static final int LEAST_SIZE = 3;
   private static final int HIGHEST = 4;
   private static final int FIELDS = 5;
 
@@ -21,24 +21,30 @@ final class HistoryTotals {
   private double firstMjd;
   private double lastMjd = Double.NEGATIVE_INFINITY;
 
+  private long lastNight = Summary.nightOf(lastMjd);
+
   HistoryTotals() {
     for (int at = 0; at < bands.length; at += FIELDS) {
-      bands[at + FINEST] = Double.POSITIVE_INFINITY;
+      bands[at + LEAST_SIZE] = Double.POSITIVE_INFINITY;
       bands[at + HIGHEST] = Double.NEGATIVE_INFINITY;
     }
   }
 
   void add(double mjd, int band, float flux) {
-    firstMjd = rows++ == 0 ? mjd : firstMjd;
-    nights = nightsWith(mjd);
+    long night = Summary.nightOf(mjd);
+    if (night != lastNight) {
+      firstMjd = nights++ == 0 ? mjd : firstMjd;
+      lastNight = night;
+    }
+    rows++;
     lastMjd = mjd;
     if (Float.isFinite(flux)) {
       int at = band * FIELDS;
       bands[at + COUNT]++;
       bands[at + SUM] += flux;
       bands[at + SUM_OF_SIZES] += Math.abs(flux);
-      if (Math.ulp(flux) < bands[at + FINEST] && flux != 0) {
-        bands[at + FINEST] = Math.ulp(flux);
+      if (Math.abs(flux) < bands[at + LEAST_SIZE] && flux != 0) {
+        bands[at + LEAST_SIZE] = Math.abs(flux);
       }
       // Of 0 and -0, the summary has the later.
       if (flux >= bands[at + HIGHEST]) {
@@ -67,7 +73,7 @@ final class HistoryTotals {
       return null;
     }
     return new Summary(
-        nightsWith(mjd),
+        nights + (Summary.nightOf(mjd) == lastNight ? 0 : 1),
         firstMjd,
         mjd - lastMjd,
         (float) (bands[at + SUM] / count),
@@ -83,16 +89,12 @@ final class HistoryTotals {
    */
   private boolean hasSureMean(int at) {
     double sizes = bands[at + SUM_OF_SIZES];
-    if (sizes < 0x1p52 * bands[at + FINEST]) {
+    if (sizes < 0x1p52 * Math.ulp((float) bands[at + LEAST_SIZE])) {
       return true;
     }
     double count = bands[at + COUNT];
     double error = 0x1p-50 * count * sizes;
     float least = (float) ((bands[at + SUM] - error) / count);
     return Float.compare(least, (float) ((bands[at + SUM] + error) / count)) == 0;
-  }
-
-  private int nightsWith(double mjd) {
-    return nights + (Summary.nightOf(mjd) == Summary.nightOf(lastMjd) ? 0 : 1);
   }
 }

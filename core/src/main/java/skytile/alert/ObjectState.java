@@ -23,7 +23,7 @@ public final class ObjectState {
   public record Keeper(int leastHistory, Consumer<ObjectState> taker) {}
 
   /** A shorter history costs less to walk than to keep. */
-  public static final int LEAST_HISTORY = 48;
+  public static final int LEAST_HISTORY = 56;
 
   /** Keeping one row in so many ahead of each edge adds at most so many walked rows to an alert. */
   private static final int ROWS_FOR_ONE_AHEAD = 16;

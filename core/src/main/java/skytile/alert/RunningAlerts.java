@@ -38,17 +38,18 @@ public final class RunningAlerts {
    * is needed or cheaper.
    *
    * @param tails has, at this index, the object's detections after the state's last
+   * @return how many alerts it gave
    */
-  public void advance(ObjectState state, CurveSource tails, int object, long through) {
+  public int advance(ObjectState state, CurveSource tails, int object, long through) {
     tail.startObject(state.through() + 1, through);
     if (tails.read(object, tail).isPresent()
         || steps() > Math.min(MOST_STEPS, state.detections() / ROWS_A_STEP)) {
-      return;
+      return 0;
     }
     for (int row = 0; row < tail.size; ) {
       Assessment shared = state.advance(tail, row, limits, withdrawals);
       if (shared == null) {
-        return;
+        return row;
       }
       DetectionCodec.Reader detection = tail.reader(row);
       for (int end = tail.endOfTwins(row); row < end; row++) {
@@ -58,6 +59,7 @@ public final class RunningAlerts {
         sink.add(detection.id(), head.bytes(), 0, head.length());
       }
     }
+    return tail.size;
   }
 
   private int steps() {

@@ -159,15 +159,31 @@ public final class AlertBytes implements Enclosure {
 
     /** Adds another's row where it lies, which keeps its whole slab alive. */
     public void share(AlertBytes source, int row) {
-      Slab slab = source.slabs[row];
+      share(source.slabs[row], source.starts[row], source.lengths[row]);
+    }
+
+    private void share(Slab slab, int from, int length) {
       if (held.add(slab)) {
         slab.retain();
       }
-      addRow(slab, source.starts[row], source.lengths[row]);
+      addRow(slab, from, length);
     }
 
     public AlertBytes build() {
       return new AlertBytes(this);
+    }
+
+    /** The rows from this one on, which outlast the builder. */
+    public AlertBytes since(int firstRow) {
+      Builder some = new Builder(size - firstRow, 0);
+      for (int row = firstRow; row < size; row++) {
+        some.share(slabs[row], starts[row], lengths[row]);
+      }
+      return some.build();
+    }
+
+    public int size() {
+      return size;
     }
 
     public void discard() {

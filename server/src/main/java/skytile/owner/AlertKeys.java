@@ -2,13 +2,14 @@ package skytile.owner;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
+import java.util.function.IntPredicate;
 import skytile.alert.Recipe;
 import skytile.exposure.Ids;
+import skytile.sky.SortedIds;
 import skytile.store.shard.ShardStore;
+import skytile.world.Bisection;
 
 /**
  * Names some alerts, in the stream's order: by exposure, object and id.
@@ -19,7 +20,8 @@ import skytile.store.shard.ShardStore;
 public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   public static final AlertKeys NONE = new AlertKeys(new long[0], new long[0], new int[0]);
 
-  private static final int MAX_CHUNK_ROWS = 4096;
+  /** From this mean length of light curve on, whole alerts cost less with heads from the owners. */
+  public static final int LONG_MEAN_BYTES = 4096;
 
   public int size() {
     return alertIds.length;
@@ -32,20 +34,6 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   /** A bound on what is held of an alert, and of its light curve. */
   public long cost(int row) {
     return (long) Recipe.MAX_HEAD_BYTES + Math.min(curveBytes[row], ShardStore.HELD_CURVE_BYTES);
-  }
-
-  public long cost(BitSet rows) {
-    long sum = 0;
-    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      sum += cost(row);
-    }
-    return sum;
-  }
-
-  public BitSet all() {
-    BitSet rows = new BitSet(size());
-    rows.set(0, size());
-    return rows;
   }
 
   /** Those of these rows, in the order given. */
@@ -68,48 +56,53 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return some.take();
   }
 
-  /**
-   * Cuts them into chunks of a bounded {@link #cost}; one alert may be larger. A pile-up counts as
-   * one alert and stays together, so that its light alerts take one reading of their history.
-   */
-  public List<AlertKeys> cut(long maxBytes) {
-    List<AlertKeys> chunks = new ArrayList<>();
-    for (int from = 0, to = 1; from < size(); from = to++) {
-      long bytes = cost(from);
-      while (to < size()
-          && to - from < MAX_CHUNK_ROWS
-          && (isPiled(to) || bytes + cost(to) <= maxBytes)) {
-        bytes += isPiled(to) ? 0 : cost(to);
-        to++;
+  AlertKeys where(IntPredicate isWanted) {
+    IntArrayList rows = new IntArrayList(size());
+    for (int row = 0; row < size(); row++) {
+      if (isWanted.test(row)) {
+        rows.add(row);
       }
-      chunks.add(
-          new AlertKeys(
-              Arrays.copyOfRange(objectIds, from, to),
-              Arrays.copyOfRange(alertIds, from, to),
-              Arrays.copyOfRange(curveBytes, from, to)));
     }
-    return chunks;
+    return rows.size() == size() ? this : select(rows.toIntArray());
   }
 
-  /** Whether it follows the first of three or more alerts of one object. */
-  private boolean isPiled(int row) {
-    long object = objectIds[row];
-    return objectIds[row - 1] == object
-        && ((row >= 2 && objectIds[row - 2] == object)
-            || (row + 1 < size() && objectIds[row + 1] == object));
+  /** Their objects, rising strictly. Nobody may change them. */
+  long[] objects() {
+    int rising = 1;
+    while (rising < size() && objectIds[rising - 1] < objectIds[rising]) {
+      rising++;
+    }
+    if (rising >= size()) {
+      return objectIds;
+    }
+    long[] sorted = objectIds.clone();
+    Arrays.sort(sorted);
+    return SortedIds.withoutRepeats(sorted);
+  }
+
+  int countOf(long exposureId) {
+    return Bisection.first(size(), row -> exposureId(row) > exposureId)
+        - Bisection.first(size(), row -> exposureId(row) >= exposureId);
+  }
+
+  long lastExposure() {
+    return exposureId(size() - 1);
+  }
+
+  long allCurveBytes() {
+    long sum = 0;
+    for (int bytes : curveBytes) {
+      sum += bytes;
+    }
+    return sum;
+  }
+
+  boolean hasLongHistories() {
+    return allCurveBytes() >= (long) size() * LONG_MEAN_BYTES;
   }
 
   public int longestCurveBytes() {
     return Arrays.stream(curveBytes).max().orElse(0);
-  }
-
-  /** Where the rows of this exposure and earlier ones end, looking from a row on. */
-  public int endOfExposure(int from, long exposureId) {
-    int end = exposureId(size() - 1) <= exposureId ? size() : from;
-    while (end < size() && exposureId(end) <= exposureId) {
-      end++;
-    }
-    return end;
   }
 
   /** Compares a row with any alert, in the stream's order. */

@@ -1,10 +1,11 @@
 package skytile.owner;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import io.micrometer.core.instrument.Metrics;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -14,29 +15,25 @@ import java.util.function.Supplier;
 import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
+import skytile.buffer.AlertBytes;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
 import skytile.cluster.SharedCache;
-import skytile.coverage.LastLimits;
-import skytile.exposure.CurveSource;
-import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
-import skytile.exposure.Visit;
 import skytile.exposure.Withdrawals;
-import skytile.filter.Where;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
-import skytile.sky.SortedIds;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
+import skytile.world.Futures;
 import skytile.world.Network.Lane;
 import skytile.world.World;
 
 /**
- * A tile owner's side of streaming: it lists and builds its shards' alerts. A request names all
- * that it needs, so any replica gives the same alerts.
+ * A replica's side of streaming: it lists and builds its shards' alerts. A request names all that
+ * it needs, so any replica gives the same alerts.
  */
 public final class AlertSource {
   /**
@@ -90,22 +87,44 @@ public final class AlertSource {
     }
   }
 
-  public record Order(int shard, AlertKeys rows) {}
+  /**
+   * Some alerts of one shard.
+   *
+   * @param heads if their owner has worked them out, as in {@link Heads#bytes}. Release 3 skips
+   *     them
+   */
+  public record Order(int shard, AlertKeys rows, byte[] heads, int[] headEnds) {
+    public Order(int shard, AlertKeys rows) {
+      this(shard, rows, Alerts.NONE.heads(), Alerts.NONE.headEnds());
+    }
+  }
 
-  public record Built(int shard, Alerts alerts) {}
+  /**
+   * The answer to an order.
+   *
+   * @param joined stands for {@code alerts}, if the order's heads were used
+   */
+  public record Built(int shard, Alerts alerts, Optional<AlertBytes> joined) {
+    Built(int shard, Alerts alerts) {
+      this(shard, alerts, Optional.empty());
+    }
 
-  record Wanted(AlertKeys keys, int recipe, boolean history) {}
+    /** Of all its alerts. */
+    public long length() {
+      return joined.isPresent() ? joined.get().length(0, joined.get().size()) : alerts.length();
+    }
+  }
 
-  private record LightOrder(Wanted chunk, boolean onlyIfCached) {}
-
-  private record Listing(int shard, long first, long last, StreamPart part, List<Long> patch) {}
+  private record Listing(int shard, long first, long last) {}
 
   private static final int LONG_CURVES_MIB = 32;
-  private static final int LISTED_AT_ONCE = 100_000;
+
+  /** Threads for a list or for heads, which a whole exposure waits for. */
+  private static final int WIDE_CREW = 8;
 
   private final World world;
   private final Shards shards;
-  private final PushdownFilters filters = new PushdownFilters();
+  private final Owner owner;
 
   /**
    * A curve that is read in pages can take seconds. Such curves get a few threads of a pool, and
@@ -113,14 +132,8 @@ public final class AlertSource {
    */
   private final Map<Executor, Limiter> longCurves = new ConcurrentHashMap<>();
 
-  /**
-   * Every stream server asks for the same light alerts, which cost as much to build as whole ones.
-   */
-  private final SharedCache<LightOrder, Optional<Built>> light =
-      new SharedCache<>(
-          MemoryShare.LIGHT_ALERT_CACHE::bytes,
-          built ->
-              512L + (Recipe.MAX_HEAD_BYTES + 32L) * built.map(it -> it.alerts().size()).orElse(0));
+  /** For each shard, the end of the last work on its live heads. */
+  private final Map<Integer, CompletableFuture<Void>> turns = new ConcurrentHashMap<>();
 
   private final SharedCache<Listing, AlertKeys> listings =
       new SharedCache<>(MemoryShare.LISTING_CACHE::bytes, rows -> 512 + 20L * rows.size());
@@ -128,6 +141,11 @@ public final class AlertSource {
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
     this.shards = shards;
+    owner =
+        new Owner(
+            new HotObjects(MemoryShare.HOT_OBJECTS.bytes(), world.loop()::nanoTime),
+            new RecentHeads(MemoryShare.RECENT_HEADS.bytes()),
+            Metrics.globalRegistry);
     peers.handleWhileWanted(ListAlerts.class, this::list);
     peers.handleWhileWanted(BuildAlerts.class, this::build);
     peers.handleWhileWanted(FindAlert.class, this::find);
@@ -136,146 +154,151 @@ public final class AlertSource {
   }
 
   private CompletableFuture<ByShard<AlertKeys>> list(ListAlerts request, Requester asker) {
-    return filters
-        .compile(request.scope().conditions(), executor(request.live()))
-        .thenCompose(
-            conditions ->
-                ByShard.of(
-                    request.shards(),
-                    shard -> shard,
-                    shard ->
-                        conditions.isEmpty()
-                            ? list(shard, request, asker)
-                            : listPassing(shard, request, conditions, asker)));
+    Executor crew = new Crew(pool(request.live()), WIDE_CREW);
+    Set<Integer> empty = Set.copyOf(request.empty());
+    return ByShard.of(
+        request.shards(),
+        shard -> shard,
+        shard ->
+            empty.contains(shard)
+                ? shards.read(shard, request.last(), asker, Runnable::run, _ -> AlertKeys.NONE)
+                : list(shard, request, asker, crew));
   }
 
-  private CompletableFuture<AlertKeys> list(int shard, ListAlerts request, Requester asker) {
+  private CompletableFuture<AlertKeys> list(
+      int shard, ListAlerts asked, Requester asker, Executor on) {
     Function<Requester, CompletableFuture<AlertKeys>> read =
         askers ->
             shards.read(
                 shard,
-                request.last(),
+                asked.last(),
                 askers,
-                executor(request.live()),
-                store -> request.empty().contains(shard) ? AlertKeys.NONE : list(store, request));
-    return request.live()
-        ? listings.get(
-            new Listing(
-                shard,
-                request.first(),
-                request.last(),
-                request.scope().part(),
-                request.scope().patch()),
-            asker,
-            read)
+                on,
+                store -> Listings.list(store, asked.first(), asked.last(), asked.scope()));
+    // Stream servers that lack the shard ask for the same list, unless they serve only parts.
+    return asked.live() && asked.scope().equals(ListScope.ALL)
+        ? listings.get(new Listing(shard, asked.first(), asked.last()), asker, read)
         : read.apply(asker);
-  }
-
-  private static AlertKeys list(ShardStore store, ListAlerts request) {
-    LongArrayList objects = new LongArrayList();
-    LongArrayList alerts = new LongArrayList();
-    for (long first = request.first(); first <= request.last(); ) {
-      List<Visit> visits = store.visits(first, request.last(), LISTED_AT_ONCE);
-      for (Visit visit : visits) {
-        for (int row = 0; row < visit.size(); row++) {
-          if (request.scope().holds(visit.objectIds()[row])) {
-            objects.add(visit.objectIds()[row]);
-            alerts.add(Ids.alertId(visit.exposureId(), visit.keys()[row]));
-          }
-        }
-      }
-      boolean isAll = visits.stream().mapToInt(Visit::size).sum() < LISTED_AT_ONCE;
-      first = (isAll ? request.last() : visits.getLast().exposureId()) + 1;
-    }
-    long[] objectIds = objects.toLongArray();
-    long[] distinct = risingStrictly(objectIds);
-    int[] lengths = store.lightCurveBytes(distinct, request.last());
-    int[] curveBytes = new int[objectIds.length];
-    for (int row = 0, object = -1; row < objectIds.length; row++) {
-      boolean isNext = object + 1 < distinct.length && distinct[object + 1] == objectIds[row];
-      object = isNext ? object + 1 : Arrays.binarySearch(distinct, objectIds[row]);
-      curveBytes[row] = lengths[object];
-    }
-    return new AlertKeys(objectIds, alerts.toLongArray(), curveBytes);
-  }
-
-  private CompletableFuture<AlertKeys> listPassing(
-      int shard, ListAlerts request, List<Where> conditions, Requester asker) {
-    Executor on = executor(request.live());
-    PushdownFilters.Builder builder =
-        (chunk, askers) ->
-            read(shard, chunk, on, false, askers).thenApply(built -> built.orElseThrow().alerts());
-    return list(shard, request, asker)
-        .thenComposeAsync(
-            rows -> filters.passing(rows, request.recipe(), conditions, builder, asker, on), on);
   }
 
   private CompletableFuture<ByShard<Built>> build(BuildAlerts request, Requester asker) {
-    return ByShard.of(request.orders(), Order::shard, order -> build(order, request, asker))
-        .thenApply(ByShard::present);
+    Building building = new Building(request, asker);
+    var built = ByShard.of(request.orders(), Order::shard, building::build);
+    Futures.whenDone(built, building.joined::discard);
+    return built.thenApply(ByShard::present);
   }
 
-  private CompletableFuture<Optional<Built>> build(
-      Order order, BuildAlerts request, Requester asker) {
-    boolean onlyIfCached = request.onlyIfCached().contains(order.shard());
-    Wanted chunk = new Wanted(order.rows(), request.recipe(), request.history());
-    Function<Requester, CompletableFuture<Optional<Built>>> read =
-        askers -> read(order.shard(), chunk, executor(request.live()), onlyIfCached, askers);
-    return request.live() && !request.history()
-        ? light.get(new LightOrder(chunk, onlyIfCached), asker, read)
-        : read.apply(asker);
+  /** The work on one request. Its whole alerts are built in turn, since they share a buffer. */
+  private final class Building {
+    private final BuildAlerts request;
+    private final Requester asker;
+    private final Set<Integer> onlyIfCached;
+    private final Executor pool;
+    private final Executor crew;
+    private final AlertBytes.Builder joined;
+
+    Building(BuildAlerts request, Requester asker) {
+      this.request = request;
+      this.asker = asker;
+      onlyIfCached = new IntOpenHashSet(request.onlyIfCached());
+      pool = pool(request.live());
+      crew = new Crew(pool, request.history() ? 1 : WIDE_CREW);
+      int rows = 0;
+      long bytes = 0;
+      for (Order order : request.orders()) {
+        rows += order.headEnds().length;
+        bytes += order.heads().length + order.rows().allCurveBytes();
+      }
+      joined = new AlertBytes.Builder(rows, bytes);
+    }
+
+    CompletableFuture<Optional<Built>> build(Order order) {
+      int longest = order.rows().longestCurveBytes();
+      if (order.headEnds().length > 0) {
+        return read(order, crew, this::join);
+      }
+      boolean isOwners = request.live() && !request.history();
+      BiFunction<Order, Reading, Optional<Built>> work = isOwners ? this::heads : this::walk;
+      if (longest > ShardStore.HELD_CURVE_BYTES) {
+        return longCurves
+            .computeIfAbsent(pool, _ -> new Limiter("MiB of long curves", LONG_CURVES_MIB))
+            .run(
+                Math.max(LONG_CURVES_MIB / 4, longest >> 20),
+                0,
+                pool,
+                () -> read(order, pool, work));
+      }
+      return isOwners ? inTurn(order, () -> read(order, crew, work)) : read(order, crew, work);
+    }
+
+    /**
+     * All stream servers ask for a shard's heads at once, and all but the first find them ready.
+     * Nobody takes a turn before the shard has the exposure.
+     */
+    private <T> CompletableFuture<T> inTurn(Order order, Supplier<CompletableFuture<T>> work) {
+      return shards
+          .read(order.shard(), order.rows().lastExposure(), asker, Runnable::run, _ -> true)
+          .thenCompose(
+              _ -> {
+                CompletableFuture<Void> own = new CompletableFuture<>();
+                CompletableFuture<Void> before = turns.put(order.shard(), own);
+                CompletableFuture<T> result =
+                    before == null ? Futures.attempt(work) : before.thenCompose(_ -> work.get());
+                Futures.whenDone(result, () -> own.complete(null));
+                return result;
+              });
+    }
+
+    private Optional<Built> heads(Order order, Reading reading) {
+      return Optional.of(
+          new Built(order.shard(), owner.heads(order.shard(), reading, order.rows())));
+    }
+
+    private Optional<Built> walk(Order order, Reading reading) {
+      return reading
+          .walk(order.rows(), request.history(), onlyIfCached.contains(order.shard()))
+          .map(alerts -> new Built(order.shard(), alerts));
+    }
+
+    private Optional<Built> join(Order order, Reading reading) {
+      Heads heads = new Heads(order.rows(), request.recipe(), order.heads(), order.headEnds());
+      int first = joined.size();
+      return reading.join(heads, onlyIfCached.contains(order.shard()), joined)
+          ? Optional.of(new Built(order.shard(), Alerts.NONE, Optional.of(joined.since(first))))
+          : Optional.empty();
+    }
+
+    private <T> CompletableFuture<T> read(
+        Order order, Executor on, BiFunction<Order, Reading, T> work) {
+      return shards.readWithCoverage(
+          order.shard(),
+          order.rows().lastExposure(),
+          asker,
+          on,
+          (store, coverage) -> {
+            Recipe recipe = Recipe.of(request.recipe());
+            return work.apply(
+                order, new Reading(store, recipe, coverage.lastLimits(), Withdrawals.NONE));
+          });
+    }
   }
 
-  private CompletableFuture<Optional<Built>> read(
-      int shard, Wanted chunk, Executor on, boolean onlyIfCached, Requester asker) {
-    AlertKeys rows = chunk.keys();
-    Recipe recipe = Recipe.of(chunk.recipe());
-    long last = rows.exposureId(rows.size() - 1);
-    BiFunction<CurveSource, LastLimits, Alerts> build =
-        (curves, limits) ->
-            recipe.build(
-                rows.objectIds(),
-                rows.alertIds(),
-                curves,
-                limits,
-                Withdrawals.NONE,
-                chunk.history());
-    Supplier<CompletableFuture<Optional<Built>>> read =
-        () ->
-            shards.readWithCoverage(
-                shard,
-                last,
-                asker,
-                on,
-                (store, coverage) ->
-                    store.readCurves(
-                        risingStrictly(rows.objectIds()),
-                        last,
-                        new ExtrasWanted(rows.exposureId(0), chunk.history()),
-                        onlyIfCached,
-                        curves -> new Built(shard, build.apply(curves, coverage.lastLimits()))));
-    int longest = rows.longestCurveBytes();
-    return longest <= ShardStore.HELD_CURVE_BYTES
-        ? read.get()
-        : longCurves
-            .computeIfAbsent(on, _ -> new Limiter("MiB of long curves", LONG_CURVES_MIB))
-            .run(Math.max(LONG_CURVES_MIB / 4, longest >> 20), 0, on, read);
-  }
-
-  private CompletableFuture<Alerts> buildOne(BuildAlert request, Requester asker) {
-    long[] object = {request.objectId()};
-    long exposureId = Ids.exposureOf(request.alertId());
+  private CompletableFuture<Alerts> buildOne(BuildAlert asked, Requester asker) {
+    long[] object = {asked.objectId()};
+    long[] alert = {asked.alertId()};
+    long exposureId = Ids.exposureOf(asked.alertId());
     return shards
         .read(
-            request.shard(),
+            asked.shard(),
             exposureId,
             asker,
             world.queries(),
-            store -> store.lightCurveBytes(object, exposureId))
-        .thenApply(bytes -> new AlertKeys(object, new long[] {request.alertId()}, bytes))
-        .thenApply(rows -> new Wanted(rows, request.recipe(), true))
-        .thenCompose(chunk -> read(request.shard(), chunk, world.queries(), false, asker))
-        .thenApply(built -> built.orElseThrow().alerts());
+            store ->
+                List.of(
+                    new Order(asked.shard(), Listings.measured(store, object, alert, exposureId))))
+        .thenCompose(
+            one -> build(new BuildAlerts(one, asked.recipe(), true, false, List.of()), asker))
+        .thenApply(built -> built.answers().getFirst().alerts());
   }
 
   private CompletableFuture<byte[]> page(ReadDetections asked, Requester asker) {
@@ -283,7 +306,7 @@ public final class AlertSource {
         asked.shard(),
         asked.through(),
         asker,
-        executor(asked.live()),
+        pool(asked.live()),
         store ->
             store
                 .detections(
@@ -291,39 +314,17 @@ public final class AlertSource {
                 .bytes());
   }
 
-  private CompletableFuture<ByShard<Long>> find(FindAlert request, Requester asker) {
-    long exposureId = Ids.exposureOf(request.alertId());
+  private CompletableFuture<ByShard<Long>> find(FindAlert asked, Requester asker) {
+    long exposureId = Ids.exposureOf(asked.alertId());
+    Function<ShardStore, Optional<Long>> find = store -> Listings.objectOf(store, asked.alertId());
     return ByShard.of(
-            request.shards(),
+            asked.shards(),
             shard -> shard,
-            shard ->
-                shards.read(
-                    shard,
-                    exposureId,
-                    asker,
-                    world.queries(),
-                    store -> objectOf(store, exposureId, Ids.keyOf(request.alertId()))))
+            shard -> shards.read(shard, exposureId, asker, world.queries(), find))
         .thenApply(ByShard::present);
   }
 
-  private static Optional<Long> objectOf(ShardStore store, long exposureId, int key) {
-    for (Visit visit : store.visits(exposureId, exposureId, Integer.MAX_VALUE)) {
-      for (int row = 0; row < visit.size(); row++) {
-        if (visit.keys()[row] == key) {
-          return Optional.of(visit.objectIds()[row]);
-        }
-      }
-    }
-    return Optional.empty();
-  }
-
-  private Executor executor(boolean live) {
+  private Executor pool(boolean live) {
     return live ? world.delivery() : world.queries();
-  }
-
-  private static long[] risingStrictly(long[] ids) {
-    long[] sorted = ids.clone();
-    Arrays.sort(sorted);
-    return SortedIds.withoutRepeats(sorted);
   }
 }

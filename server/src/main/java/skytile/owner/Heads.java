@@ -1,6 +1,8 @@
 package skytile.owner;
 
 import java.util.Collections;
+import skytile.alert.LightAlert;
+import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 
 /**
@@ -43,6 +45,19 @@ public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
       System.arraycopy(bytes, start(rows[at]), some, from, someEnds[at] - from);
     }
     return new Heads(keys.select(rows), recipe, some, someEnds);
+  }
+
+  LightAlert alert(int row) {
+    return new LightAlert(Recipe.of(recipe).schema(), bytes, start(row), end(row));
+  }
+
+  /** Whether each whole alert is just its head and its history. */
+  boolean areJoinable() {
+    int row = 0;
+    while (row < size() && alert(row).isJoinable()) {
+      row++;
+    }
+    return row == size();
   }
 
   /** The light alerts, ready to send. The caller releases them. */

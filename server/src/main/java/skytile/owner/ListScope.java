@@ -19,12 +19,9 @@ import skytile.sky.Vector;
  * still makes its own selection from them, so no scope changes what it is sent.
  *
  * @param patch {@link Ranges} of object ids; empty for the whole sky
- * @param conditions a <em>pushdown</em>: unless it is empty, an alert must pass one of these
  */
-public record ListScope(StreamPart part, List<Long> patch, List<String> conditions) {
-  public static final ListScope ALL = new ListScope(StreamPart.WHOLE, List.of(), List.of());
-
-  public static final int MAX_CONDITIONS = 128;
+public record ListScope(StreamPart part, List<Long> patch) {
+  public static final ListScope ALL = new ListScope(StreamPart.WHOLE, List.of());
 
   /** A patch has at most this many cells of this order, which is a 200th of a field. */
   private static final int PATCH_CELLS = 256;
@@ -67,7 +64,7 @@ public record ListScope(StreamPart part, List<Long> patch, List<String> conditio
     return List.copyOf(ranges);
   }
 
-  /** Whether an object's alerts are listed, if they pass the conditions. */
+  /** Whether an object's alerts are listed. */
   public boolean holds(long objectId) {
     int found = Collections.binarySearch(patch, objectId);
     return part.holds(objectId) && (patch.isEmpty() || (found < 0 ? ~found : found + 1) % 2 == 1);

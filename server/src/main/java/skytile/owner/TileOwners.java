@@ -1,23 +1,18 @@
 package skytile.owner;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
-import skytile.alert.LongHistory;
-import skytile.buffer.AlertBytes;
 import skytile.cluster.ByShard;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.ReplicaCalls;
@@ -31,8 +26,8 @@ import skytile.owner.AlertSource.FindAlert;
 import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.AlertSource.Order;
 import skytile.owner.AlertSource.ReadDetections;
-import skytile.owner.AlertSource.Wanted;
 import skytile.world.Futures;
+import skytile.world.World;
 
 /** The tile owners, as a stream server asks them. */
 public final class TileOwners {
@@ -51,134 +46,133 @@ public final class TileOwners {
   private final Supplier<Optional<ClusterMap>> map;
   private final LiveWaits waits;
 
-  public TileOwners(ReplicaCalls replicas, Supplier<Optional<ClusterMap>> map, LiveWaits waits) {
+  /** Puts answers together, which may come on a thread of the network. */
+  private final Executor finisher;
+
+  public TileOwners(
+      World world, ReplicaCalls replicas, Supplier<Optional<ClusterMap>> map, LiveWaits waits) {
+    finisher = world.senders().shareOf(this);
     this.waits = waits;
     this.replicas = replicas;
     this.map = map;
   }
 
-  public double localShare() {
-    return replicas.localShare();
-  }
-
-  /**
-   * Each shard's alerts in the span. Success shows that it is published. A pushdown reads every
-   * history, so all nodes send theirs to a shard's first replica, which does that once.
-   */
+  /** Each shard's alerts in some exposures. Success shows that the last is published. */
   public CompletableFuture<List<AlertKeys>> list(
       long first, long last, int recipe, ListScope scope, boolean live) {
-    Patience patience = live ? LIVE : REPLAY;
     return withMap(
-            live && scope.conditions().isEmpty(),
+            live,
             known -> {
               List<Integer> empty = scope.shardsWithout(known);
-              Function<List<Integer>, ListAlerts> request =
-                  shards -> new ListAlerts(shards, first, last, recipe, scope, live, empty);
-              return scope.conditions().isEmpty()
-                  ? replicas.ask(known.allShards(), patience, request)
-                  : replicas.askInOrder(known.allShards(), patience, request);
+              return replicas.ask(
+                  known.allShards(),
+                  patience(live),
+                  shards -> new ListAlerts(shards, first, last, recipe, scope, live, empty));
             })
         .thenApply(ByShard::join);
   }
 
-  /** The scalar fields of some alerts. */
+  /** The scalar fields of some alerts. Live ones come from their owners. */
   public CompletableFuture<Heads> heads(AlertKeys keys, int recipe, boolean live) {
-    return fetch(keys, recipe, false, live)
-        .thenApply(
-            fetched -> {
-              AlertBytes light = joined(fetched).bytes();
-              ByteBuffer bytes = ByteBuffer.allocate((int) light.length(0, light.size()));
-              int[] ends = new int[light.size()];
-              for (int row = 0; row < ends.length; row++) {
-                light.copy(row, bytes);
-                ends[row] = bytes.position();
-              }
-              light.release();
-              return new Heads(keys, recipe, bytes.array(), ends);
-            });
+    return withMap(
+        live,
+        known -> {
+          Fetch fetch = new Fetch(known, keys, null, recipe, false, live);
+          return (live ? fetch.fromOwners(fetch.orders.shards()) : fetch.fromNearest())
+              .thenApplyAsync(built -> fetch.orders.heads(keys, recipe, built), finisher);
+        });
   }
 
   /** The alerts of these heads, with their histories. */
   public CompletableFuture<BuiltAlerts> whole(Heads heads, boolean live) {
-    return whole(heads.keys(), heads.recipe(), live);
+    return whole(heads.keys(), heads, heads.recipe(), live);
   }
 
   /** Alerts with their histories, for a caller that needs no heads. */
   public CompletableFuture<BuiltAlerts> whole(AlertKeys keys, int recipe, boolean live) {
-    return fetch(keys, recipe, true, live).thenApply(TileOwners::joined);
+    return live && keys.hasLongHistories()
+        ? heads(keys, recipe, true).thenCompose(heads -> whole(heads, true))
+        : whole(keys, null, recipe, live);
   }
 
-  private static BuiltAlerts joined(Fetched fetched) {
-    AlertBytes.Builder bytes = new AlertBytes.Builder(fetched.shardOfRow().length, 0);
-    TreeMap<Integer, LongHistory> leftOut = new TreeMap<>();
-    int[] next = new int[fetched.byShard().length];
-    for (int row = 0; row < fetched.shardOfRow().length; row++) {
-      Alerts built = fetched.byShard()[fetched.shardOfRow()[row]];
-      int at = next[fetched.shardOfRow()[row]]++;
-      built.write(at, bytes.begin(built.length(at)));
-      bytes.end();
-      LongHistory history = built.longHistory(at);
-      if (history != null) {
-        leftOut.put(row, history);
-      }
-    }
-    return new BuiltAlerts(bytes.build(), leftOut);
-  }
-
-  public record Fetched(int[] shardOfRow, Alerts[] byShard) {}
-
-  /** Has alerts built. */
-  public CompletableFuture<Fetched> fetch(
-      AlertKeys keys, int recipe, boolean history, boolean live) {
-    Wanted chunk = new Wanted(keys, recipe, history);
+  private CompletableFuture<BuiltAlerts> whole(
+      AlertKeys keys, @Nullable Heads heads, int recipe, boolean live) {
     return withMap(
         live,
         known -> {
-          int[] shardOfRow = new int[chunk.keys().size()];
-          Map<Integer, Order> orders = split(chunk.keys(), known, shardOfRow);
-          return build(chunk, orders, known, live)
-              .thenApply(
-                  replies -> {
-                    Alerts[] byShard = new Alerts[known.charter().shards()];
-                    replies.forEach(built -> byShard[built.shard()] = built.alerts());
-                    return new Fetched(shardOfRow, byShard);
-                  });
+          Fetch fetch = new Fetch(known, keys, heads, recipe, true, live);
+          return fetch.fromNearest().thenApplyAsync(fetch.orders::alerts, finisher);
         });
   }
 
-  /**
-   * A shard is read on this node if its curves are in the page cache here. Otherwise its first
-   * replica reads it, so that a cold field is read once, by all disks together.
-   */
-  private CompletableFuture<List<Built>> build(
-      Wanted chunk, Map<Integer, Order> orders, ClusterMap known, boolean live) {
-    Patience patience = live ? LIVE : REPLAY;
-    BiFunction<List<Integer>, List<Integer>, BuildAlerts> request =
-        (shards, onlyIfCached) ->
-            new BuildAlerts(
-                shards.stream().map(s -> Objects.requireNonNull(orders.get(s))).toList(),
-                chunk.recipe(),
-                chunk.history(),
-                live,
-                onlyIfCached);
-    List<Integer> all = List.copyOf(orders.keySet());
-    List<Integer> shared = all.stream().filter(it -> replicas.isLaterReplica(known, it)).toList();
-    return replicas
-        .ask(all, patience, shards -> request.apply(shards, shared))
-        .thenCompose(
-            replies -> {
-              List<Built> cached = ByShard.join(replies);
-              Set<Integer> cold = new TreeSet<>(shared);
-              cached.forEach(built -> cold.remove(built.shard()));
-              return cold.isEmpty()
-                  ? CompletableFuture.completedFuture(cached)
-                  : replicas
-                      .askInOrder(
-                          List.copyOf(cold), patience, shards -> request.apply(shards, List.of()))
-                      .thenApply(
-                          rest ->
-                              Stream.concat(cached.stream(), ByShard.join(rest).stream()).toList());
-            });
+  /** The calls for some alerts. */
+  private final class Fetch {
+    private final ClusterMap known;
+    private final AlertKeys keys;
+    private final @Nullable Heads heads;
+    private final int recipe;
+    private final boolean history;
+    private final boolean live;
+    private final ShardOrders orders;
+
+    Fetch(
+        ClusterMap known,
+        AlertKeys keys,
+        @Nullable Heads heads,
+        int recipe,
+        boolean history,
+        boolean live) {
+      this.known = known;
+      this.keys = keys;
+      this.heads = heads;
+      this.recipe = recipe;
+      this.history = history;
+      this.live = live;
+      orders = new ShardOrders(keys, known.charter());
+    }
+
+    CompletableFuture<List<Built>> fromOwners(List<Integer> shards) {
+      return replicas
+          .askInOrder(shards, patience(live), some -> request(some, List.of()))
+          .thenApply(ByShard::join);
+    }
+
+    /**
+     * A shard is read on this node if its curves are in the page cache here. Otherwise its owner
+     * reads it, so that a cold field is read once, by all disks together.
+     */
+    CompletableFuture<List<Built>> fromNearest() {
+      List<Integer> shared =
+          orders.shards().stream().filter(it -> replicas.isLaterReplica(known, it)).toList();
+      return replicas
+          .ask(orders.shards(), patience(live), some -> request(some, shared))
+          .thenApply(ByShard::join)
+          .thenCompose(
+              cached -> {
+                if (cached.size() == orders.shards().size()) {
+                  return CompletableFuture.completedFuture(cached);
+                }
+                Set<Integer> cold = new TreeSet<>(shared);
+                cached.forEach(built -> cold.remove(built.shard()));
+                return fromOwners(List.copyOf(cold))
+                    .thenApply(rest -> Stream.concat(cached.stream(), rest.stream()).toList());
+              });
+    }
+
+    private BuildAlerts request(List<Integer> shards, List<Integer> onlyIfCached) {
+      return new BuildAlerts(
+          shards.stream().map(this::order).toList(), recipe, history, live, onlyIfCached);
+    }
+
+    private Order order(int shard) {
+      if (heads == null) {
+        return new Order(shard, keys.select(orders.rowsOf(shard)));
+      }
+      Heads some = heads.select(orders.rowsOf(shard));
+      return some.areJoinable()
+          ? new Order(shard, some.keys(), some.bytes(), some.ends())
+          : new Order(shard, some.keys());
+    }
   }
 
   public CompletableFuture<Alerts> build(long objectId, long alertId, int recipe) {
@@ -190,7 +184,7 @@ public final class TileOwners {
       long objectId, long afterId, long through, boolean live) {
     return askReplica(
         objectId,
-        live ? LIVE : REPLAY,
+        patience(live),
         shard -> new ReadDetections(shard, objectId, afterId, through, live));
   }
 
@@ -214,20 +208,8 @@ public final class TileOwners {
         .thenApply(replies -> ByShard.join(replies).stream().findAny());
   }
 
-  private static Map<Integer, Order> split(AlertKeys rows, ClusterMap map, int[] shardOfRow) {
-    Map<Integer, AlertKeys.Builder> builders = new TreeMap<>();
-    long[] objectIds = rows.objectIds();
-    for (int from = 0, to = 0; from < objectIds.length; from = to) {
-      long tile = map.charter().tileOf(objectIds[from]);
-      int shard = map.charter().shardOf(objectIds[from]);
-      while (to < objectIds.length && map.charter().tileOf(objectIds[to]) == tile) {
-        shardOfRow[to++] = shard;
-      }
-      builders.computeIfAbsent(shard, _ -> new AlertKeys.Builder(0)).add(rows, from, to);
-    }
-    Map<Integer, Order> orders = new TreeMap<>();
-    builders.forEach((shard, builder) -> orders.put(shard, new Order(shard, builder.take())));
-    return orders;
+  private static Patience patience(boolean live) {
+    return live ? LIVE : REPLAY;
   }
 
   private <T> CompletableFuture<T> withMap(

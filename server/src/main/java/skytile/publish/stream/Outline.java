@@ -102,7 +102,7 @@ final class Outline {
     ListScope scope = span.scope();
     if (first == last && scope.patch().isEmpty() && sheets() > 1) {
       List<Long> ids = List.of(firsts.objectIds()[sheet], lasts.objectIds()[sheet] + 1);
-      scope = new ListScope(scope.part(), ids, List.of());
+      scope = new ListScope(scope.part(), ids);
     }
     return new Span.Key(first, last, span.recipe(), scope);
   }

@@ -1,9 +1,9 @@
 package skytile.publish.stream;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import skytile.owner.AlertKeys;
 import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
 import skytile.save.access.LedgerClient;
@@ -15,11 +15,6 @@ import skytile.save.access.LedgerClient;
 final class Scopes {
   /** With more parts than this on a node, one listing for all is cheaper than one for each. */
   private static final int MOST_PARTS = 16;
-
-  /**
-   * From this mean length of history on, a sheet's heads come in one call, and not by the chunk.
-   */
-  private static final int LONG_CURVE_BYTES = 2048;
 
   private final LedgerClient ledger;
   private final Map<StreamPart, Integer> liveParts = new HashMap<>();
@@ -57,11 +52,11 @@ final class Scopes {
     boolean isAllListed = liveParts.containsKey(StreamPart.WHOLE) || liveParts.size() > MOST_PARTS;
     return party.isLive() && isAllListed
         ? ListScope.ALL
-        : new ListScope(party.part(), party.patch(), List.of());
+        : new ListScope(party.part(), party.patch());
   }
 
   /** Whether live streams with no filter should have a span's heads all the same. */
   synchronized boolean paysForHeads(Outline outline) {
-    return liveFilters > 0 || outline.meanCurveBytes() >= LONG_CURVE_BYTES;
+    return liveFilters > 0 || outline.meanCurveBytes() >= AlertKeys.LONG_MEAN_BYTES;
   }
 }

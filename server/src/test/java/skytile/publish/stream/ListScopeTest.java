@@ -59,6 +59,6 @@ class ListScopeTest {
   }
 
   private static ListScope scopeOf(String condition) {
-    return new ListScope(StreamPart.WHOLE, ListScope.patchOf(Where.parse(condition)), List.of());
+    return new ListScope(StreamPart.WHOLE, ListScope.patchOf(Where.parse(condition)));
   }
 }

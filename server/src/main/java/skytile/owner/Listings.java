@@ -1,0 +1,70 @@
+package skytile.owner;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import skytile.exposure.Ids;
+import skytile.exposure.Visit;
+import skytile.store.shard.ShardStore;
+import skytile.world.Bisection;
+
+/** Finds a shard's alerts in its visits, without reading a history. */
+final class Listings {
+  private static final int LISTED_AT_ONCE = 100_000;
+
+  private Listings() {}
+
+  /** The alerts of a scope in a range of exposures. */
+  static AlertKeys list(ShardStore store, long first, long last, ListScope scope) {
+    LongArrayList objects = new LongArrayList();
+    LongArrayList alerts = new LongArrayList();
+    long fromId = scope.patch().isEmpty() ? 0 : scope.patch().getFirst();
+    long toId = scope.patch().isEmpty() ? Long.MAX_VALUE : scope.patch().getLast();
+    for (long next = first; next <= last; ) {
+      List<Visit> visits = store.visits(next, last, LISTED_AT_ONCE);
+      int rows = 0;
+      for (Visit visit : visits) {
+        long[] ids = visit.objectIds();
+        int row = Bisection.first(ids.length, it -> ids[it] >= fromId);
+        for (; row < ids.length && ids[row] < toId; row++) {
+          if (scope.holds(ids[row])) {
+            objects.add(ids[row]);
+            alerts.add(Ids.alertId(visit.exposureId(), visit.keys()[row]));
+          }
+        }
+        rows += ids.length;
+      }
+      next = (rows < LISTED_AT_ONCE ? last : visits.getLast().exposureId()) + 1;
+    }
+    return objects.isEmpty()
+        ? AlertKeys.NONE
+        : measured(store, objects.toLongArray(), alerts.toLongArray(), last);
+  }
+
+  /** Gives some alerts the lengths of their light curves up to an exposure. */
+  static AlertKeys measured(ShardStore store, long[] objectIds, long[] alertIds, long through) {
+    AlertKeys rows = new AlertKeys(objectIds, alertIds, new int[objectIds.length]);
+    long[] distinct = rows.objects();
+    int[] lengths = store.lightCurveBytes(distinct, through);
+    for (int row = 0, object = -1; row < objectIds.length; row++) {
+      boolean isNext = object + 1 < distinct.length && distinct[object + 1] == objectIds[row];
+      object = isNext ? object + 1 : Arrays.binarySearch(distinct, objectIds[row]);
+      rows.curveBytes()[row] = lengths[object];
+    }
+    return rows;
+  }
+
+  /** The object that an alert went to, if that is in this shard. */
+  static Optional<Long> objectOf(ShardStore store, long alertId) {
+    long exposureId = Ids.exposureOf(alertId);
+    for (Visit visit : store.visits(exposureId, exposureId, Integer.MAX_VALUE)) {
+      for (int row = 0; row < visit.size(); row++) {
+        if (visit.keys()[row] == Ids.keyOf(alertId)) {
+          return Optional.of(visit.objectIds()[row]);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}

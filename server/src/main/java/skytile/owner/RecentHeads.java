@@ -1,0 +1,162 @@
+package skytile.owner;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import skytile.alert.Alerts;
+import skytile.alert.Recipe;
+import skytile.exposure.Ids;
+import skytile.world.Disposable;
+import skytile.world.Invariants;
+
+/**
+ * The light alerts that an owner has lately worked out. Every stream server asks for them, and a
+ * state that has moved on cannot give them again. Any thread may use it.
+ */
+final class RecentHeads {
+  private record Key(StoreTag tag, int recipe, long exposureId) {}
+
+  /** Light alerts, end to end. */
+  private static final class Bytes {
+    byte[] array;
+    int length;
+
+    Bytes(int expectedRows) {
+      array = new byte[expectedRows * Recipe.MAX_HEAD_BYTES];
+    }
+
+    void append(byte[] alert, int from, int to) {
+      array = ByteArrays.grow(array, length + to - from);
+      System.arraycopy(alert, from, array, length, to - from);
+      length += to - from;
+    }
+  }
+
+  /** Some alerts of one shard and exposure. */
+  private static final class Page {
+    private static final int EMPTY_BYTES = 320;
+    private static final int ROW_BYTES = 24;
+
+    /** By a detection's key, where its alert starts and ends, in the high and the low half. */
+    private final Int2LongOpenHashMap places;
+
+    private final Bytes bytes;
+
+    /** What the cache has counted for it, under the cache's lock. */
+    long countedBytes;
+
+    Page(int rows) {
+      places = new Int2LongOpenHashMap(rows);
+      bytes = new Bytes(rows);
+    }
+
+    synchronized boolean has(int key) {
+      return places.containsKey(key);
+    }
+
+    synchronized void add(int key, byte[] alert, int from, int to) {
+      long start = bytes.length;
+      if (places.putIfAbsent(key, start << Integer.SIZE | (start + to - from)) == 0) {
+        bytes.append(alert, from, to);
+      }
+    }
+
+    synchronized void copy(int key, Bytes out) {
+      long place = places.get(key);
+      Invariants.check(place != 0, "a head is worked out before it is taken");
+      out.append(bytes.array, (int) (place >> Integer.SIZE), (int) place);
+    }
+
+    synchronized long heapBytes() {
+      return EMPTY_BYTES + bytes.array.length + (long) ROW_BYTES * places.size();
+    }
+  }
+
+  private static final class Contents {
+    /** Oldest first. */
+    final LinkedHashMap<Key, Page> pages = new LinkedHashMap<>();
+
+    long bytes;
+  }
+
+  private final Disposable<Contents> contents = new Disposable<>(Contents::new);
+  private final long maxBytes;
+
+  RecentHeads(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** One thread's work on some alerts of a shard. What it has seen stays until it is closed. */
+  final class Draft implements AutoCloseable {
+    private final StoreTag tag;
+    private final int recipe;
+    private final AlertKeys rows;
+    private final Map<Key, Page> pages = new HashMap<>();
+    private long exposureId;
+    private @Nullable Page page;
+
+    Draft(StoreTag tag, int recipe, AlertKeys rows) {
+      this.tag = tag;
+      this.recipe = recipe;
+      this.rows = rows;
+    }
+
+    /** Those of its alerts that are still to be worked out. */
+    AlertKeys lacking() {
+      long[] ids = rows.alertIds();
+      return rows.where(row -> !pageOf(ids[row]).has(Ids.keyOf(ids[row])));
+    }
+
+    /** Takes any alert of the shard. */
+    void add(long alertId, byte[] bytes, int from, int to) {
+      pageOf(alertId).add(Ids.keyOf(alertId), bytes, from, to);
+    }
+
+    Alerts finish() {
+      Bytes bytes = new Bytes(rows.size());
+      int[] ends = new int[rows.size()];
+      for (int row = 0; row < ends.length; row++) {
+        pageOf(rows.alertIds()[row]).copy(Ids.keyOf(rows.alertIds()[row]), bytes);
+        ends[row] = bytes.length;
+      }
+      return Alerts.light(bytes.array, ends);
+    }
+
+    @Override
+    public void close() {
+      count(pages);
+    }
+
+    private Page pageOf(long alertId) {
+      if (page == null || exposureId != Ids.exposureOf(alertId)) {
+        exposureId = Ids.exposureOf(alertId);
+        page =
+            pages.computeIfAbsent(
+                new Key(tag, recipe, exposureId), key -> page(key, rows.countOf(exposureId)));
+      }
+      return page;
+    }
+  }
+
+  private synchronized Page page(Key key, int expectedRows) {
+    return contents.get().pages.computeIfAbsent(key, _ -> new Page(expectedRows));
+  }
+
+  private synchronized void count(Map<Key, Page> used) {
+    Contents held = contents.get();
+    used.forEach(
+        (key, page) -> {
+          if (page.equals(held.pages.get(key))) {
+            long bytes = page.heapBytes();
+            held.bytes += bytes - page.countedBytes;
+            page.countedBytes = bytes;
+          }
+        });
+    while (held.bytes > maxBytes) {
+      held.bytes -= held.pages.pollFirstEntry().getValue().countedBytes;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package skytile.owner;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import skytile.alert.Alerts;
+import skytile.alert.LongHistory;
+import skytile.buffer.AlertBytes;
+import skytile.cluster.Charter;
+import skytile.owner.AlertSource.Built;
+
+/** Deals some alerts to their shards, and puts the shards' answers back in the stream's order. */
+final class ShardOrders {
+  /** Shorter runs of one shard's alerts cost less to copy together than to send apart. */
+  private static final int LEAST_SHARED_BYTES = 8 << 10;
+
+  private final int[] shardOfRow;
+  private final int[][] rowsOfShard;
+  private final List<Integer> shards = new ArrayList<>();
+  private int runs;
+
+  ShardOrders(AlertKeys keys, Charter charter) {
+    long[] objectIds = keys.objectIds();
+    shardOfRow = new int[objectIds.length];
+    int[] counts = new int[charter.shards()];
+    for (int row = 0; row < objectIds.length; row++) {
+      boolean goesOn =
+          row > 0 && charter.tileOf(objectIds[row]) == charter.tileOf(objectIds[row - 1]);
+      shardOfRow[row] = goesOn ? shardOfRow[row - 1] : charter.shardOf(objectIds[row]);
+      counts[shardOfRow[row]]++;
+      runs += goesOn ? 0 : 1;
+    }
+    rowsOfShard = new int[counts.length][];
+    for (int shard = 0; shard < counts.length; shard++) {
+      if (counts[shard] > 0) {
+        shards.add(shard);
+        rowsOfShard[shard] = new int[counts[shard]];
+      }
+    }
+    for (int row = objectIds.length - 1; row >= 0; row--) {
+      rowsOfShard[shardOfRow[row]][--counts[shardOfRow[row]]] = row;
+    }
+  }
+
+  /** Those that have any of the alerts. */
+  List<Integer> shards() {
+    return shards;
+  }
+
+  int[] rowsOf(int shard) {
+    return rowsOfShard[shard];
+  }
+
+  Heads heads(AlertKeys keys, int recipe, List<Built> answers) {
+    Built[] byShard = byShard(answers);
+    byte[] bytes = new byte[Math.toIntExact(answers.stream().mapToLong(Built::length).sum())];
+    int[] ends = new int[shardOfRow.length];
+    int[] next = new int[byShard.length];
+    for (int row = 0, end = 0; row < ends.length; row++) {
+      Alerts light = byShard[shardOfRow[row]].alerts();
+      int at = next[shardOfRow[row]]++;
+      System.arraycopy(light.heads(), light.headStart(at), bytes, end, light.headLength(at));
+      end += light.headLength(at);
+      ends[row] = end;
+    }
+    return new Heads(keys, recipe, bytes, ends);
+  }
+
+  /** It releases the answers. */
+  BuiltAlerts alerts(List<Built> answers) {
+    long bytes = answers.stream().mapToLong(Built::length).sum();
+    boolean shares = bytes >= (long) runs * LEAST_SHARED_BYTES;
+    for (Built built : answers) {
+      bytes -= shares && built.joined().isPresent() ? built.length() : 0;
+    }
+    AlertBytes.Builder out = new AlertBytes.Builder(shardOfRow.length, bytes);
+    NavigableMap<Integer, LongHistory> leftOut = new TreeMap<>();
+    Built[] byShard = byShard(answers);
+    int[] next = new int[byShard.length];
+    for (int row = 0; row < shardOfRow.length; row++) {
+      Built built = byShard[shardOfRow[row]];
+      int at = next[shardOfRow[row]]++;
+      if (built.joined().isEmpty()) {
+        built.alerts().write(at, out.begin(built.alerts().length(at)));
+        out.end();
+        LongHistory history = built.alerts().longHistory(at);
+        if (history != null) {
+          leftOut.put(row, history);
+        }
+      } else if (shares) {
+        out.share(built.joined().get(), at);
+      } else {
+        out.copy(built.joined().get(), at);
+      }
+    }
+    answers.forEach(built -> built.joined().ifPresent(AlertBytes::release));
+    return new BuiltAlerts(out.build(), leftOut);
+  }
+
+  private Built[] byShard(List<Built> answers) {
+    Built[] byShard = new Built[rowsOfShard.length];
+    answers.forEach(built -> byShard[built.shard()] = built);
+    return byShard;
+  }
+}

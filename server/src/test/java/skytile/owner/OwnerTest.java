@@ -1,0 +1,165 @@
+package skytile.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.alert.Alerts;
+import skytile.alert.Recipe;
+import skytile.buffer.AlertBytes;
+import skytile.coverage.LastLimits;
+import skytile.exposure.Withdrawals;
+import skytile.exposure.Withdrawals.Withdrawal;
+import skytile.world.SimulatedDisk;
+
+class OwnerTest {
+  private static final int NEVER = Integer.MAX_VALUE;
+
+  private final MeterRegistry meters = new SimpleMeterRegistry();
+  private final List<Withdrawal> withdrawn = new ArrayList<>();
+  private long nowNanos;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void givesTheBytesOfTheWalkThroughEvictionsRestartsWithdrawalsAndCuts(int seed) {
+    StaredShard shard = new StaredShard(new SimulatedDisk(seed), 12, seed);
+    Random random = shard.random;
+    Owner owner = randomOwner(random);
+    double mjd = 60_000;
+    int recipe = 2;
+    for (int step = 0; step < 600; step++) {
+      mjd += random.nextInt(4) * 0.25 + 0.01;
+      nowNanos += HotObjects.IDLE.toNanos() / 3;
+      long last = shard.visit(random.nextInt(80) == 0 ? mjd - 20 : mjd, 15);
+      switch (random.nextInt(100)) {
+        case 0 -> owner = randomOwner(random);
+        case 1 ->
+            withdrawn.add(
+                new Withdrawal(
+                    random.nextLong(last) + 1, BitSet.valueOf(new long[] {1}), last + 1));
+        case 2 -> recipe = step > 150 ? 3 : 2;
+        case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12 -> shard.flushAndMerge();
+        default -> {}
+      }
+      for (int asked = random.nextInt(3); asked > 0; asked--) {
+        long until = Math.max(1, last - random.nextInt(2) * random.nextInt(3));
+        AlertKeys rows =
+            shard
+                .alerts(until - random.nextInt(2), until)
+                .where(row -> row == 0 || random.nextInt(8) > 0);
+        Reading reading = reading(shard, recipe);
+        assertWalked(owner.heads(0, reading, rows), reading, rows);
+      }
+      if (random.nextInt(60) == 0) {
+        // Another history, which is asked about only once it has passed the states of the first.
+        shard.store = shard.store.dropUnflushed();
+        while (shard.store.applied() < last) {
+          mjd += 0.01;
+          shard.visit(mjd, 15);
+        }
+      }
+    }
+    assertThat(heads("state")).isGreaterThan(1500);
+  }
+
+  private Owner randomOwner(Random random) {
+    return owner(
+        new HotObjects(random.nextInt(12_000, 40_000), () -> nowNanos), random.nextInt(30_000));
+  }
+
+  private static void assertWalked(Alerts got, Reading reading, AlertKeys rows) {
+    Alerts light = reading.walk(rows, false, false).orElseThrow();
+    for (int row = 0; row < rows.size(); row++) {
+      assertThat(got.bytes(row)).isEqualTo(light.bytes(row));
+    }
+    Heads heads = new Heads(rows, reading.recipe().version(), got.heads(), got.headEnds());
+    if (heads.areJoinable()) {
+      AlertBytes.Builder out = new AlertBytes.Builder(0, 0);
+      assertThat(reading.join(heads, false, out)).isTrue();
+      AlertBytes joined = out.build();
+      Alerts whole = reading.walk(rows, true, false).orElseThrow();
+      for (int row = 0; row < rows.size(); row++) {
+        assertThat(joined.bytes(row)).isEqualTo(whole.bytes(row));
+      }
+      joined.release();
+    }
+  }
+
+  @Test
+  void anAlertIsWorkedOutOnceInWhateverOrderItIsAskedFor() {
+    StaredShard shard = aged(100, 200);
+    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 1 << 20);
+    for (long exposure : new long[] {196, 198, 197, 198, 200, 196, 199}) {
+      owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure));
+    }
+    assertThat(heads("walk")).isEqualTo(100);
+    assertThat(heads("state")).isEqualTo(400);
+  }
+
+  @Test
+  void ofTenTimesAsManyObjectsAsFitATenthStayHot() {
+    StaredShard shard = aged(500, 70);
+    HotObjects hot = new HotObjects(70_000, () -> nowNanos);
+    Owner owner = owner(hot, 0);
+    for (long exposure = 60; exposure <= 70; exposure++) {
+      AlertKeys all = shard.alerts(exposure, exposure);
+      for (int tenth = 0; tenth < 10; tenth++) {
+        int own = tenth;
+        owner.heads(0, reading(shard, 3), all.where(row -> row / 50 == own));
+        assertThat(hot.bytes()).isLessThanOrEqualTo(70_000);
+      }
+    }
+    assertThat(heads("state")).isBetween(400L, 600L);
+  }
+
+  @Test
+  void idleObjectsGiveWayToANewField() {
+    StaredShard shard = aged(100, 70);
+    Owner owner = owner(new HotObjects(60_000, () -> nowNanos), 0);
+    owner.heads(0, reading(shard, 3), shard.alerts(60, 60).where(row -> row >= 30));
+    nowNanos += HotObjects.IDLE.toNanos();
+    owner.heads(0, reading(shard, 3), shard.alerts(61, 61).where(row -> row < 30));
+    owner.heads(0, reading(shard, 3), shard.alerts(62, 62).where(row -> row < 30));
+    assertThat(heads("state")).isEqualTo(30);
+  }
+
+  @Test
+  void anObjectOfAHundredThousandDetectionsIsWalkedOnce() {
+    StaredShard shard = aged(1, 100_020);
+    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 0);
+    for (long exposure = 100_001; exposure < 100_020; exposure++) {
+      owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure));
+    }
+    AlertKeys last = shard.alerts(100_020, 100_020);
+    assertWalked(owner.heads(0, reading(shard, 3), last), reading(shard, 3), last);
+    assertThat(heads("walk")).isEqualTo(1);
+  }
+
+  /** Of visits a second apart. */
+  private static StaredShard aged(int stars, int visits) {
+    StaredShard shard = new StaredShard(new SimulatedDisk(1), stars, 1);
+    for (int visit = 0; visit < visits; visit++) {
+      shard.visit(60_000 + visit / 86_400.0, NEVER);
+    }
+    return shard;
+  }
+
+  private Owner owner(HotObjects hot, long headBytes) {
+    return new Owner(hot, new RecentHeads(headBytes), meters);
+  }
+
+  private Reading reading(StaredShard shard, int recipe) {
+    return new Reading(shard.store, Recipe.of(recipe), LastLimits.NONE, new Withdrawals(withdrawn));
+  }
+
+  private long heads(String from) {
+    return (long) meters.counter("skytile.owner.heads", "from", from).count();
+  }
+}

@@ -1,0 +1,152 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.alert.AlertColumns;
+import skytile.alert.AlertField;
+import skytile.alert.ObjectState;
+import skytile.alert.Recipe;
+import skytile.exposure.Band;
+import skytile.exposure.Coverage;
+import skytile.exposure.Exposure;
+import skytile.owner.AlertKeys;
+import skytile.owner.BuiltAlerts;
+import skytile.owner.Heads;
+import skytile.owner.ListScope;
+import skytile.owner.LiveWaits;
+import skytile.owner.TileOwners;
+import skytile.save.ledger.Admission;
+import skytile.sky.Position;
+
+/** A stare with coverage, whose live alerts are held against a replay's while owners die. */
+class OwnersSimulationTest {
+  private static final int STARS = 24;
+  private static final int RECIPE = Recipe.NEWEST;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
+
+  private Site site;
+  private double mjd = 61_000;
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void liveAlertsAreThoseOfAReplayAndComeSoonWhileOwnersDie(int nth) {
+    site =
+        Site.allWhere(it -> it.first.members().size() >= 3 && it.deadAfter.toMinutes() > 1)
+            .skip(nth)
+            .findFirst()
+            .orElseThrow();
+    site.timeline.rest(Duration.ofSeconds(30));
+    long id = 1;
+    for (; id <= ObjectState.LEAST_HISTORY + 20; id++) {
+      expose(id);
+    }
+    for (int death = 0; death < 3; death++) {
+      Site.Machine victim = site.any();
+      for (int visit = 0; visit < 8; visit++, id++) {
+        expose(id);
+        site.timeline.rest(Duration.ofSeconds(10));
+        if (visit == 4) {
+          victim.life.kill();
+        }
+        List<Site.Machine> others =
+            site.machines.stream().filter(it -> !it.equals(victim)).toList();
+        check(others.get(site.timeline.random.nextInt(others.size())), id);
+      }
+      site.start(victim);
+    }
+  }
+
+  private void check(Site.Machine server, long id) {
+    var world = server.life.world();
+    var waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
+    var owners =
+        new TileOwners(world, server.services.replicas(), server.services.ledger()::map, waits);
+    CompletableFuture<Heads> heads =
+        owners
+            .list(id, id, RECIPE, ListScope.ALL, true)
+            .thenCompose(lists -> owners.heads(merged(lists), RECIPE, true));
+    CompletableFuture<BuiltAlerts> whole = heads.thenCompose(it -> owners.whole(it, true));
+    site.timeline.rest(LONGEST_WAIT);
+    assertThat(whole).as("exposure %s", id).isCompleted();
+
+    AlertKeys keys = heads.join().keys();
+    CompletableFuture<Heads> walkedHeads = owners.heads(keys, RECIPE, false);
+    CompletableFuture<BuiltAlerts> walked = owners.whole(keys, RECIPE, false);
+    site.timeline.rest(LONGEST_WAIT);
+    assertThat(bytes(whole.join())).hasSize(keys.size()).isEqualTo(bytes(walked.resultNow()));
+    assertThat(bytes(heads.join().light())).isEqualTo(bytes(walkedHeads.resultNow().light()));
+    var columns =
+        AlertColumns.decode(Recipe.of(RECIPE).schema(), heads.join().bytes(), keys.size());
+    assertThat(Arrays.stream(columns.longs(AlertField.N_HISTORY)))
+        .anyMatch(it -> it > ObjectState.LEAST_HISTORY);
+    assertThat(Arrays.stream(columns.doubles(AlertField.LAST_LIMIT_MJD))).anyMatch(it -> it > 0);
+  }
+
+  private void expose(long id) {
+    SplittableRandom random = site.timeline.random;
+    int[] seen = IntStream.range(0, STARS).filter(_ -> random.nextInt(8) > 0).toArray();
+    mjd += random.nextDouble(1.5);
+    double time = random.nextInt(12) == 0 ? mjd - 4 : mjd;
+    Exposure rows = Exposure.blank(id, time, Band.ofCode(random.nextInt(2)), seen.length);
+    for (int row = 0; row < seen.length; row++) {
+      rows.keys()[row] = row;
+      rows.ra()[row] = 10 + seen[row] * 0.02;
+      rows.dec()[row] = seen[row] % 5 * 0.1;
+      rows.flux()[row] = (float) random.nextGaussian(1000, 300);
+      rows.fluxErr()[row] = 100;
+    }
+    double east = random.nextDouble(10.2, 10.6);
+    List<Position> corners =
+        List.of(
+            new Position(9.9, -0.1),
+            new Position(east, -0.1),
+            new Position(east, 0.5),
+            new Position(9.9, 0.5));
+    Exposure exposure = rows.with(Coverage.of(List.of(new Coverage.Chip(0, (float) id, corners))));
+    List<Object> answers = new ArrayList<>();
+    site.insist(node -> node.ledger().save(exposure, id - 1, true), answers::add);
+    while (answers.isEmpty()) {
+      site.timeline.rest(Duration.ofMillis(500));
+    }
+    assertThat(answers)
+        .singleElement()
+        .isInstanceOfAny(Admission.Saved.class, Admission.AlreadySaved.class);
+  }
+
+  /** Of lists without twins. */
+  private static AlertKeys merged(List<AlertKeys> lists) {
+    AlertKeys.Builder all = new AlertKeys.Builder(STARS);
+    lists.stream()
+        .flatMap(it -> IntStream.range(0, it.size()).mapToObj(row -> it.select(new int[] {row})))
+        .sorted(Comparator.comparingLong(one -> one.objectIds()[0]))
+        .forEach(one -> all.add(one, 0, 1));
+    return all.take();
+  }
+
+  private static List<ByteBuffer> bytes(BuiltAlerts built) {
+    var alerts = built.bytes();
+    var each =
+        IntStream.range(0, alerts.size())
+            .mapToObj(row -> ByteBuffer.wrap(alerts.bytes(row)))
+            .toList();
+    alerts.release();
+    return each;
+  }
+}
