@@ -322,14 +322,15 @@ final class ModelShard {
         plain.startObject(firstAlert, upTo);
         plain.add(expected, some[at]);
         if (open.read(at, read).isEmpty()) {
-          assertThat(columns(read)).isDeepEqualTo(columns(plain));
+          assertThat(columns(read, firstAlert)).isDeepEqualTo(columns(plain, firstAlert));
           assertThat(read.extras.build()).isEqualTo(plain.extras.build());
         }
       }
     }
   }
 
-  private static long[][] columns(Curve curve) {
+  /** With the ids and confidences from an exposure on. */
+  static long[][] columns(Curve curve, long firstAlert) {
     long[][] rows = new long[curve.size][];
     Arrays.setAll(
         rows,
@@ -341,9 +342,7 @@ final class ModelShard {
               Float.floatToIntBits(curve.flux[row]),
               Float.floatToIntBits(curve.fluxErr[row]),
               curve.flaggedBefore[row],
-              curve.exposureId[row] < curve.firstAlertExposure()
-                  ? 0
-                  : curve.id(row) + curve.confidence(row)
+              curve.exposureId[row] < firstAlert ? 0 : curve.id(row) + curve.confidence(row)
             });
     return rows;
   }

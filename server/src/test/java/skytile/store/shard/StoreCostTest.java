@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
@@ -60,6 +62,29 @@ class StoreCostTest {
       assertThat(opened.anchors(new long[] {300, 301, 20_000, 20_001}, 9)).hasSize(2);
       assertThat(disk.readBytes() - before).isLessThan(6L * Block.bytesFor(256));
     }
+  }
+
+  @Test
+  void tailsSizesAndEarlierSumsReadOnlyTheLastBlocks() {
+    ModelShard model = new ModelShard(new SplittableRandom(1), 2);
+    shard.append(List.of(model.next(40_000)), model.lineage());
+    long earlier = model.position();
+    shard.append(List.of(model.next(10)), model.lineage());
+    shard.flush();
+    long before = disk.readBytes();
+
+    assertThat(Arrays.stream(shard.objects(new long[] {0, Region.END}, earlier).counts()).sum())
+        .isEqualTo(40_000);
+    try (FoundCurves found = shard.find(model.allIds(), 0, model.position());
+        OpenCurves tails =
+            found.open(new int[] {0, 1}, new long[] {earlier, earlier}, ExtrasWanted.NONE)) {
+      assertThat(Arrays.stream(found.sizes(earlier).counts()).sum()).isEqualTo(40_000);
+      Tally written = new Tally();
+      tails.write(0, model.position(), written);
+      tails.write(1, model.position(), written);
+      assertThat(written.detections).isEqualTo(10);
+    }
+    assertThat(disk.readBytes() - before).isLessThan(shard.diskBytes() / 10);
   }
 
   private long readsOf(Runnable work) {
