@@ -210,7 +210,7 @@ final class ArrowColumn {
   }
 
   private static ByteBuffer grown(ByteBuffer full, int more) {
-    return ByteBuffer.allocate(Math.max(512, 2 * full.position() + more))
+    return ByteBuffer.allocate(Math.max(64, 2 * full.position() + more))
         .order(ByteOrder.LITTLE_ENDIAN)
         .put(full.slice(0, full.position()));
   }

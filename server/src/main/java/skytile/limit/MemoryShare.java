@@ -21,7 +21,7 @@ public enum MemoryShare {
   UNFLUSHED_TILES(288),
 
   // What readers hold.
-  FILTERS(256),
+  FILTERS(384),
   FILTERS_OPENING(128),
   FILTER_BODIES(64),
   LIGHT_CURVE_TABLES(192),

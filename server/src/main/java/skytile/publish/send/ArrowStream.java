@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.avro.Schema;
 import skytile.alert.AlertSchema;
 import skytile.alert.LongHistory;
@@ -23,8 +24,13 @@ public record ArrowStream(
     implements StreamFormat {
   public static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
 
+  private record Marked(ProgressMark mark, byte[] batch) {}
+
+  /** What all streams of one format share. Those that keep up all send the same marks. */
+  private record Shared(ArrowEncoder encoder, byte[] header, AtomicReferenceArray<Marked> marks) {}
+
   /** A survey has a handful of schemas. */
-  private static final Map<ArrowStream, ArrowEncoder> ENCODERS = new ConcurrentHashMap<>();
+  private static final Map<ArrowStream, Shared> SHARED = new ConcurrentHashMap<>();
 
   @Override
   public String mediaType() {
@@ -33,7 +39,7 @@ public record ArrowStream(
 
   @Override
   public byte[] header(AlertSchema same) {
-    return encoder().header();
+    return shared().header;
   }
 
   /** Each batch costs its reader some work for every column, so batches are larger. */
@@ -44,7 +50,7 @@ public record ArrowStream(
 
   @Override
   public byte[] render(byte[] alerts) {
-    return encoder().batch(alerts, alerts.length, Map.of());
+    return shared().encoder.batch(alerts, alerts.length, Map.of());
   }
 
   /** Arrow is columnar, so the history is read once for each of its buffers. */
@@ -77,12 +83,23 @@ public record ArrowStream(
 
   @Override
   public List<ByteBuffer> progress(ProgressMark mark, boolean isPadded) {
+    AtomicReferenceArray<Marked> marks = shared().marks;
+    int place = Math.floorMod(mark.hashCode(), marks.length());
+    Marked known = marks.get(place);
+    if (known == null || !known.mark.equals(mark)) {
+      known = new Marked(mark, batchOf(mark));
+      marks.set(place, known);
+    }
+    return List.of(ByteBuffer.wrap(known.batch));
+  }
+
+  private byte[] batchOf(ProgressMark mark) {
     Map<String, String> metadata =
         Map.of(
             "completeThrough", Long.toString(mark.completeThrough()),
             "digest", mark.digest().toString(),
             "isLast", Boolean.toString(mark.isLast()));
-    return List.of(ByteBuffer.wrap(encoder().batch(new byte[0], 0, metadata)));
+    return shared().encoder.batch(new byte[0], 0, metadata);
   }
 
   @Override
@@ -90,8 +107,13 @@ public record ArrowStream(
     return ArrowEncoder.end();
   }
 
-  private ArrowEncoder encoder() {
-    return ENCODERS.computeIfAbsent(this, _ -> new ArrowEncoder(schema(), isCompressed));
+  private Shared shared() {
+    return SHARED.computeIfAbsent(
+        this,
+        _ -> {
+          ArrowEncoder encoder = new ArrowEncoder(schema(), isCompressed);
+          return new Shared(encoder, encoder.header(), new AtomicReferenceArray<>(251));
+        });
   }
 
   private Schema schema() {

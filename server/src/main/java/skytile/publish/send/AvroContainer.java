@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import org.apache.avro.Schema;
@@ -54,6 +56,11 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
 
   private static final ByteBuffer PADDING = ByteBuffer.allocateDirect(PADDING_BYTES);
 
+  private record Headed(AvroContainer format, AlertSchema schema) {}
+
+  /** A survey has a handful of schemas, and thousands of streams may open at once. */
+  private static final Map<Headed, byte[]> HEADERS = new ConcurrentHashMap<>();
+
   /** A whole container that holds one alert. */
   public static byte[] single(AlertSchema schema, byte[] alert) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
@@ -69,6 +76,10 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
 
   @Override
   public byte[] header(AlertSchema schema) {
+    return HEADERS.computeIfAbsent(new Headed(this, schema), _ -> newHeader(schema));
+  }
+
+  private byte[] newHeader(AlertSchema schema) {
     Schema bare = schema.avro();
     Schema alert = hasMatches ? MatchedAlert.around(bare) : bare;
     ByteArrayOutputStream out = new ByteArrayOutputStream();

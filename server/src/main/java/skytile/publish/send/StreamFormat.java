@@ -15,6 +15,7 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
   /** Whether it says how far the stream has got. */
   boolean hasProgress();
 
+  /** Nobody may change it. */
   byte[] header(AlertSchema schema);
 
   /** Whether each alert follows the zero byte that picks its branch of a union. */
