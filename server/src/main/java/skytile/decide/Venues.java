@@ -47,7 +47,7 @@ public final class Venues {
         rows >= sizes.ownersFromRows() || (running.isPresent() && smallInARow < SMALL_IN_A_ROW);
     Optional<Owners> owners =
         isWorthIt && failures % TRIES < TRIES - 1 && index.after(ledger.lastDecided()).isEmpty()
-            ? matching.owners()
+            ? matching.owners(sizes.pieceRows())
             : Optional.empty();
     if (pipeline.isEmpty()) {
       var committed = ledger.register().lineage(ledger.lastDecided());

@@ -49,12 +49,7 @@ public final class Coordinator {
   private final Barrier barrier;
 
   private Coordinator(
-      World world,
-      Peers peers,
-      MatchSizes sizes,
-      Mandate mandate,
-      Requester requester,
-      Exposure exposure) {
+      World world, Peers peers, Mandate mandate, Requester requester, Exposure exposure) {
     this.world = world;
     this.peers = peers;
     this.mandate = mandate;
@@ -64,14 +59,14 @@ public final class Coordinator {
     tiling = mandate.owners().tiling();
     split =
         Association.prepare(exposure, mandate.owners().charter().matchRadiusArcsec())
-            .split(tiling, sizes.pieceRows());
+            .split(tiling, mandate.owners().pieceRows());
     withPieces = owners.stream().filter(node -> rowsOf(node) > 0).toList();
     barrier =
         new Barrier(
             world.loop(), peers.health(), owners.stream().mapToInt(this::rowsOf).max().orElse(0));
   }
 
-  public static void serve(World world, Peers peers, Payloads payloads, MatchSizes sizes) {
+  public static void serve(World world, Peers peers, Payloads payloads) {
     peers.handleWhileWanted(
         Coordinate.class,
         (call, requester) ->
@@ -84,9 +79,7 @@ public final class Coordinator {
                       payloads
                           .exposure(mandate.turn().exposureId(), call.detections(), call.rows())
                           .thenApplyAsync(
-                              rows ->
-                                  new Coordinator(world, peers, sizes, mandate, requester, rows)
-                                      .run(),
+                              rows -> new Coordinator(world, peers, mandate, requester, rows).run(),
                               world.workers());
                   return inTime(world, mandate, call.detections(), begun)
                       .thenCompose(Function.identity());

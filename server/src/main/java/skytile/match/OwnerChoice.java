@@ -34,7 +34,7 @@ final class OwnerChoice {
   }
 
   /** Empty unless every shard has a replica in this site that is well, and that knows the calls. */
-  Optional<Owners> of(ClusterMap map) {
+  Optional<Owners> of(ClusterMap map, int pieceRows) {
     if (!map.has(FeatureLevel.EDITIONS)) {
       return Optional.empty();
     }
@@ -46,7 +46,7 @@ final class OwnerChoice {
           .findFirst()
           .ifPresent(ofShard::add);
     }
-    return Optional.of(new Owners(map.charter(), ofShard))
+    return Optional.of(new Owners(map.charter(), ofShard, pieceRows))
         .filter(_ -> ofShard.size() == map.charter().shards());
   }
 

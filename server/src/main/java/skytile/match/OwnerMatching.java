@@ -77,8 +77,8 @@ public final class OwnerMatching {
   }
 
   /** Those that could match now, if every shard has one. */
-  public Optional<Owners> owners() {
-    return choice.of(map.get());
+  public Optional<Owners> owners(int pieceRows) {
+    return choice.of(map.get(), pieceRows);
   }
 
   /** A chain with no exposure yet. */

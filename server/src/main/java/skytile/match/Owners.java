@@ -4,8 +4,13 @@ import java.util.List;
 import skytile.association.Split;
 import skytile.cluster.Charter;
 
-/** For each shard, the one replica that matches for it. */
-public record Owners(Charter charter, List<Integer> ofShard) {
+/**
+ * How an exposure is shared out.
+ *
+ * @param ofShard for each shard, the one replica that matches for it
+ * @param pieceRows as in {@link MatchSizes}
+ */
+public record Owners(Charter charter, List<Integer> ofShard, int pieceRows) {
   /** Rising. An owner's number in the {@link #tiling} is its place here. */
   public List<Integer> nodes() {
     return ofShard.stream().distinct().sorted().toList();

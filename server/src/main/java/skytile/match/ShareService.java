@@ -137,7 +137,9 @@ public final class ShareService {
               return share.load(stored, past.unsettled());
             },
             world.readers())
-        .thenCombineAsync(past.added(), Share.Loaded::measure, world.workers());
+        // Or an entry that is never concluded would keep the objects in memory.
+        .thenCombineAsync(
+            requester.awaits(world.loop(), past.added()), Share.Loaded::measure, world.workers());
   }
 
   /**

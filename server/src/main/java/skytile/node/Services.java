@@ -185,7 +185,7 @@ public final class Services {
             config.streams());
     var _ = follower.pointings().listen(fieldIndex::announce);
     new ShareService(world, peers, follower.tiles().shards(), config.memoryMib());
-    Coordinator.serve(world, peers, stateMachine.payloads(), config.matching());
+    Coordinator.serve(world, peers, stateMachine.payloads());
     keeper =
         new FileKeeper(
             world.loop(),

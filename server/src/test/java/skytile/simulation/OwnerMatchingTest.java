@@ -158,7 +158,7 @@ class OwnerMatchingTest {
     Mandate mandate =
         new Mandate(
             new Turn(EXPOSURES + 1, 0, 0),
-            new Owners(charter, Collections.nCopies(charter.shards(), 0)),
+            new Owners(charter, Collections.nCopies(charter.shards(), 0), 1),
             Lineage.of(EXPOSURES, new HistoryDigest(1, 2)),
             EXPOSURES,
             List.of());
