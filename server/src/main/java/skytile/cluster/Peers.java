@@ -52,9 +52,11 @@ public final class Peers {
   /** A request with its wire form, for sending to several nodes. */
   public static final class Encoded<R> {
     private final Request<R> request;
+    private final Network.Lane lane;
     private final byte[] bytes;
 
-    private Encoded(Request<R> request, byte[] bytes) {
+    private Encoded(Request<R> request, Network.Lane lane, byte[] bytes) {
+      this.lane = lane;
       this.request = request;
       this.bytes = bytes;
     }
@@ -228,6 +230,14 @@ public final class Peers {
     return Futures.within(loop, limit, result, () -> "node " + node + " did not answer in time");
   }
 
+  /** Opens the connection of a lane to another node, so that a later call finds it open. */
+  public void connect(int node, Network.Lane lane) {
+    if (node != self) {
+      Ping ping = new Ping();
+      var _ = call(node, new Encoded<>(ping, lane, encode(ping).bytes), Timeouts.ANSWER);
+    }
+  }
+
   /** Copies all of the request's bytes, on the caller's thread. */
   public <R> Encoded<R> encode(Request<R> request) {
     String name = Wire.tagOf(request.getClass());
@@ -238,7 +248,7 @@ public final class Peers {
             .put(name.getBytes(US_ASCII))
             .putInt(epochOf(request))
             .array();
-    return new Encoded<>(request, Wire.encode(header, request.getClass(), request));
+    return new Encoded<>(request, request.lane(), Wire.encode(header, request.getClass(), request));
   }
 
   /** Throws {@link Unavailable} if the request must wait until this node knows its epoch. */
@@ -258,7 +268,7 @@ public final class Peers {
     }
     Request<?> request = message.request;
     CompletableFuture<Reply> sent =
-        network.call(node, member.host(), member.peerPort(), request.lane(), message.bytes);
+        network.call(node, member.host(), member.peerPort(), message.lane, message.bytes);
     Futures.whenDone(wanted, () -> sent.cancel(false));
     Type replyType = REPLY_TYPES.get(request.getClass());
     return sent.handle(

@@ -217,7 +217,8 @@ final class Replicator extends LogAppenderBase {
       nextIndex = session.base().index() + 1;
       return true;
     }
-    List<LogEntryProto> entries = probing ? List.of() : readFrom(first, end);
+    // A new leader's followers nearly always agree with it, so its first probe has its first entry.
+    List<LogEntryProto> entries = probing && round > 0 ? List.of() : readFrom(first, end);
     int bytes = entries.stream().mapToInt(LogEntryProto::getSerializedSize).sum();
     if (!open.isEmpty() && (entries.isEmpty() || !mayPipeline(bytes))) {
       return false;

@@ -15,6 +15,7 @@ import skytile.save.rejoin.Inquiry;
 import skytile.save.rejoin.LogPosition;
 import skytile.save.rejoin.Voter;
 import skytile.world.Futures;
+import skytile.world.Network.Lane;
 
 /** Checks one session's health and reports what it waits for, until it ends. Then closes it. */
 final class Watchdog {
@@ -66,8 +67,19 @@ final class Watchdog {
       if (tick % TICKS_A_SECOND == 0 && (session.isLeaderless() || session.isLoneVoter())) {
         lookAround();
       }
+      if (tick % TICKS_A_SECOND == 0) {
+        keepConnections();
+      }
       session.rest(TICK);
     }
+  }
+
+  /** An election would otherwise begin with two round trips of handshakes. */
+  private void keepConnections() {
+    session
+        .leadership()
+        .voters()
+        .forEach(voter -> session.context().peers().connect(voter.id(), Lane.CONTROL));
   }
 
   /** A lone voter never misses a leader, so only this tells it of voters that it has forgotten. */
