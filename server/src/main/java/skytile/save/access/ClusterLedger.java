@@ -47,7 +47,8 @@ public final class ClusterLedger implements LedgerClient {
     this.peers = peers;
     this.heartbeat = heartbeat;
     this.leader = new LeaderCalls(world.loop(), peers, heartbeat);
-    this.saves = new Saves(world, leader, writes, new UploadReceipts(loop, this), inlineBytes);
+    this.saves =
+        new Saves(world, peers, leader, writes, new UploadReceipts(loop, this), inlineBytes);
     this.decided =
         new DecidedExposures(
             world.loop(),

@@ -26,6 +26,7 @@ import skytile.save.ledger.Custody;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Payload;
 import skytile.world.Futures;
+import skytile.world.Network.Lane;
 import skytile.world.Scheduler;
 import skytile.world.Watch;
 
@@ -62,6 +63,7 @@ public final class FileKeeper {
 
   private final int self;
   private final Scheduler loop;
+  private final Peers peers;
   private final Heartbeat heartbeat;
   private final ClusterLedger ledger;
   private final LedgerStateMachine stateMachine;
@@ -109,6 +111,7 @@ public final class FileKeeper {
     this.redo = redo;
     this.self = peers.self();
     this.loop = loop;
+    this.peers = peers;
     this.heartbeat = heartbeat;
     this.ledger = ledger;
     this.stateMachine = stateMachine;
@@ -123,6 +126,17 @@ public final class FileKeeper {
     heartbeat.onAnswer(this::rejoin);
     files.tend(Timeouts.HEARTBEAT);
     loop.every(Timeouts.HEARTBEAT, this::tick);
+    loop.every(Timeouts.LATE, this::keepConnections);
+  }
+
+  /**
+   * When a site is lost, files take ways that they have never taken, and should not wait for them.
+   */
+  private void keepConnections() {
+    heartbeat.map().stream()
+        .flatMap(map -> map.voters().stream())
+        .filter(voter -> !peers.distances().isNear(voter))
+        .forEach(voter -> peers.connect(voter, Lane.SAVING));
   }
 
   /** For a heartbeat that reports these replicas. */

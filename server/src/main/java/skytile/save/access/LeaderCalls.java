@@ -21,7 +21,7 @@ final class LeaderCalls {
   private final Scheduler loop;
   private final Peers peers;
   private final Set<Call<?>> open = new LinkedHashSet<>();
-  private int leader = Heartbeat.NOBODY;
+  private volatile int leader = Heartbeat.NOBODY;
 
   LeaderCalls(Scheduler loop, Peers peers, Heartbeat heartbeat) {
     this.loop = loop;
@@ -33,6 +33,11 @@ final class LeaderCalls {
             List.copyOf(open).forEach(Call::send);
           }
         });
+  }
+
+  /** Whether the last known leader is in another site. Any thread may ask. */
+  boolean isFar() {
+    return !peers.distances().isNear(leader);
   }
 
   /** Any thread may call. The future completes on any thread. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
@@ -37,6 +38,7 @@ final class Saves {
   private static final int MAX_TRIES = 4;
 
   private final World world;
+  private final Peers peers;
   private final LeaderCalls leader;
   private final QuorumWrites writes;
   private final UploadReceipts uploadReceipts;
@@ -44,12 +46,14 @@ final class Saves {
 
   Saves(
       World world,
+      Peers peers,
       LeaderCalls leader,
       QuorumWrites writes,
       UploadReceipts uploadReceipts,
       int inlineBytes) {
     this.uploadReceipts = uploadReceipts;
     this.world = world;
+    this.peers = peers;
     this.leader = leader;
     this.writes = writes;
     this.inlineBytes = inlineBytes;
@@ -92,9 +96,17 @@ final class Saves {
   }
 
   private CompletableFuture<Admission> saveAsFile(Upload upload, int triesLeft) {
-    return leader
-        .call(upload.check(), Timeouts.SLOW)
-        .thenComposeAsync(clearance -> write(upload, clearance, triesLeft - 1), world.loop());
+    CompletableFuture<SaveRequests.Clearance> first =
+        leader.call(upload.check(), Timeouts.SLOW).copy();
+    if (triesLeft == MAX_TRIES && leader.isFar()) {
+      // This saves a far trip, and lets files cross while a lost leader is being replaced.
+      Futures.listen(
+          peers.call(peers.self(), new SaveRequests.PresumeSave(upload.check())),
+          first::complete,
+          _ -> {});
+    }
+    return first.thenComposeAsync(
+        clearance -> write(upload, clearance, triesLeft - 1), world.loop());
   }
 
   private CompletableFuture<Admission> write(

@@ -33,6 +33,13 @@ public final class SaveRequests {
       implements Request<Clearance> {}
 
   /**
+   * The same, of this node's own copy of the ledger, which fails unless it has no objection. An old
+   * copy can cost a needless file or void receipts, but no more: its incarnations were committed
+   * before the sync, and the leader's ledger counts the receipts.
+   */
+  public record PresumeSave(CheckSave check) implements Request<Clearance> {}
+
+  /**
    * The answer.
    *
    * @param answer the upload's, if that is settled
@@ -88,6 +95,7 @@ public final class SaveRequests {
     this.maxBacklog = bound.exposures();
     this.onInline = onInline;
     peers.handleOnLoop(CheckSave.class, this::check);
+    peers.handleOnLoop(PresumeSave.class, request -> presume(commandOf(request.check())));
     peers.handleOnLoop(SaveExposure.class, this::save);
   }
 
@@ -101,10 +109,27 @@ public final class SaveRequests {
     return maxBacklog;
   }
 
+  private Command.Save commandOf(CheckSave request) {
+    return new Command.Save(
+        request.exposure(), request.previous(), request.jump(), reckonBound(), request.terms());
+  }
+
+  private CompletableFuture<Clearance> presume(Command.Save save) {
+    if (stateMachine.ledger().map().isEmpty()) {
+      return Futures.unavailable("this node has no copy of the ledger");
+    }
+    return stateMachine
+        .watch()
+        .until(() -> !isTooEarly(save) || isOnItsWay(save.previous()), WAIT_FOR_PREVIOUS)
+        .thenCompose(
+            _ ->
+                refusalOfFile(save).isEmpty()
+                    ? completedFuture(clearance(save))
+                    : Futures.unavailable("only the leader may refuse an exposure"));
+  }
+
   private CompletableFuture<Clearance> check(CheckSave request) {
-    Command.Save save =
-        new Command.Save(
-            request.exposure(), request.previous(), request.jump(), reckonBound(), request.terms());
+    Command.Save save = commandOf(request);
     return stateMachine
         .watch()
         .until(
