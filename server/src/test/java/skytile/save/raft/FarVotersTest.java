@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -33,6 +34,23 @@ class FarVotersTest {
 
       assertThat(medianOf(number -> voters.append(leader, "entry " + number, 300)))
           .isBetween(TRIP, TRIP.multipliedBy(13).dividedBy(10));
+      voters.assertNothingLost(voters.others(-1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void theOtherTwoSitesGoOnWithoutTheLeaders(int count) {
+    try (Voters voters = new Voters(root, count)) {
+      voters.assertNothingLost(voters.others(-1));
+      voters.spread(Duration.ofMillis(150));
+      Voters.Node leader = voters.leader();
+      for (int number = 0; number < 100; number++) {
+        var _ = voters.append(leader, "entry " + number, 300);
+        Voters.rest(Duration.ofMillis(number % 10));
+      }
+      voters.stop(IntStream.range(0, count).filter(id -> id % 3 == leader.id() % 3).toArray());
+
       voters.assertNothingLost(voters.others(-1));
     }
   }

@@ -70,6 +70,7 @@ final class Voters implements AutoCloseable {
   private final Map<Long, String> applied = new ConcurrentHashMap<>();
   private final List<String> acknowledged = new CopyOnWriteArrayList<>();
   private volatile List<Member> listed;
+  private volatile Duration betweenSites = Duration.ZERO;
   private volatile Predicate<Call> lost = _ -> false;
   private volatile Function<Call, Duration> replyDelay = _ -> Duration.ZERO;
 
@@ -181,6 +182,11 @@ final class Voters implements AutoCloseable {
   /** Delays each message to or from the node by its size, so that heartbeats still pass. */
   void slow(int id, long rate) {
     bytesASecond.put(id, rate);
+  }
+
+  /** Deals the nodes to three sites that are this round trip apart. */
+  void spread(Duration roundTrip) {
+    betweenSites = roundTrip.dividedBy(2);
   }
 
   /** Refuses these calls, in place of any that were named before. */
@@ -357,6 +363,9 @@ final class Voters implements AutoCloseable {
           if (cut.contains(new Link(from, to))) {
             rest(Duration.ofSeconds(2)); // as a silent connection is given up
             throw new UncheckedIOException(new IOException("cut"));
+          }
+          if (from % 3 != to % 3 && betweenSites.isPositive()) {
+            rest(betweenSites);
           }
           Stream.of(from, to)
               .map(bytesASecond::get)
