@@ -23,6 +23,7 @@ import skytile.world.BadInput;
  * @param recipe of the first exposure, as far as that is known
  * @param liveRecipe of the next new exposure, when the stream was opened
  * @param lastPublished when the stream was opened
+ * @param ahead the first few exposures from its start on, if that is before the last published
  */
 public record StreamRange(
     long from,
@@ -33,7 +34,10 @@ public record StreamRange(
     double untilMjd,
     int recipe,
     int liveRecipe,
-    long lastPublished) {
+    long lastPublished,
+    List<Long> ahead) {
+
+  private static final int AHEAD = SubscriberLag.REPLAY_EXPOSURES + 1;
 
   /** An alert's place in the stream's order. */
   public record StreamKey(long objectId, long alertId) {}
@@ -163,7 +167,7 @@ public record StreamRange(
             isLive ? watermarks.lastPublished() + 1 : Math.max(1, bounds.from().orElse(1L)),
             bounds.after().map(Ids::exposureOf).orElse(1L));
     CompletableFuture<List<ExposureRecord>> first =
-        ledger.exposures(least, bounds.fromMjd().orElse(0.0), bounds.untilMjd(), 1);
+        ledger.exposures(least, bounds.fromMjd().orElse(0.0), bounds.untilMjd(), AHEAD);
     CompletableFuture<Long> until = until(bounds, ledger, watermarks, least);
     // An empty range starts before the later times, or its reader's position would pass them.
     CompletableFuture<List<ExposureRecord>> notEarlier =
@@ -172,26 +176,45 @@ public record StreamRange(
                 found.isEmpty() && bounds.fromMjd().isPresent()
                     ? ledger.exposures(least, bounds.fromMjd().get(), 1)
                     : first);
-    return notEarlier.thenCompose(
-        next -> {
-          List<ExposureRecord> found = first.join();
-          long byTime = firstId(next).orElse(Math.max(least, watermarks.lastSaved() + 1));
-          long from = bounds.fromMjd().isPresent() ? byTime : least;
-          long begun = Math.max(from - 1, bounds.after().map(Ids::exposureOf).orElse(0L));
-          return until.thenCombine(
-              ResumeDigest.read(ledger, Math.min(begun, watermarks.lastDecided())),
-              (last, digest) ->
-                  new StreamRange(
-                      from,
-                      bounds.fromMjd().orElse(0.0),
-                      after,
-                      digest,
-                      last,
-                      bounds.untilMjd(),
-                      found.isEmpty() ? ledger.nextRecipe() : found.getFirst().recipe(),
-                      ledger.nextRecipe(),
-                      watermarks.lastPublished()));
-        });
+    // Each read costs two round trips outside the leader's site, so none waits for another in vain.
+    CompletableFuture<Long> from =
+        bounds.fromMjd().isEmpty()
+            ? CompletableFuture.completedFuture(least)
+            : notEarlier.thenApply(
+                next -> firstId(next).orElse(Math.max(least, watermarks.lastSaved() + 1)));
+    long resumed = bounds.after().map(Ids::exposureOf).orElse(0L);
+    CompletableFuture<ResumeDigest> digest =
+        from.thenCompose(
+            id ->
+                ResumeDigest.read(
+                    ledger, Math.min(Math.max(id - 1, resumed), watermarks.lastDecided())));
+    boolean isByTime = bounds.fromMjd().isPresent() || Double.isFinite(bounds.untilMjd());
+    CompletableFuture<List<ExposureRecord>> ahead =
+        from.thenCompose(
+            id -> {
+              if (id >= watermarks.lastPublished()) {
+                return CompletableFuture.completedFuture(List.of());
+              }
+              return isByTime ? ledger.exposures(id, 0, AHEAD) : first;
+            });
+    return ahead
+        .thenCompose(_ -> first)
+        .thenCompose(
+            found ->
+                until.thenCombine(
+                    digest,
+                    (last, before) ->
+                        new StreamRange(
+                            from.join(),
+                            bounds.fromMjd().orElse(0.0),
+                            after,
+                            before,
+                            last,
+                            bounds.untilMjd(),
+                            found.isEmpty() ? ledger.nextRecipe() : found.getFirst().recipe(),
+                            ledger.nextRecipe(),
+                            watermarks.lastPublished(),
+                            ahead.join().stream().map(ExposureRecord::id).toList())));
   }
 
   /** A stream that starts after every saved exposure must not wait for a time that has passed. */

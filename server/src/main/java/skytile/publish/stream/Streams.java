@@ -9,7 +9,6 @@ import java.util.function.LongConsumer;
 import skytile.alert.Alerts;
 import skytile.buffer.Slab;
 import skytile.cluster.ReplicaCalls;
-import skytile.exposure.ExposureRecord;
 import skytile.filter.FilterIndex;
 import skytile.limit.FairPool;
 import skytile.limit.Holder;
@@ -113,15 +112,11 @@ public final class Streams implements AutoCloseable {
       Holder client,
       LongConsumer requireFit) {
     List<Long> patch = selection.filter().map(ListScope::patchOf).orElse(List.of());
-    return range.thenCompose(
-        start ->
-            exposuresAhead(start)
-                .thenApply(
-                    ahead -> {
-                      requireFit.accept(start.until());
-                      return new OpenStream(
-                          this, selection, patch, start, ahead, client, requireFit);
-                    }));
+    return range.thenApply(
+        start -> {
+          requireFit.accept(start.until());
+          return new OpenStream(this, selection, patch, start, start.ahead(), client, requireFit);
+        });
   }
 
   /**
@@ -129,14 +124,6 @@ public final class Streams implements AutoCloseable {
    */
   public CompletableFuture<OpenStream> open(Selection selection) {
     return openTrusted(selection, ledger::requireFitToStream);
-  }
-
-  private CompletableFuture<List<Long>> exposuresAhead(StreamRange start) {
-    return start.from() >= start.lastPublished()
-        ? CompletableFuture.completedFuture(List.of())
-        : ledger
-            .exposures(start.from(), 0, SubscriberLag.REPLAY_EXPOSURES + 1)
-            .thenApply(found -> found.stream().map(ExposureRecord::id).toList());
   }
 
   /** The object that an alert of a decided exposure went to; empty if there is no such alert. */

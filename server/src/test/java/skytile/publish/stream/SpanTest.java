@@ -70,7 +70,16 @@ class SpanTest {
   private static StreamRange range(long from, double fromMjd, long until, double untilMjd) {
     ResumeDigest digest = new ResumeDigest(0, HistoryDigest.origin(2));
     return new StreamRange(
-        from, fromMjd, Optional.empty(), digest, until, untilMjd, Recipe.NEWEST, Recipe.NEWEST, 1);
+        from,
+        fromMjd,
+        Optional.empty(),
+        digest,
+        until,
+        untilMjd,
+        Recipe.NEWEST,
+        Recipe.NEWEST,
+        1,
+        List.of());
   }
 
   private static ExposureRecord blank(long id, double mjd) {
