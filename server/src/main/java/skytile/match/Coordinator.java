@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.Seam;
@@ -75,14 +76,14 @@ public final class Coordinator {
                 Runnable::run,
                 () -> {
                   Mandate mandate = call.mandate();
-                  var begun =
+                  var ready =
                       payloads
                           .exposure(mandate.turn().exposureId(), call.detections(), call.rows())
                           .thenApplyAsync(
-                              rows -> new Coordinator(world, peers, mandate, requester, rows).run(),
+                              rows -> new Coordinator(world, peers, mandate, requester, rows),
                               world.workers());
-                  return inTime(world, mandate, call.detections(), begun)
-                      .thenCompose(Function.identity());
+                  return inTime(world, mandate, call.detections(), ready)
+                      .thenCompose(Coordinator::run);
                 }));
   }
 
@@ -107,8 +108,9 @@ public final class Coordinator {
 
   private CompletableFuture<Outcome> run() {
     return askPieces(
-            node -> new Measure(mandate, split.piecesOf(owners.indexOf(node))),
-            measured -> calibrate(split.seam(measured)))
+            node -> new Measure(mandate, split.piecesOf(owners.indexOf(node))), split::seam)
+        .thenCompose(this::settle)
+        .thenCompose(this::conclude)
         .exceptionallyCompose(
             failure ->
                 Futures.cause(failure) instanceof Barrier.Lapsed lapse
@@ -117,41 +119,34 @@ public final class Coordinator {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<Outcome> calibrate(Seam seam) {
-    return askPieces(
-        _ -> new MeasureAgain(mandate.turn(), seam.trial()),
-        shifted -> settle(seam, new Settle(mandate.turn(), seam.fit(shifted))));
-  }
-
-  private CompletableFuture<Outcome> settle(Seam seam, Settle call) {
-    return askPieces(_ -> call, settled -> conclude(seam.settle(call.fit(), settled)));
+  private CompletableFuture<Seam.Outcome> settle(Seam seam) {
+    return askPieces(_ -> new MeasureAgain(mandate.turn(), seam.trial()), seam::fit)
+        .thenCompose(
+            fit ->
+                askPieces(
+                    _ -> new Settle(mandate.turn(), fit), settled -> seam.settle(fit, settled)));
   }
 
   /** The next exposure waits only for these calls, so they leave before the decision is packed. */
   private CompletableFuture<Outcome> conclude(Seam.Outcome outcome) {
     List<KnownObjects> added = tiling.byOwner(outcome.addedBySeam());
-    var told =
-        ask(
+    return ask(
             owners,
-            node ->
-                new Conclude(mandate.turn(), rowsOf(node) > 0, added.get(owners.indexOf(node))));
-    Matched matched = Matched.of(exposure, outcome.decision());
-    return told.thenApply(_ -> matched);
+            node -> new Conclude(mandate.turn(), rowsOf(node) > 0, added.get(owners.indexOf(node))))
+        .thenCombine(step(() -> Matched.of(exposure, outcome.decision())), (_, matched) -> matched);
   }
 
   /** Gives the next step an answer for each piece, in the order of the split. */
-  private <A> CompletableFuture<Outcome> askPieces(
-      IntFunction<Request<List<A>>> request, Function<List<A>, CompletableFuture<Outcome>> next) {
+  private <A, T> CompletableFuture<T> askPieces(
+      IntFunction<Request<List<A>>> request, Function<List<A>, T> next) {
     return ask(withPieces, request)
-        .thenApply(answers -> answers.stream().flatMap(List::stream).toList())
         .thenCompose(
-            answers ->
-                inTime(
-                    world,
-                    mandate,
-                    exposure.size(),
-                    CompletableFuture.supplyAsync(() -> next.apply(answers), world.workers())))
-        .thenCompose(Function.identity());
+            answers -> step(() -> next.apply(answers.stream().flatMap(List::stream).toList())));
+  }
+
+  private <T> CompletableFuture<T> step(Supplier<T> work) {
+    return inTime(
+        world, mandate, exposure.size(), CompletableFuture.supplyAsync(work, world.workers()));
   }
 
   private <R> CompletableFuture<List<R>> ask(List<Integer> nodes, IntFunction<Request<R>> request) {

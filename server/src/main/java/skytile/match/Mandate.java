@@ -14,6 +14,6 @@ import skytile.save.ledger.Lineage;
  */
 public record Mandate(
     Turn turn, Owners owners, Lineage committed, long after, List<Earlier> overlapping) {
-  /** An exposure that is still being decided. */
+  /** An exposure that the shards may not have yet. */
   public record Earlier(Turn turn, Footprint footprint) {}
 }

@@ -101,14 +101,13 @@ public final class OwnerMatching {
   public final class Chain {
     private final Owners owners;
     private final Turn last;
-    private final List<Earlier> uncommitted;
+    private final List<Begun> recent;
     private final CompletableFuture<?> allMatched;
 
-    private Chain(
-        Owners owners, Turn last, List<Earlier> uncommitted, CompletableFuture<?> allMatched) {
+    private Chain(Owners owners, Turn last, List<Begun> recent, CompletableFuture<?> allMatched) {
       this.owners = owners;
       this.last = last;
-      this.uncommitted = uncommitted;
+      this.recent = recent;
       this.allMatched = allMatched;
     }
 
@@ -122,23 +121,45 @@ public final class OwnerMatching {
      * @param committed the chain's start, or one of its exposures
      */
     public Link then(Job job, Lineage committed) {
-      List<Earlier> open =
-          uncommitted.stream()
-              .filter(one -> one.turn().exposureId() > committed.exposureId())
-              .toList();
+      Lineage base = baseFor(committed);
+      List<Begun> since = recent.stream().filter(one -> one.id() > base.exposureId()).toList();
       Mandate mandate =
           new Mandate(
               last.then(job.id(), job.hash()),
               owners,
-              committed,
+              base,
               last.exposureId(),
-              open.stream().filter(one -> overlap(one.footprint(), job.footprint())).toList());
+              since.stream()
+                  .map(Begun::exposure)
+                  .filter(one -> overlap(one.footprint(), job.footprint()))
+                  .toList());
       CompletableFuture<Matched> decision = send(mandate, job, allMatched);
-      Earlier own = new Earlier(mandate.turn(), job.footprint());
+      Begun own = new Begun(new Earlier(mandate.turn(), job.footprint()), committed);
       return new Link(
           new Chain(
-              owners, own.turn(), Stream.concat(open.stream(), Stream.of(own)).toList(), decision),
+              owners,
+              mandate.turn(),
+              Stream.concat(since.stream(), Stream.of(own)).toList(),
+              decision),
           decision);
+    }
+
+    /**
+     * What was committed when the oldest exposure under way was begun. So an owner's appends may
+     * trail the log by the pipeline's length before they hold it up, and its overlay is bounded.
+     */
+    private Lineage baseFor(Lineage committed) {
+      return recent.stream()
+          .filter(one -> one.id() > committed.exposureId())
+          .map(Begun::committedThen)
+          .findFirst()
+          .orElse(committed);
+    }
+  }
+
+  private record Begun(Earlier exposure, Lineage committedThen) {
+    long id() {
+      return exposure.turn().exposureId();
     }
   }
 
