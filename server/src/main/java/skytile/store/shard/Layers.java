@@ -207,11 +207,11 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
 
   /** The oldest run is the largest, so it mostly sets how far the others go. */
   long readAhead(long[] ranges, long fromObjectId) {
-    long[] left = Ranges.from(ranges, fromObjectId);
+    SearchArea left = SearchArea.of(Ranges.from(ranges, fromObjectId));
     long end = Region.END;
-    for (Layer layer : within(left, Long.MAX_VALUE)) {
+    for (Layer layer : within(left.ranges(), Long.MAX_VALUE)) {
       if (layer instanceof PackedRun run) {
-        end = new Warming(run).read(SearchArea.of(left), end);
+        end = new Warming(run).read(left, end);
       }
     }
     return end;

@@ -2,7 +2,6 @@ package skytile.store.shard;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -148,11 +147,6 @@ final class MemoryLayer implements Layer {
       records = known;
     }
     return known;
-  }
-
-  Optional<Slice> slice(long exposureId) {
-    int at = Arrays.binarySearch(exposureIds, exposureId);
-    return at < 0 ? Optional.empty() : Optional.of(slices.get(at).slice);
   }
 
   /** About what it holds of the heap. */

@@ -14,7 +14,6 @@ import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
-import skytile.world.Bisection;
 import skytile.world.BoundedCache;
 import skytile.world.Invariants;
 import skytile.world.Unavailable;
@@ -380,14 +379,6 @@ final class SegmentShard implements ShardStore {
       layers.close();
       throw e;
     }
-  }
-
-  @Override
-  public synchronized Optional<Slice> slice(long exposureId) {
-    checkOpen();
-    int at =
-        Bisection.first(batches.size(), it -> batches.get(it).region().through() >= exposureId);
-    return at == batches.size() ? Optional.empty() : batches.get(at).slice(exposureId);
   }
 
   @Override

@@ -2,10 +2,8 @@ package skytile.store.shard;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
-import skytile.exposure.CurveSource;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
@@ -144,29 +142,6 @@ public interface ShardStore extends AutoCloseable {
 
   /** Prepares to write histories, up to an exposure at most. Ids rise strictly. */
   Histories histories(long[] objectIds, long through);
-
-  /** An exposure's slice, for as long as it is in memory. */
-  Optional<Slice> slice(long exposureId);
-
-  /**
-   * Lends light curves to a function, which unpacks them one by one, and long ones in pages.
-   *
-   * @param extras at least what each {@code Curve} that they are added to will want
-   * @param onlyIfCached to give nothing if they would have to come from the disk, going by a sample
-   */
-  default <T> Optional<T> readCurves(
-      long[] objectIds,
-      long through,
-      ExtrasWanted extras,
-      boolean onlyIfCached,
-      Function<CurveSource, T> use) {
-    try (FoundCurves found = find(objectIds, 0, through);
-        OpenCurves open = found.open(extras)) {
-      return onlyIfCached && !found.isCached()
-          ? Optional.empty()
-          : Optional.ofNullable(use.apply(open));
-    }
-  }
 
   /**
    * Brings a few megabytes of the light curves in the ranges into the page cache, from an id on.

@@ -24,7 +24,7 @@ final class Times {
     for (int index = 0; 2 * index < words.length; index++) {
       long rest = Long.expand(TimeTable.exposureId(stored, index), EXPOSURE_BITS);
       int unusedBits = Long.numberOfLeadingZeros(rest | 1) & -Byte.SIZE;
-      long length = Integer.BYTES + Long.BYTES - unusedBits / Byte.SIZE;
+      long length = (long) Integer.BYTES + Long.BYTES - unusedBits / Byte.SIZE;
       long band = TimeTable.bandCode(stored, index) * 2L;
       words[2 * index] =
           rest

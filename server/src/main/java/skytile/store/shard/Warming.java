@@ -15,6 +15,9 @@ final class Warming {
   /** Reading through this much costs a disk about as much as a seek. */
   private static final int GAP_BYTES = 64 << 10;
 
+  /** Asking the kernel about all of such a run costs less than reading its index. */
+  private static final int SMALL_RUN_BYTES = 8 << 20;
+
   private final PackedRun run;
   private final Stretch blocks = new Stretch();
   private final Stretch times = new Stretch();
@@ -30,6 +33,9 @@ final class Warming {
    * that is longer than that, only the start is read.
    */
   long read(SearchArea area, long before) {
+    if (run.bytes() <= SMALL_RUN_BYTES && run.file.isCached(0, (int) run.bytes())) {
+      return before;
+    }
     TableCursor<Leaf> index = run.index(SeekHints.ranges(area.ranges()));
     long end = Math.min(before, run.region().toObjectId());
     long from = area.firstFrom(run.region().fromKey());

@@ -35,16 +35,14 @@ public final class AlertBench {
   private record Order(ShardStore store, long[] objectIds, long[] alertIds) {
     Alerts build(boolean withHistory) {
       Recipe recipe = Recipe.of(RECIPE);
-      return store
-          .readCurves(
-              objectIds,
-              Long.MAX_VALUE,
-              ExtrasWanted.ALL,
-              false,
-              curves ->
-                  recipe.build(
-                      objectIds, alertIds, curves, LastLimits.NONE, Withdrawals.NONE, withHistory))
-          .orElseThrow();
+      return LentCurves.read(
+          store,
+          objectIds,
+          Long.MAX_VALUE,
+          ExtrasWanted.ALL,
+          curves ->
+              recipe.build(
+                  objectIds, alertIds, curves, LastLimits.NONE, Withdrawals.NONE, withHistory));
     }
   }
 

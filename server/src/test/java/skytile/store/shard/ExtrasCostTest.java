@@ -63,8 +63,7 @@ class ExtrasCostTest {
   }
 
   private static void liveAlerts(ShardStore shard, boolean withHistory) {
-    shard.readCurves(
-        FIELD, VISITS + 1, new ExtrasWanted(VISITS + 1, withHistory), false, _ -> true);
+    LentCurves.read(shard, FIELD, VISITS + 1, new ExtrasWanted(VISITS + 1, withHistory), _ -> true);
   }
 
   @Test
@@ -105,8 +104,8 @@ class ExtrasCostTest {
     curve.startObject(VISITS, VISITS);
     assertThatThrownBy(
             () ->
-                shard.readCurves(
-                    FIELD, VISITS, ExtrasWanted.OF_HISTORIES, false, it -> it.read(0, curve)))
+                LentCurves.read(
+                    shard, FIELD, VISITS, ExtrasWanted.OF_HISTORIES, it -> it.read(0, curve)))
         .hasMessageContaining("a read asks for the columns that it uses");
   }
 }

@@ -81,8 +81,7 @@ class LongCurveTest {
         Function<CurveSource, Alerts> build =
             it -> of.build(objects, wanted, it, TELLTALE, withdrawals, withHistory);
         Alerts expected = build.apply(whole);
-        Alerts paged =
-            store.readCurves(OBJECT, EXPOSURES, ExtrasWanted.ALL, false, build).orElseThrow();
+        Alerts paged = LentCurves.read(store, OBJECT, EXPOSURES, ExtrasWanted.ALL, build);
         AlertColumns columns =
             AlertColumns.decode(Recipe.of(recipe).schema(), paged.heads(), wanted.length);
         for (int row = 0; row < wanted.length; row++) {
@@ -127,8 +126,7 @@ class LongCurveTest {
       Function<CurveSource, Alerts> build =
           it -> Recipe.of(2).build(objects, wanted, it, TELLTALE, Withdrawals.NONE, stride > 1);
       Alerts expected = build.apply(whole);
-      Alerts paged =
-          store.readCurves(OBJECT, twins.length, ExtrasWanted.ALL, false, build).orElseThrow();
+      Alerts paged = LentCurves.read(store, OBJECT, twins.length, ExtrasWanted.ALL, build);
       assertThat(Arrays.mismatch(paged.heads(), expected.heads())).isEqualTo(-1);
       assertThat(paged.longHistories()).isEqualTo(expected.longHistories());
     }
@@ -155,11 +153,11 @@ class LongCurveTest {
     for (int twin = 0; twin < 2; twin++) {
       long[] alert = {Ids.alertId(100, twin)};
       bytesRead[twin] = -disk.readBytes();
-      store.readCurves(
+      LentCurves.read(
+          store,
           OBJECT,
           100,
           ExtrasWanted.ALL,
-          false,
           it -> Recipe.of(2).build(OBJECT, alert, it, LastLimits.NONE, Withdrawals.NONE, true));
       bytesRead[twin] += disk.readBytes();
     }

@@ -375,7 +375,7 @@ final class ModelShard {
                 last % 3 > 0);
     Alerts expected = build.apply(lightCurves(ids, 0, last));
     ExtrasWanted wanted = new ExtrasWanted(first, last % 3 > 0);
-    Alerts actual = store.readCurves(ids, last, wanted, false, build).orElseThrow();
+    Alerts actual = LentCurves.read(store, ids, last, wanted, build);
     checkExtras(store, ids, last, wanted);
     for (int row = 0; row < alertIds.size(); row++) {
       assertThat(Arrays.mismatch(actual.bytes(row), expected.bytes(row))).isEqualTo(-1);
@@ -407,7 +407,7 @@ final class ModelShard {
           return true;
         };
     if (!sent.isEmpty()) {
-      assertThat(store.readCurves(ids, last, wanted, false, check)).isPresent();
+      assertThat(LentCurves.read(store, ids, last, wanted, check)).isTrue();
     }
   }
 

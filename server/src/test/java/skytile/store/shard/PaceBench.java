@@ -36,7 +36,7 @@ import skytile.world.FolderDisk;
  *
  * <p>A stare sees the same stars each time, among noise that lies all over a wide field, and their
  * histories are written one object at a time. Otherwise four crowded fields take turns, each visit
- * sees some of the stars, and each shard's histories are walked together.
+ * sees some of the stars, and each tile's histories are walked together.
  */
 public final class PaceBench {
   private static final Charter CHARTER = new Charter(10, 2, 256, 3);
@@ -153,7 +153,21 @@ public final class PaceBench {
     if (!reads) {
       return;
     }
-    time(stares ? "tails" : "walk", () -> walk(shard, ids, stares ? id - 1 : 0, id));
+    time("list", () -> shard.lightCurveBytes(ids, id));
+    if (stares) {
+      time("tails", () -> walk(shard, ids, id - 1, id));
+    } else {
+      time("walk", () -> walkByTile(shard, ids, id));
+    }
+  }
+
+  private static void walkByTile(ShardStore shard, long[] ids, long id) {
+    for (int from = 0, to = 0; from < ids.length; from = to) {
+      while (to < ids.length && CHARTER.tileOf(ids[to]) == CHARTER.tileOf(ids[from])) {
+        to++;
+      }
+      walk(shard, Arrays.copyOfRange(ids, from, to), 0, id);
+    }
   }
 
   /** Each object's cell of order 16, and seven beside it. */
