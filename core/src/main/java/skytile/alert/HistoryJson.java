@@ -34,7 +34,7 @@ final class HistoryJson {
 
   private static String time(double mjd) {
     int place =
-        Double.hashCode(mjd) * 0x9e3779b9 >>> Integer.numberOfLeadingZeros(TIMES.length - 1);
+        (Double.hashCode(mjd) * 0x9e3779b9) >>> Integer.numberOfLeadingZeros(TIMES.length - 1);
     Time known = TIMES[place];
     if (known == null || Double.compare(known.mjd, mjd) != 0) {
       known = new Time(mjd, Double.isFinite(mjd) ? Double.toString(mjd) : "null");

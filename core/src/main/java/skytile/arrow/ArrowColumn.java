@@ -17,6 +17,9 @@ import skytile.wire.NumberArray;
 
 /** Collects Avro values of one field in Arrow's columnar layout, for one record batch. */
 final class ArrowColumn {
+  /** What a decoder reads. */
+  private record Source(byte[] array, int limit) {}
+
   private static final ByteBuffer NONE = ByteBuffer.allocate(0);
 
   private final ArrowField field;
@@ -46,7 +49,7 @@ final class ArrowColumn {
     try {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(records, 0, length, null);
       while (!in.isEnd()) {
-        table.append(in, ByteBuffer.wrap(records, 0, length));
+        table.append(in, new Source(records, length));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -81,7 +84,7 @@ final class ArrowColumn {
     return nulls.cardinality();
   }
 
-  private void append(BinaryDecoder in, ByteBuffer source) throws IOException {
+  private void append(BinaryDecoder in, Source source) throws IOException {
     if (field.nullBranch() >= 0 && in.readIndex() == field.nullBranch()) {
       appendNull();
       return;
@@ -111,7 +114,7 @@ final class ArrowColumn {
   }
 
   /** Nearly all bytes are in histories, which are read without asking each field for its type. */
-  private void append(long count, BinaryDecoder in, ByteBuffer source) throws IOException {
+  private void append(long count, BinaryDecoder in, Source source) throws IOException {
     if (!field.isPlainDetection()) {
       for (long i = 0; i < count; i++) {
         append(in, source);
@@ -122,7 +125,7 @@ final class ArrowColumn {
     in.skipFixed(appendDetections(Math.toIntExact(count), source, from) - from);
   }
 
-  private int appendDetections(int count, ByteBuffer source, int from) {
+  private int appendDetections(int count, Source source, int from) {
     long[] ids = new long[count];
     double[][] doubles = new double[3][count];
     float[][] floats = new float[2][count];

@@ -107,7 +107,7 @@ class StreamSendingTest {
     site.timeline.rest(Duration.ofSeconds(1));
     List<GenericRecord> records = records(reader.bytes.toByteArray());
     assertThat(records).filteredOn(it -> it.hasField("alertId")).hasSize(41);
-    assertThat(records).filteredOn(it -> it.hasField("padding")).hasSizeBetween(3, 25);
+    assertThat(records).filteredOn(it -> it.hasField("padding")).hasSizeBetween(5, 16);
     assertThat(records.getLast().get("completeThrough")).isEqualTo(last);
   }
 

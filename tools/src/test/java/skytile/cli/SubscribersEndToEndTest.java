@@ -75,10 +75,10 @@ class SubscribersEndToEndTest {
   @Test
   void aFloodOfStreamsNeitherCutsNorKeepsOutThoseBehindAProxy() throws Exception {
     assertThat(openMany(150, GOOD, "")).containsOnly(200);
-    assertThat(openMany(900, CARELESS, "")).filteredOn(status -> status == 200).hasSize(874);
+    assertThat(openMany(2948, CARELESS, "")).filteredOn(status -> status == 200).hasSize(2922);
     assertThat(openMany(150, GOOD, "")).containsOnly(200);
     assertThat(openMany(1, CARELESS, "")).containsOnly(503);
-    until(() -> subscribers().size() == 1024);
+    until(() -> subscribers().size() == 3072);
     assertThat(subscribers()).filteredOn(s -> s.get("address").asText().equals(GOOD)).hasSize(300);
     assertThat(metric("skytile_streams_refused_total")).isGreaterThanOrEqualTo(27);
     assertThat(metric("skytile_limit_evicted_total{limit=\"open streams\"}"))

@@ -256,7 +256,7 @@ final class BlockWriter implements Subscriber {
   }
 
   private OpenBlock newBlock() {
-    return new OpenBlock(isTagged, toMatch);
+    return new OpenBlock(progress.format(), toMatch);
   }
 
   private void finishBlock() {

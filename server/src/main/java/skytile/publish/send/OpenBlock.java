@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import skytile.alert.MatchedAlert;
 import skytile.buffer.AlertBytes;
+import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.filter.Watchlist;
 
@@ -17,6 +19,7 @@ final class OpenBlock {
   private static final int POSITION_BYTES = 96;
 
   private final int tagBytes;
+  private final boolean isRendered;
   private final Optional<Watchlist> toMatch;
   private final LongList alertIds = new LongArrayList();
   private final IntList ends = new IntArrayList();
@@ -25,31 +28,64 @@ final class OpenBlock {
   /** Those since the last pause, uncopied. */
   private final SlabRanges latest = new SlabRanges();
 
-  OpenBlock(boolean isTagged, Optional<Watchlist> toMatch) {
-    tagBytes = isTagged ? AlertBytes.TAG_BYTES : 0;
+  // The last of those, which lie side by side. They are in memory that the caller keeps alive.
+  private @Nullable Slab runSlab;
+  private int runStart;
+  private int runBytes;
+
+  private int count;
+
+  OpenBlock(StreamFormat format, Optional<Watchlist> toMatch) {
+    tagBytes = format.isTagged() ? AlertBytes.TAG_BYTES : 0;
+    isRendered = format.isRendered();
     this.toMatch = toMatch;
   }
 
+  /** The alerts must stay alive until it is paused or finished. */
   void add(AlertBytes alerts, int row, long alertId) {
-    latest.share(alerts.slab(row), alerts.start(row) - tagBytes, tagBytes + alerts.length(row));
+    int from = alerts.start(row) - tagBytes;
+    if (from != runStart + runBytes || !alerts.slab(row).equals(runSlab)) {
+      endRun();
+      runSlab = alerts.slab(row);
+      runStart = from;
+    }
+    runBytes += tagBytes + alerts.length(row);
+    count++;
     if (toMatch.isPresent()) {
+      endRun();
       byte[] start = new byte[Math.min(POSITION_BYTES, alerts.length(row))];
       alerts.view(row).get(start);
       latest.copy(
           ByteBuffer.wrap(MatchedAlert.encode(start, toMatch.get()::matches))
               .position(start.length));
     }
-    alertIds.add(alertId);
-    ends.add(length());
+    if (isRendered) {
+      alertIds.add(alertId);
+      ends.add(length());
+    }
+  }
+
+  private void endRun() {
+    if (runSlab != null) {
+      latest.share(runSlab, runStart, runBytes);
+      runSlab = null;
+      runBytes = 0;
+    }
+  }
+
+  int count() {
+    return count;
   }
 
   /** Copies its alerts, which would each keep a whole slab alive while it waits for more. */
   void pause() {
+    endRun();
     bytes.copy(latest);
     latest.release();
   }
 
   void finish() {
+    endRun();
     bytes.share(latest);
     latest.release();
   }
@@ -60,9 +96,10 @@ final class OpenBlock {
   }
 
   int length() {
-    return bytes.length() + latest.length();
+    return bytes.length() + latest.length() + runBytes;
   }
 
+  /** They and their starts are kept only for a format that is rendered. */
   LongList alertIds() {
     return alertIds;
   }

@@ -30,7 +30,7 @@ final class Outbox {
   private static final int MOST_ITEMS = 64;
 
   /** After so many bytes the socket's thread turns to its other connections. */
-  private static final int TURN_BYTES = 512 << 10;
+  private static final int TURN_BYTES = 1 << 20;
 
   private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -202,7 +202,7 @@ final class Outbox {
     block.held = null;
     block.source = source;
     adder.accept(source);
-    if (source.alertIds().size() == block.count) {
+    if (source.count() == block.count) {
       source.finish();
       recount(block, source.length());
     } else {

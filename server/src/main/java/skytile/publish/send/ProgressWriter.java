@@ -22,11 +22,20 @@ final class ProgressWriter {
   /** A reader that has had this many marks can resume from them. */
   private static final int MAX_HELD_MARKS = 64;
 
-  /** A padded mark that would follow another so soon is left to a later one. */
-  private static final long LEAST_GAP_NANOS = Duration.ofMillis(160).toNanos();
+  /**
+   * While exposures come rapidly, a later mark stands for earlier ones, and they are this far
+   * apart. One that follows alerts comes sooner, since Java's reader holds them back until then.
+   */
+  private static final long QUIET_GAP_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** It is sent after all if no later one has come by then. */
-  private static final long MOST_GAP_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long GAP_NANOS = Duration.ofMillis(350).toNanos();
+
+  /** A mark that is due waits this long for an exposure, with whose alerts it can be written. */
+  private static final long SLACK_NANOS = Duration.ofMillis(100).toNanos();
+
+  // They come rapidly once they are so many ahead of one a second.
+  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int BURST = 4;
 
   private final Outbox outbox;
   private final Function<AlertSchema, StreamFormat> formats;
@@ -42,6 +51,9 @@ final class ProgressWriter {
   private @Nullable AlertSchema schema;
 
   private long markedNanos;
+  private long completedNanos;
+  private long aheadNanos;
+  private boolean followsAlerts;
   private boolean owesCheckpoint;
   private boolean owesMark;
   private boolean hasTimer;
@@ -64,6 +76,7 @@ final class ProgressWriter {
     this.clock = clock;
     this.timer = timer;
     progress = new ProgressTracker(start);
+    completedNanos = clock.getAsLong();
     lastOldId = start.lastPublished();
     format = formats.apply(start.schema());
   }
@@ -93,6 +106,7 @@ final class ProgressWriter {
       mark();
     }
     owesMark = false;
+    followsAlerts = true;
   }
 
   /** Whether the stream has yet to pass this exposure, which it may have before a rewind. */
@@ -103,22 +117,33 @@ final class ProgressWriter {
   void complete(long exposureId) {
     progress.complete(exposureId);
     owesMark = true;
-    // A checkpoint would need the padding that this mark is spared.
-    boolean mayWait = format.isTagged() && !hasCheckpoints && exposureId > lastOldId;
-    markIfDue(mayWait ? LEAST_GAP_NANOS : 0);
+    long now = clock.getAsLong();
+    aheadNanos =
+        SECOND_NANOS + Math.clamp(aheadNanos - (now - completedNanos), 0, BURST * SECOND_NANOS);
+    completedNanos = now;
+    // A checkpoint before alerts would need the padding that this mark is spared.
+    if (aheadNanos > BURST * SECOND_NANOS
+        && exposureId > lastOldId
+        && format.hasProgress()
+        && !(hasCheckpoints && followsAlerts)) {
+      markIfDue();
+    } else {
+      mark();
+    }
   }
 
-  private void markIfDue(long gapNanos) {
-    long sinceNanos = clock.getAsLong() - markedNanos;
-    if (owesMark && sinceNanos >= gapNanos) {
+  private void markIfDue() {
+    long leftNanos =
+        markedNanos + (followsAlerts ? GAP_NANOS : QUIET_GAP_NANOS) - clock.getAsLong();
+    if (owesMark && leftNanos <= 0) {
       mark();
     } else if (owesMark && !hasTimer) {
       hasTimer = true;
       timer.accept(
-          Duration.ofNanos(MOST_GAP_NANOS - sinceNanos),
+          Duration.ofNanos(Math.min(leftNanos, GAP_NANOS) + SLACK_NANOS),
           () -> {
             hasTimer = false;
-            markIfDue(MOST_GAP_NANOS);
+            markIfDue();
             outbox.flush();
           });
     }
@@ -133,7 +158,9 @@ final class ProgressWriter {
 
   /** Sends any mark that was left for later. */
   void settle() {
-    markIfDue(0);
+    if (owesMark) {
+      mark();
+    }
   }
 
   void end() {
@@ -147,6 +174,7 @@ final class ProgressWriter {
 
   void mark() {
     owesMark = false;
+    followsAlerts = false;
     markedNanos = clock.getAsLong();
     if (schema == null
         && (progress.likelySchema().equals(progress.liveSchema())

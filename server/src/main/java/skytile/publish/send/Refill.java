@@ -47,7 +47,7 @@ final class Refill {
   /** Returns the row after the last that it took. */
   int take(ChunkBytes chunk, int from, int to) {
     Unsent.Block block = dropped.peek();
-    int count = gathered.alertIds().size();
+    int count = gathered.count();
     if (block == null || (count == 0 && chunk.alertId(from) != block.firstAlertId)) {
       pass(chunk.alertId(from));
       return from + 1;
@@ -64,7 +64,7 @@ final class Refill {
             });
     if (!goesOn) {
       dropped.clear();
-    } else if (gathered.alertIds().size() == block.count) {
+    } else if (gathered.count() == block.count) {
       filler.accept(dropped.remove(), gathered);
       gathered = newBlock.get();
     }

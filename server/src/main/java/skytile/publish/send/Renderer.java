@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.buffer.SlabRanges.Range;
 import skytile.limit.Limiter;
@@ -27,17 +29,17 @@ import skytile.world.SharedPool;
  * alerts in a block. A line of JSON is also shared among different blocks. Any thread may use it.
  */
 final class Renderer {
-  /** What a cached block takes of the heap, in all and for each alert. */
+  /** What a cached block takes of the heap, in all and for each line. */
   private static final long BLOCK_BYTES = 1024;
 
-  private static final long ALERT_BYTES = 128;
+  private static final long LINE_BYTES = 128;
 
   private record BlockKey(StreamFormat format, boolean history, LongList alertIds) {}
 
   private record LineKey(long alertId, boolean history) {}
 
   /** A block's bytes, and the lines that were rendered for it. */
-  private record Rendered(SlabRanges bytes, List<LineKey> ownLines) {}
+  private record Rendered(int alerts, SlabRanges bytes, List<LineKey> ownLines) {}
 
   private static final class Cached {
     final CompletableFuture<Rendered> block = new CompletableFuture<>();
@@ -54,6 +56,7 @@ final class Renderer {
   /** Oldest first, since streams pass through them in order. */
   private final Map<BlockKey, Cached> blocks = new LinkedHashMap<>();
 
+  private final Map<Slab, Integer> slabUses = new HashMap<>();
   private long cachedBytes;
   private final Map<LineKey, Range> lines = new ConcurrentHashMap<>();
   private final Counter jsonBytes =
@@ -108,12 +111,12 @@ final class Renderer {
   }
 
   private synchronized Rendered count(Rendered made) {
-    cachedBytes += weightOf(made);
+    weigh(made, 1);
     for (var oldest = blocks.values().iterator(); cachedBytes > cacheBytes && oldest.hasNext(); ) {
       Cached cached = oldest.next();
       if (cached.waiters == 0) {
         oldest.remove();
-        cachedBytes -= weightOf(cached.block.resultNow());
+        weigh(cached.block.resultNow(), -1);
         free(cached.block.resultNow());
       }
     }
@@ -134,7 +137,7 @@ final class Renderer {
         () ->
             format instanceof JsonLines && !format.hasMatches()
                 ? byLine(format, history, block, avro)
-                : new Rendered(SlabRanges.copyOf(format.render(avro)), List.of());
+                : new Rendered(block.count(), SlabRanges.copyOf(format.render(avro)), List.of());
     if (avro.length < format.blockBytes() || !places.tryAcquire()) {
       return Futures.attempt(() -> completedFuture(work.get()));
     }
@@ -144,8 +147,8 @@ final class Renderer {
   }
 
   private Rendered byLine(StreamFormat format, boolean history, OpenBlock block, byte[] avro) {
-    Rendered made = new Rendered(new SlabRanges(), new ArrayList<>());
-    for (int at = 0; at < block.alertIds().size(); at++) {
+    Rendered made = new Rendered(block.count(), new SlabRanges(), new ArrayList<>());
+    for (int at = 0; at < block.count(); at++) {
       int from = block.start(at);
       int to = block.start(at + 1);
       // Under the map's lock, since a crowd comes to each line at the same moment.
@@ -166,11 +169,18 @@ final class Renderer {
     return made;
   }
 
-  /** Lines of other blocks keep those blocks' slabs alive. */
-  private static long weightOf(Rendered block) {
-    return BLOCK_BYTES
-        + ALERT_BYTES * block.ownLines.size()
-        + block.bytes.slabs().stream().distinct().mapToLong(slab -> slab.capacity()).sum();
+  /** Counts a block in, or with -1 out. A slab that holds lines of several counts once. */
+  private void weigh(Rendered block, int sign) {
+    cachedBytes +=
+        sign
+            * (BLOCK_BYTES
+                + LINE_BYTES * (block.ownLines.size() + block.bytes.ranges().size())
+                + (long) Long.BYTES * block.alerts);
+    for (Slab slab : block.bytes.slabs()) {
+      boolean wasUsed = slabUses.containsKey(slab);
+      slabUses.merge(slab, sign, Integer::sum);
+      cachedBytes += slabUses.remove(slab, 0) || !wasUsed ? (long) sign * slab.capacity() : 0;
+    }
   }
 
   private void free(Rendered block) {
