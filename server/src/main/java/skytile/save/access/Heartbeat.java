@@ -40,6 +40,9 @@ public final class Heartbeat implements Supervision {
   private static final Duration ASK_VOTERS_AFTER = Timeouts.HEARTBEAT.multipliedBy(2);
   private static final Duration LONGEST_ELECTION = Duration.ofMinutes(2);
 
+  /** A report lists every shard, and may cost a commit. No alert waits for it. */
+  private static final Duration NEWS_GAP = Duration.ofMillis(40);
+
   /**
    * In a cluster of up to this size, a node that misses the leader asks the voters at every tick.
    * It is also the most other nodes that it asks in one round.
@@ -65,6 +68,7 @@ public final class Heartbeat implements Supervision {
   private long deleteWatermark;
   private long incarnation;
   private boolean hasNews;
+  private boolean isResting;
   private long sentNanos;
   private long searchedNanos;
   private long electionNanos;
@@ -123,12 +127,21 @@ public final class Heartbeat implements Supervision {
     listeners.add(listener);
   }
 
-  /** Reports as soon as the last report is answered. */
+  /** Reports as soon as the last report is answered, and the last news is not too fresh. */
   @Override
   public void reportSoon() {
     hasNews = true;
-    if (leader != NOBODY) {
+    if (leader != NOBODY && !isResting && !awaited.contains(leader)) {
       send(leader);
+      isResting = true;
+      loop.schedule(
+          NEWS_GAP,
+          () -> {
+            isResting = false;
+            if (hasNews) {
+              reportSoon();
+            }
+          });
     }
   }
 

@@ -80,7 +80,8 @@ final class Follower {
         replica.move(Condition.CURRENT);
       }
     }
-    long unflushedBytes = shards.unflushedBytes();
+    // That is a pass over every shard's layers.
+    long unflushedBytes = behind.isEmpty() ? 0 : shards.unflushedBytes();
     // The others stop early, or they would append again what they have just dropped.
     if (3 * unflushedBytes >= 2 * maxUnflushedBytes
         && shards.all().stream().anyMatch(this::isLast)) {

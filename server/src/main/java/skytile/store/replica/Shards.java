@@ -45,6 +45,8 @@ public final class Shards {
   private final Watch watch;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
+  private Runnable onNews = () -> {};
+  private long registerSynced;
   private BiConsumer<Replica, UnreadableData> onReadError = (_, _) -> {};
 
   public Shards(Scheduler loop, RegisterKeeper register) {
@@ -219,9 +221,24 @@ public final class Shards {
     listeners.add(listener);
   }
 
+  /** Calls back after a change that may show in the {@link #reports}. */
+  void onNews(Runnable listener) {
+    onNews = listener;
+  }
+
   void changed() {
     watch.signal();
     listeners.forEach(Runnable::run);
+    onNews.run();
+  }
+
+  void registerChanged() {
+    listeners.forEach(Runnable::run);
+    if (registerSynced != register.synced()) {
+      registerSynced = register.synced();
+      watch.signal();
+      onNews.run();
+    }
   }
 
   private CompletableFuture<ShardStore> await(Replica replica, long exposureId) {

@@ -36,7 +36,7 @@ public final class TileOwner implements LocalTiles {
       Store store,
       TileSettings settings) {
     shards = new Shards(world.loop(), register);
-    register.onChange(shards::changed);
+    register.onChange(shards::registerChanged);
     shards.onReadError(new ReadErrors(world, shards)::suspect);
     repairs = new Repairs(world, ledger, pages, store, shards);
     assignments = new Assignments(peers, world, ledger, store, shards, repairs);
@@ -65,7 +65,7 @@ public final class TileOwner implements LocalTiles {
     shards.onChange(proofs::advance);
     shards.onChange(repairs::advance);
     shards.onChange(follower::advance);
-    shards.onChange(heartbeat::reportSoon);
+    shards.onNews(heartbeat::reportSoon);
     AnchorService.serve(world, peers, shards);
     UnprovedSurvey.serve(world, peers, shards);
     ShardPages.serve(world, peers, shards);
