@@ -177,6 +177,16 @@ class IngestRouteTest {
   }
 
   @Test
+  void aBodyWithMoreRowsThanItsSizeSuggestsIsReadWhole() throws IOException {
+    StringBuilder table = new StringBuilder(HEADER);
+    for (int row = 0; row < 200_000; row++) {
+      table.append(row % 360).append(',').append(row / 360 % 90).append(",,\n");
+    }
+    assertThat(put(GOOD, bytes(table.toString()), CSV).status()).isEqualTo(201);
+    assertThat(saves.getFirst().exposure().size()).isEqualTo(200_000);
+  }
+
+  @Test
   void skippedRowsAreListed() throws IOException {
     Answer answer = put(GOOD + "&badRows=skip", bytes(HEADER + "1,91,1,1\n" + ROW), CSV);
     assertThat(answer.status()).isEqualTo(201);
