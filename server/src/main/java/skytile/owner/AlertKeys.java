@@ -97,7 +97,7 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return sum;
   }
 
-  boolean hasLongHistories() {
+  public boolean hasLongHistories() {
     return allCurveBytes() >= (long) size() * LONG_MEAN_BYTES;
   }
 

@@ -103,7 +103,7 @@ class PassingFiltersTest {
 
   @Test
   void aStartMoreThanABacklogIntoABurstIsBehind() {
-    comeAndGo(burst(44, Duration.ofMillis(300)));
+    comeAndGo(burst(204, Duration.ofMillis(80)));
     assertThat(listings).singleElement().matches(listing -> !listing.live());
   }
 
@@ -199,6 +199,7 @@ class PassingFiltersTest {
   /** The ids of the alerts that came in that time. */
   private List<Long> subscribe(long exposureId, String condition, long stayNanos) {
     List<Long> got = open(exposureId, condition, stayNanos);
+    site.timeline.after(stayNanos, () -> {}); // time passes only up to an event
     site.timeline.rest(Duration.ofNanos(stayNanos));
     return got;
   }

@@ -124,7 +124,7 @@ final class Convoy implements Requester {
     int index = known.sheetAt(position);
     Sheet sheet = null;
     if (index < known.sheets() && party.reaches(known.field(index))) {
-      boolean needsHeads = needsHeads(party, known);
+      boolean needsHeads = needsHeads(party, known, index);
       sheet = sheets.find(new Sheet.Key(known.span(), index), needsHeads).orElse(null);
       CompletableFuture<?> loaded =
           sheet == null ? sheets.load(known, index, needsHeads, party.asker(this)) : null;
@@ -167,13 +167,17 @@ final class Convoy implements Requester {
   private void load(Party party, Outline known, int from, int count) {
     for (int index = from; index < Math.min(known.sheets(), from + count); index++) {
       if (party.reaches(known.field(index))) {
-        var _ = sheets.load(known, index, needsHeads(party, known), party.asker(this));
+        var _ = sheets.load(known, index, needsHeads(party, known, index), party.asker(this));
       }
     }
   }
 
-  private boolean needsHeads(Party party, Outline known) {
-    return party.isFiltered() || (party.isLive() && streams.scopes().paysForHeads(known));
+  /** Without a filter, heads that have been dropped are cheapest made along with the histories. */
+  private boolean needsHeads(Party party, Outline known, int index) {
+    return party.isFiltered()
+        || (party.isLive()
+            && streams.scopes().paysForHeads(known)
+            && !sheets.wasLoadedLive(new Sheet.Key(known.span(), index)));
   }
 
   private static List<DecidedExposure> after(Span passed, List<DecidedExposure> exposures) {

@@ -74,7 +74,7 @@ final class Cursor {
     this.subscriber = subscriber;
     this.steps = steps;
     position = stream.start().position();
-    windowBytes = 2L * stream.stock().chunkBytes();
+    windowBytes = 2L * streams.chunkBytes();
     queue = new PickQueue(streams.convoys(), stream, () -> steps.run(this::step), steps::cut);
   }
 
@@ -175,10 +175,9 @@ final class Cursor {
   }
 
   private void orderAhead() {
-    Stock stock = stream.stock();
     while (orders.isEmpty()
         || (orders.getLast().isGranted()
-            && orderedBytes < Math.min(windowBytes, stock.aheadBytes()))) {
+            && orderedBytes < Math.min(windowBytes, orders.getLast().stock().aheadBytes()))) {
       if (orderedPicks == picks.size()) {
         Pick next = picks.size() < MOST_PICKS ? queue.take() : null;
         if (next == null) {
@@ -189,7 +188,7 @@ final class Cursor {
       Pick pick = picks.get(orderedPicks);
       if (ordered < pick.size()) {
         int weight = stream.isReplay() ? REPLAY_WEIGHT : 1;
-        orders.add(stock.order(pick, ordered, stream.selection().history(), windowBytes, weight));
+        orders.add(stream.stockFor(pick).order(pick, ordered, stream.selection().history(), windowBytes, weight));
         orderedBytes += orders.getLast().bytes();
         ordered = orders.getLast().to();
       }
@@ -363,6 +362,6 @@ final class Cursor {
 
   /** To about one block. */
   private void shrinkWindow() {
-    windowBytes = stream.stock().chunkBytes() / 16;
+    windowBytes = streams.chunkBytes() / 16;
   }
 }

@@ -112,7 +112,7 @@ final class Deal {
       return nothing;
     }
     AlertKeys some = rows.length == keys.size() ? keys : keys.select(rows);
-    return new Pick(span, index, some, rows, isInScope && !party.isFiltered(), nothing.end());
+    return new Pick(span, index, some, rows, isInScope && !party.isFiltered(), some.hasLongHistories(), nothing.end());
   }
 
   private int[] rowsOf(PickQueue member, Sheet of) {

@@ -22,9 +22,6 @@ public final class OpenStream {
   /** A subscriber that keeps the node waiting this long at a time is a slow one. */
   public static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** A subscriber may take this long to come over from a failed node, and still counts as live. */
-  private static final Duration MOVING = Duration.ofSeconds(20);
-
   private final Streams streams;
   private final Selection selection;
   private final List<Long> patch;
@@ -45,7 +42,6 @@ public final class OpenStream {
   /**
    * Takes a slot, or throws {@link Unavailable}.
    *
-   * @param ahead the ids of the first exposures from its start on
    * @param requireFit is given where the stream ends, and throws if the node should not serve it
    */
   OpenStream(
@@ -53,7 +49,7 @@ public final class OpenStream {
       Selection selection,
       List<Long> patch,
       StreamRange start,
-      List<Long> ahead,
+      SubscriberLag lag,
       Holder client,
       LongConsumer requireFit) {
     this.requireFit = requireFit;
@@ -63,8 +59,7 @@ public final class OpenStream {
     this.start = start;
     openedNanos = nanoTime();
     completeThrough = start.from() - 1;
-    long recent = streams.ledger().arrivals().firstWithin(MOVING).orElse(Long.MAX_VALUE);
-    lag = new SubscriberLag(ahead, start.lastPublished(), recent, openedNanos);
+    this.lag = lag;
     slot = streams.slots().enter(selection, lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
     whenStopped(() -> countAsLive(false));
@@ -121,7 +116,7 @@ public final class OpenStream {
   }
 
   /**
-   * Its filter's {@linkplain ListScope#patchOf patch}, while it is behind. Live streams are many,
+   * Its filter's {@linkplain ListScope#patchOf patch}, while it is behind, if it began so. Live streams are many,
    * and all at the same exposure, so they do better to share its listing.
    */
   List<Long> patch() {
@@ -239,8 +234,15 @@ public final class OpenStream {
     return streams.longHistories(isLive());
   }
 
-  Stock stock() {
-    return streams.stock(isLive());
+  /**
+   * Where a pick's bytes are ordered. Once its heads have left the cache, long histories must be
+   * walked for them again, and that must not delay those who keep up.
+   */
+  Stock stockFor(Pick pick) {
+    return streams.stock(
+        isLive()
+            && !(pick.hasLongHistories()
+                && streams.convoys().sheets().find(pick.sheetKey(), true).isEmpty()));
   }
 
   public boolean isLive() {

@@ -1,6 +1,7 @@
 package skytile.publish.stream;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import skytile.filter.Filter;
@@ -24,7 +25,7 @@ final class Outline {
   private final AlertKeys firsts;
   private final AlertKeys lasts;
   private final List<Cone> fields = new ArrayList<>();
-  private final long meanCurveBytes;
+  private final boolean hasLongHistories;
 
   Outline(Span.Key span, AlertKeys listing, int sheetRows) {
     this.span = span;
@@ -39,11 +40,7 @@ final class Outline {
     }
     firsts = firstKeys.take();
     lasts = lastKeys.take();
-    long curveBytes = 0;
-    for (int bytes : listing.curveBytes()) {
-      curveBytes += bytes;
-    }
-    meanCurveBytes = curveBytes / Math.max(1, listing.size());
+    hasLongHistories = listing.hasLongHistories();
   }
 
   /** Merges lists that are each in order. Tiles are ranges of ids, so whole runs move at once. */
@@ -74,8 +71,8 @@ final class Outline {
     return firsts.size();
   }
 
-  long meanCurveBytes() {
-    return meanCurveBytes;
+  boolean hasLongHistories() {
+    return hasLongHistories;
   }
 
   /** The first sheet with an alert that is still to come, or else the number of sheets. */

@@ -12,12 +12,12 @@ import skytile.owner.AlertKeys;
  * @param isDense whether they lie side by side, as those of a stream that takes all of the sheet
  * @param end where the stream is once it has sent them
  */
-record Pick(Span span, int sheet, AlertKeys keys, int[] rows, boolean isDense, StreamPoint end) {
+record Pick(Span span, int sheet, AlertKeys keys, int[] rows, boolean isDense, boolean hasLongHistories, StreamPoint end) {
   static final int ROW_BYTES = Sheet.KEY_BYTES + Integer.BYTES;
   private static final int FIXED_BYTES = 256;
 
   static Pick nothing(Span span, StreamPoint end) {
-    return new Pick(span, 0, AlertKeys.NONE, new int[0], false, end);
+    return new Pick(span, 0, AlertKeys.NONE, new int[0], false, false, end);
   }
 
   int size() {
@@ -39,6 +39,6 @@ record Pick(Span span, int sheet, AlertKeys keys, int[] rows, boolean isDense, S
   /** Its first alerts. */
   Pick first(int count, StreamPoint newEnd) {
     AlertKeys some = keys.select(IntStream.range(0, count).toArray());
-    return new Pick(span, sheet, some, Arrays.copyOf(rows, count), isDense, newEnd);
+    return new Pick(span, sheet, some, Arrays.copyOf(rows, count), isDense, hasLongHistories, newEnd);
   }
 }

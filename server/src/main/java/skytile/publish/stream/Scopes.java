@@ -16,6 +16,7 @@ final class Scopes {
   /** With more parts than this on a node, one listing for all is cheaper than one for each. */
   private static final int MOST_PARTS = 16;
 
+
   private final LedgerClient ledger;
   private final Map<StreamPart, Integer> liveParts = new HashMap<>();
   private int liveFilters;
@@ -57,6 +58,6 @@ final class Scopes {
 
   /** Whether live streams with no filter should have a span's heads all the same. */
   synchronized boolean paysForHeads(Outline outline) {
-    return liveFilters > 0 || outline.meanCurveBytes() >= AlertKeys.LONG_MEAN_BYTES;
+    return liveFilters > 0 || outline.hasLongHistories();
   }
 }

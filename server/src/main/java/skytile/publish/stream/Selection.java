@@ -38,6 +38,19 @@ public record Selection(Bounds bounds, StreamPart share, Optional<Filter> filter
       return of(Ids.exposureOf(alertId), Optional.of(alertId), Long.MAX_VALUE);
     }
 
+    /** With {@code after} reduced to its exposure, so that streams that resume in one are equal. */
+    Bounds byExposure() {
+      Optional<Long> first = after.map(alertId -> Ids.alertId(Ids.exposureOf(alertId), 0));
+      return new Bounds(from, fromMjd, first, digest, until, untilMjd, follow);
+    }
+
+    /** The exposure before which it does not start; empty if it starts with the next to come. */
+    Optional<Long> earliest() {
+      return from.isEmpty() && fromMjd.isEmpty() && after.isEmpty()
+          ? Optional.empty()
+          : Optional.of(Math.max(from.orElse(0L), after.map(Ids::exposureOf).orElse(0L)));
+    }
+
     private static Bounds of(long from, Optional<Long> after, long until) {
       return new Bounds(
           Optional.of(from),

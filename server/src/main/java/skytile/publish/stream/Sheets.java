@@ -10,12 +10,15 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import skytile.cluster.Requester;
 import skytile.cluster.SharedCache;
+import org.apache.commons.lang3.ArrayUtils;
+import skytile.exposure.Ids;
 import skytile.filter.FilterIndex;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.limit.Origin;
 import skytile.owner.AlertKeys;
 import skytile.owner.Heads;
+import skytile.owner.ListScope;
 import skytile.owner.TileOwners;
 import skytile.world.Futures;
 import skytile.world.World;
@@ -88,6 +91,19 @@ final class Sheets {
     return (asker.isLive ? live : behind).listing(span, asker).thenApply(Listing::outline);
   }
 
+  /** The object of an alert, if a cached listing of its whole exposure has it. */
+  Optional<Long> objectOf(long alertId, int recipe) {
+    long exposureId = Ids.exposureOf(alertId);
+    return behind
+        .listings
+        .peek(new Span.Key(exposureId, exposureId, recipe, ListScope.ALL))
+        .flatMap(
+            listing -> {
+              int row = ArrayUtils.indexOf(listing.keys.alertIds(), alertId);
+              return row < 0 ? Optional.empty() : Optional.of(listing.keys.objectIds()[row]);
+            });
+  }
+
   /** A sheet, if it is cached. One with heads also serves those who need none. */
   Optional<Sheet> find(Sheet.Key key, boolean needsHeads) {
     Optional<Sheet> full = behind.sheets.peek(new Kind(key, true));
@@ -97,11 +113,14 @@ final class Sheets {
   /** Ends when the sheet has entered a cache. It may be gone by the time that the caller looks. */
   CompletableFuture<?> load(Outline outline, int index, boolean needsHeads, Asker asker) {
     Kind kind = new Kind(new Sheet.Key(outline.span(), index), needsHeads);
+    if (find(kind.sheet, needsHeads).isPresent()) {
+      return CompletableFuture.completedFuture(null);
+    }
     Lane lane = asker.isLive && !(needsHeads && wasLoadedLive(kind.sheet)) ? live : behind;
     return lane.sheet(outline, kind, asker).thenRun(() -> {});
   }
 
-  private synchronized boolean wasLoadedLive(Sheet.Key key) {
+  synchronized boolean wasLoadedLive(Sheet.Key key) {
     return loadedLive.contains(key);
   }
 

@@ -178,6 +178,10 @@ final class Stock {
       return to;
     }
 
+    Stock stock() {
+      return Stock.this;
+    }
+
     long bytes() {
       return bytes;
     }
@@ -250,10 +254,6 @@ final class Stock {
       }
       return true;
     }
-  }
-
-  int chunkBytes() {
-    return chunkBytes;
   }
 
   /** How much one stream may order ahead: less as the budget fills, so that all get a share. */
@@ -338,6 +338,8 @@ final class Stock {
       }
     }
     batch.forEach(queue::remove);
+    long bytes = batch.stream().mapToLong(Order::bytes).sum();
+    fairBytes += Math.ceilDiv(bytes, queue.size() + batch.size());
     build(batch, first.isSmall() && shelf.small.isEmpty());
     batch.forEach(this::grant);
   }

@@ -11,8 +11,6 @@ import skytile.limit.SpillFiles;
  * @param replays streams that began far back and have not caught up
  * @param filterBytes of heap for all watchlists and regions
  * @param chunkBytes how many bytes of alerts are built together
- * @param spillReserveBytes what connections' blocks leave free on the data disk beyond its own
- *     reserve, for large uploads
  * @param live for subscribers that keep up
  * @param replay for the others
  */
@@ -21,7 +19,6 @@ public record StreamLimits(
     int replays,
     long filterBytes,
     int chunkBytes,
-    long spillReserveBytes,
     Budget live,
     Budget replay) {
 
@@ -33,7 +30,6 @@ public record StreamLimits(
         64,
         MemoryShare.FILTERS.bytesAt(memoryMib),
         2 << 20,
-        SpillFiles.ROOM_BYTES,
         new Budget(
             MemoryShare.LIVE_ALERTS.bytesAt(memoryMib),
             MemoryShare.LIVE_COLUMNS.bytesAt(memoryMib),
@@ -55,13 +51,8 @@ public record StreamLimits(
    * @param sheetCacheBytes on the heap, for heads and the columns that filters run on
    * @param keyBytes on the heap, for listings. Streams' queues may take the live lane's again
    * @param fetches chunks on their way at once
-   * @param renders blocks being compressed, or chunks turned into JSON, at once
+   * @param renders blocks being rendered at once
    */
   public record Budget(
-      long alertCacheBytes, long sheetCacheBytes, long keyBytes, int fetches, int renders) {
-    /** On the heap, for compressed and Arrow blocks. */
-    long blockCacheBytes() {
-      return 2 * keyBytes;
-    }
-  }
+      long alertCacheBytes, long sheetCacheBytes, long keyBytes, int fetches, int renders) {}
 }

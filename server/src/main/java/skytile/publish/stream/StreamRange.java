@@ -54,6 +54,10 @@ public record StreamRange(
     return Recipe.of(recipe).schema();
   }
 
+  StreamRange resumingAfter(StreamKey mark) {
+    return new StreamRange(from, fromMjd, Optional.of(mark), digest, until, untilMjd, recipe, liveRecipe, lastPublished, ahead);
+  }
+
   /** Where the stream starts. */
   StreamPoint position() {
     return after
@@ -104,23 +108,25 @@ public record StreamRange(
   }
 
   /**
-   * Doubt about the alert's exposure is judged after the watermarks are read. Before, the exposure
+   * Works out all but {@link #after}, and so needs only that alert's exposure.
+   *
+   * <p>Doubt about the alert's exposure is judged after the watermarks are read. Before, the exposure
    * might not be saved yet, and the stream would then resume in it unchecked.
    */
   static CompletableFuture<StreamRange> resolve(
-      Selection.Bounds bounds, LedgerClient ledger, TileOwners owners) {
+      Selection.Bounds bounds, LedgerClient ledger) {
     return watermarks(bounds, ledger)
         .thenCompose(
             watermarks ->
                 ResumeDigest.requireIfInDoubt(bounds, ledger)
-                    .thenCompose(_ -> resolve(bounds, ledger, owners, watermarks)));
+                    .thenCompose(_ -> resolve(bounds, ledger, watermarks)));
   }
 
   /** For a reader that checks by itself which history it resumes in. */
   static CompletableFuture<StreamRange> resolveTrusted(
-      Selection.Bounds bounds, LedgerClient ledger, TileOwners owners) {
+      Selection.Bounds bounds, LedgerClient ledger) {
     return watermarks(bounds, ledger)
-        .thenCompose(watermarks -> resolve(bounds, ledger, owners, watermarks));
+        .thenCompose(watermarks -> resolve(bounds, ledger, watermarks));
   }
 
   private static CompletableFuture<Watermarks> watermarks(
@@ -133,35 +139,12 @@ public record StreamRange(
         .thenApply(ClusterStatus::watermarks);
   }
 
-  private static CompletableFuture<Optional<StreamKey>> mark(
-      Selection.Bounds bounds, Watermarks watermarks, TileOwners owners) {
-    if (bounds.after().isEmpty()) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    long alertId = bounds.after().get();
-    if (Ids.exposureOf(alertId) > watermarks.lastDecided()) {
-      throw new NoSuchAlert(alertId);
-    }
-    return owners
-        .objectOf(alertId)
-        .thenApply(
-            object ->
-                Optional.of(
-                    new StreamKey(object.orElseThrow(() -> new NoSuchAlert(alertId)), alertId)));
-  }
-
   private static CompletableFuture<StreamRange> resolve(
-      Selection.Bounds bounds, LedgerClient ledger, TileOwners owners, Watermarks watermarks) {
-    return mark(bounds, watermarks, owners)
-        .thenCompose(after -> resolve(bounds, ledger, watermarks, after));
-  }
-
-  private static CompletableFuture<StreamRange> resolve(
-      Selection.Bounds bounds,
-      LedgerClient ledger,
-      Watermarks watermarks,
-      Optional<StreamKey> after) {
-    boolean isLive = bounds.from().isEmpty() && bounds.fromMjd().isEmpty() && after.isEmpty();
+      Selection.Bounds bounds, LedgerClient ledger, Watermarks watermarks) {
+    if (bounds.after().map(Ids::exposureOf).orElse(0L) > watermarks.lastDecided()) {
+      throw new NoSuchAlert(bounds.after().orElseThrow());
+    }
+    boolean isLive = bounds.from().isEmpty() && bounds.fromMjd().isEmpty() && bounds.after().isEmpty();
     long least =
         Math.max(
             isLive ? watermarks.lastPublished() + 1 : Math.max(1, bounds.from().orElse(1L)),
@@ -207,7 +190,7 @@ public record StreamRange(
                         new StreamRange(
                             from.join(),
                             bounds.fromMjd().orElse(0.0),
-                            after,
+Optional.empty(),
                             before,
                             last,
                             bounds.untilMjd(),

@@ -37,6 +37,7 @@ public final class Streams implements AutoCloseable {
   private final LiveWaits waits;
   private final TileOwners owners;
   private final StreamSlots slots;
+  private final StreamStarts starts;
   private final Scopes scopes;
   private final Convoys convoys;
   private final Lane live;
@@ -64,6 +65,7 @@ public final class Streams implements AutoCloseable {
             world.loop()::nanoTime);
     FilterIndex filters = new FilterIndex();
     Sheets sheets = new Sheets(world, owners, filters, limits);
+    starts = new StreamStarts(ledger, owners, sheets, world.loop());
     scopes = new Scopes(ledger);
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().keyBytes());
     live = newLane(true, limits.live(), sheets);
@@ -86,11 +88,7 @@ public final class Streams implements AutoCloseable {
    * behind, or past a limit.
    */
   public CompletableFuture<OpenStream> open(Selection selection, Holder client) {
-    return open(
-        selection,
-        StreamRange.resolve(selection.bounds(), ledger, owners),
-        client,
-        ledger::requireFitToStream);
+    return open(selection, false, client, ledger::requireFitToStream);
   }
 
   /**
@@ -98,32 +96,29 @@ public final class Streams implements AutoCloseable {
    * own shards lag, since other replicas serve it.
    */
   public CompletableFuture<OpenStream> openToStay(Selection selection) {
-    return openTrusted(selection, ledger::requireInTouch);
-  }
-
-  private CompletableFuture<OpenStream> openTrusted(Selection selection, LongConsumer requireFit) {
-    var range = StreamRange.resolveTrusted(selection.bounds(), ledger, owners);
-    return open(selection, range, Holder.NODE, requireFit);
-  }
-
-  private CompletableFuture<OpenStream> open(
-      Selection selection,
-      CompletableFuture<StreamRange> range,
-      Holder client,
-      LongConsumer requireFit) {
-    List<Long> patch = selection.filter().map(ListScope::patchOf).orElse(List.of());
-    return range.thenApply(
-        start -> {
-          requireFit.accept(start.until());
-          return new OpenStream(this, selection, patch, start, start.ahead(), client, requireFit);
-        });
+    return open(selection, true, Holder.NODE, ledger::requireInTouch);
   }
 
   /**
    * The same for the node's own use, which no client can evict, and which checks its own history.
    */
   public CompletableFuture<OpenStream> open(Selection selection) {
-    return openTrusted(selection, ledger::requireFitToStream);
+    return open(selection, true, Holder.NODE, ledger::requireFitToStream);
+  }
+
+  private CompletableFuture<OpenStream> open(
+      Selection selection, boolean isTrusted, Holder client, LongConsumer requireFit) {
+    List<Long> patch =
+        starts.isRecent(selection.bounds())
+            ? List.of()
+            : selection.filter().map(ListScope::patchOf).orElse(List.of());
+    return starts
+        .find(selection.bounds(), isTrusted)
+        .thenApply(
+            start -> {
+              requireFit.accept(start.range().until());
+              return new OpenStream(this, selection, patch, start.range(), start.lag(), client, requireFit);
+            });
   }
 
   /** The object that an alert of a decided exposure went to; empty if there is no such alert. */
@@ -180,6 +175,10 @@ public final class Streams implements AutoCloseable {
 
   StreamSlots slots() {
     return slots;
+  }
+
+  int chunkBytes() {
+    return limits.chunkBytes();
   }
 
   Scopes scopes() {

@@ -37,7 +37,7 @@ class StreamRangeTest {
                 new Class<?>[] {LedgerClient.class},
                 (_, method, _) -> completedFuture(read(method.getName(), reads++ >= readsBefore)));
 
-    var range = StreamRange.resolve(Selection.Bounds.after(Ids.alertId(1, 0)), ledger, null);
+    var range = StreamRange.resolve(Selection.Bounds.after(Ids.alertId(1, 0)), ledger);
 
     assertThat(catchThrowable(range::join))
         .cause()

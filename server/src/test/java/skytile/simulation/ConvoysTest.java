@@ -1,0 +1,185 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.cluster.Peers;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
+import skytile.filter.Where;
+import skytile.owner.AlertSource;
+import skytile.owner.AlertSource.BuildAlerts;
+import skytile.owner.StreamPart;
+import skytile.publish.stream.ChunkBytes;
+import skytile.publish.stream.Selection;
+import skytile.publish.stream.Selection.Bounds;
+import skytile.publish.stream.Subscriber;
+
+/** Many live streams on one node. A row's flux is its key. */
+class ConvoysTest {
+  private static final Bounds ALL = Bounds.between(1, Long.MAX_VALUE);
+
+  private final Site site =
+      Site.where(each -> each.machines.size() == 1 && each.streams.chunkBytes() == 32_768);
+  private final Site.Machine machine = site.machines.getFirst();
+  private final List<Long> heads = new ArrayList<>();
+  private final List<Long> histories = new ArrayList<>();
+  private long last;
+
+  /** Takes one alert at a time, and then pauses. */
+  private final class Reader implements Subscriber {
+    final List<Long> alertIds = new ArrayList<>();
+    final List<Long> completions = new ArrayList<>();
+    LongSupplier pauseNanos = () -> 0;
+    CompletableFuture<?> room = CompletableFuture.completedFuture(true);
+
+    @Override
+    public CompletableFuture<?> room() {
+      return room;
+    }
+
+    @Override
+    public int take(ChunkBytes alerts, int from, int to) {
+      assertThat(completions).allMatch(id -> id < Ids.exposureOf(alerts.alertId(from)));
+      alertIds.add(alerts.alertId(from));
+      long pause = pauseNanos.getAsLong();
+      if (pause > 0) {
+        room = new CompletableFuture<>();
+        site.timeline.after(pause, () -> room.complete(null));
+      }
+      return from + 1;
+    }
+
+    @Override
+    public void completed(long exposureId) {
+      completions.add(exposureId);
+    }
+
+    @Override
+    public void ended() {}
+
+    @Override
+    public void failed(Throwable why) {
+      throw new AssertionError(why);
+    }
+  }
+
+  @BeforeEach
+  void observe() {
+    site.timeline.rest(Duration.ofSeconds(30));
+    Peers peers = machine.services.peers();
+    Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
+    new AlertSource(machine.life.world(), owner, machine.services.shards());
+    peers.handle(
+        BuildAlerts.class,
+        request -> {
+          List<Long> built = request.history() ? histories : heads;
+          request.orders().forEach(it -> LongStream.of(it.rows().alertIds()).forEach(built::add));
+          return owner.call(owner.self(), request);
+        });
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @Test
+  void headsComeOnceAndOnlyHistoriesThatAreTakenThoughAReaderStalls() {
+    List<Reader> readers = IntStream.range(0, 40).mapToObj(key -> open(ALL, "flux = " + key)).toList();
+    Reader stalled = readers.getFirst();
+    stalled.room = new CompletableFuture<>();
+    // These are more sheets than the cache holds.
+    IntStream.range(0, 12).forEach(_ -> expose(1100, Duration.ofSeconds(3)));
+    assertThat(readers.subList(1, 40)).allMatch(reader -> reader.alertIds.size() == 12);
+    stalled.room.complete(null);
+    site.timeline.rest(Duration.ofSeconds(5));
+
+    assertThat(stalled.alertIds).hasSize(12);
+    assertThat(heads).hasSize(12 * 1100);
+    assertThat(histories).hasSize(12 * 40);
+  }
+
+  @Test
+  void aStreamThatGetsNothingHearsOfFewOfManyFastExposuresAndOfTheLast() {
+    Reader quiet = open(ALL, "flux < 0");
+    Reader whole = open(ALL, "");
+    IntStream.range(0, 60).forEach(_ -> expose(1, Duration.ofMillis(100)));
+    site.timeline.runUntil(() -> whole.completions.size() == 60, Duration.ofMinutes(5));
+    site.timeline.rest(Duration.ofSeconds(1));
+
+    assertThat(quiet.completions).hasSizeLessThan(30).isSorted().endsWith(60L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void streamsThatJoinAnywhereAndPauseGetTheirShareOfThePlainStream(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Long> plain = open(ALL, "").alertIds;
+    Map<Reader, Supplier<List<Long>>> expected = new LinkedHashMap<>();
+    expose(50, Duration.ofSeconds(5));
+    for (int each = 0; each < 30; each++) {
+      if (each % 3 == 0) {
+        expose(List.of(0, 7, 300, 1100, 2300).get(random.nextInt(5)), Duration.ofMillis(300));
+      }
+      int modulus = List.of(1, 2, 3, 50, 700).get(random.nextInt(5));
+      int skipped = random.nextInt(plain.size());
+      Bounds bounds = skipped == 0 ? ALL : Bounds.after(plain.get(skipped - 1));
+      Reader reader = open(bounds, "alertId % " + modulus + " = 0");
+      long longest = random.nextBoolean() ? 1 : 5 * Timeline.SECOND;
+      reader.pauseNanos = () -> random.nextInt(100) == 0 ? random.nextLong(longest) : 0;
+      expected.put(
+          reader, () -> plain.stream().skip(skipped).filter(id -> id % modulus == 0).toList());
+    }
+    site.timeline.rest(Duration.ofMinutes(15));
+
+    expected.forEach(
+        (reader, alertIds) -> {
+          assertThat(reader.alertIds).isEqualTo(alertIds.get());
+          assertThat(reader.completions).isSorted().doesNotHaveDuplicates().endsWith(last);
+        });
+  }
+
+  private void expose(int rows, Duration rest) {
+    Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, rows);
+    for (int row = 0; row < rows; row++) {
+      exposure.keys()[row] = row;
+      exposure.ra()[row] = 10 + row * 0.02;
+      exposure.flux()[row] = row;
+    }
+    CompletableFuture<Object> saved = new CompletableFuture<>();
+    site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), saved::complete);
+    site.timeline.runUntil(saved::isDone, Duration.ofMinutes(1));
+    site.timeline.rest(rest);
+  }
+
+  private Reader open(Bounds bounds, String where) {
+    Selection selection =
+        new Selection(
+            bounds,
+            StreamPart.WHOLE,
+            Optional.of(where).filter(text -> !text.isEmpty()).map(Where::parse),
+            true);
+    Reader reader = new Reader();
+    site.insist(node -> node.streams().open(selection), it -> it.deliverTo(reader, machine.life));
+    site.timeline.rest(Duration.ofMillis(200));
+    return reader;
+  }
+}
