@@ -16,7 +16,8 @@ public record StreamPart(int index, int count, boolean isByPlace) {
   /** An object never changes its part, so surveys that began under earlier recipes keep theirs. */
   private static final int FIRST_RECIPE_BY_PLACE = 3;
 
-  private static final int CELL_ORDER = 12;
+  /** Larger cells are cheaper to read, and smaller ones divide a small field more evenly. */
+  private static final int CELL_ORDER = 11;
 
   /**
    * 2^64 over the golden ratio. Its multiples deal any run of cells evenly to any count of parts.

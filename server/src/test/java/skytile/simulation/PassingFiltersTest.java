@@ -103,7 +103,7 @@ class PassingFiltersTest {
 
   @Test
   void aStartMoreThanABacklogIntoABurstIsBehind() {
-    comeAndGo(burst(204, Duration.ofMillis(80)));
+    comeAndGo(burst(124, Duration.ofMillis(80)));
     assertThat(listings).singleElement().matches(listing -> !listing.live());
   }
 

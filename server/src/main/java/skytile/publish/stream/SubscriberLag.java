@@ -37,7 +37,7 @@ final class SubscriberLag {
    * @param firstRecent the first exposure that a subscriber may have missed while it moved here
    */
   SubscriberLag(List<Long> ahead, long lastPublished, long firstRecent, long nowNanos) {
-    startsAsReplay = countBefore(ahead, Math.min(lastPublished, firstRecent)) > REPLAY_EXPOSURES;
+    startsAsReplay = countBefore(ahead, lastPublished) > REPLAY_EXPOSURES;
     goal = startsAsReplay ? lastPublished : Math.min(lastPublished, firstRecent);
     goalNanos = nowNanos;
     currentNanos = nowNanos - (countBefore(ahead, goal) <= NEARLY_CURRENT ? 0 : LIVE_FOR_NANOS);

@@ -9,8 +9,8 @@ import skytile.world.Scheduler;
 
 /** When this node heard of the latest decided exposures. Any thread may use it. */
 public final class DecisionTimes {
-  /** Ten seconds' worth at the fastest pace. */
-  private static final int RECENT = 200;
+  /** Six seconds' worth at 20 a second. */
+  private static final int RECENT = 120;
 
   /** Most of a night. */
   private static final int KEPT = 1024;
