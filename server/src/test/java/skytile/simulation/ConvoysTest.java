@@ -103,7 +103,8 @@ class ConvoysTest {
 
   @Test
   void headsComeOnceAndOnlyHistoriesThatAreTakenThoughAReaderStalls() {
-    List<Reader> readers = IntStream.range(0, 40).mapToObj(key -> open(ALL, "flux = " + key)).toList();
+    List<Reader> readers =
+        IntStream.range(0, 40).mapToObj(key -> open(ALL, "flux = " + key)).toList();
     Reader stalled = readers.getFirst();
     stalled.room = new CompletableFuture<>();
     // These are more sheets than the cache holds.

@@ -188,7 +188,10 @@ final class Cursor {
       Pick pick = picks.get(orderedPicks);
       if (ordered < pick.size()) {
         int weight = stream.isReplay() ? REPLAY_WEIGHT : 1;
-        orders.add(stream.stockFor(pick).order(pick, ordered, stream.selection().history(), windowBytes, weight));
+        orders.add(
+            stream
+                .stockFor(pick)
+                .order(pick, ordered, stream.selection().history(), windowBytes, weight));
         orderedBytes += orders.getLast().bytes();
         ordered = orders.getLast().to();
       }
@@ -328,12 +331,13 @@ final class Cursor {
   }
 
   /** No other step goes on meanwhile, unless the stream starts again. */
+  @SuppressWarnings("ReferenceEquality")
   private void await(CompletableFuture<?> future, Runnable then) {
     awaited = future;
     steps.await(
         future,
         _ -> {
-          if (future.equals(awaited)) {
+          if (future == awaited) {
             awaited = null;
             then.run();
             step();

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -29,7 +28,7 @@ final class Deal {
   private final Pick nothing;
 
   /** By filter, or by null for none. */
-  private final Map<FilterIndex.@Nullable Entry, Pick> picks = new IdentityHashMap<>();
+  private final IdentityHashMap<FilterIndex.@Nullable Entry, Pick> picks = new IdentityHashMap<>();
 
   /**
    * Prepares to deal the alerts between two positions, or the first of them.
@@ -112,7 +111,14 @@ final class Deal {
       return nothing;
     }
     AlertKeys some = rows.length == keys.size() ? keys : keys.select(rows);
-    return new Pick(span, index, some, rows, isInScope && !party.isFiltered(), some.hasLongHistories(), nothing.end());
+    return new Pick(
+        span,
+        index,
+        some,
+        rows,
+        isInScope && !party.isFiltered(),
+        some.hasLongHistories(),
+        nothing.end());
   }
 
   private int[] rowsOf(PickQueue member, Sheet of) {

@@ -116,8 +116,8 @@ public final class OpenStream {
   }
 
   /**
-   * Its filter's {@linkplain ListScope#patchOf patch}, while it is behind, if it began so. Live streams are many,
-   * and all at the same exposure, so they do better to share its listing.
+   * Its filter's {@linkplain ListScope#patchOf patch}, while it is behind, if it began so. Live
+   * streams are many, and all at the same exposure, so they do better to share its listing.
    */
   List<Long> patch() {
     return isLive() ? List.of() : patch;

@@ -1,7 +1,6 @@
 package skytile.publish.stream;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import skytile.filter.Filter;

@@ -12,7 +12,14 @@ import skytile.owner.AlertKeys;
  * @param isDense whether they lie side by side, as those of a stream that takes all of the sheet
  * @param end where the stream is once it has sent them
  */
-record Pick(Span span, int sheet, AlertKeys keys, int[] rows, boolean isDense, boolean hasLongHistories, StreamPoint end) {
+record Pick(
+    Span span,
+    int sheet,
+    AlertKeys keys,
+    int[] rows,
+    boolean isDense,
+    boolean hasLongHistories,
+    StreamPoint end) {
   static final int ROW_BYTES = Sheet.KEY_BYTES + Integer.BYTES;
   private static final int FIXED_BYTES = 256;
 
@@ -39,6 +46,7 @@ record Pick(Span span, int sheet, AlertKeys keys, int[] rows, boolean isDense, b
   /** Its first alerts. */
   Pick first(int count, StreamPoint newEnd) {
     AlertKeys some = keys.select(IntStream.range(0, count).toArray());
-    return new Pick(span, sheet, some, Arrays.copyOf(rows, count), isDense, hasLongHistories, newEnd);
+    return new Pick(
+        span, sheet, some, Arrays.copyOf(rows, count), isDense, hasLongHistories, newEnd);
   }
 }

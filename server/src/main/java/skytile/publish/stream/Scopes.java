@@ -3,7 +3,6 @@ package skytile.publish.stream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import skytile.owner.AlertKeys;
 import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
 import skytile.save.access.LedgerClient;
@@ -15,7 +14,6 @@ import skytile.save.access.LedgerClient;
 final class Scopes {
   /** With more parts than this on a node, one listing for all is cheaper than one for each. */
   private static final int MOST_PARTS = 16;
-
 
   private final LedgerClient ledger;
   private final Map<StreamPart, Integer> liveParts = new HashMap<>();

@@ -1,14 +1,13 @@
 package skytile.publish.stream;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import skytile.world.Futures;
-import java.time.Duration;
 import skytile.world.Scheduler;
 
 /**

@@ -1,7 +1,6 @@
 package skytile.publish.stream;
 
 import skytile.limit.MemoryShare;
-import skytile.limit.SpillFiles;
 
 /**
  * What one node's streams may cost. Past the first three, {@link skytile.limit.FairShare} says who
@@ -15,12 +14,7 @@ import skytile.limit.SpillFiles;
  * @param replay for the others
  */
 public record StreamLimits(
-    int streams,
-    int replays,
-    long filterBytes,
-    int chunkBytes,
-    Budget live,
-    Budget replay) {
+    int streams, int replays, long filterBytes, int chunkBytes, Budget live, Budget replay) {
 
   /** For a node with this {@code memory-mib}. */
   public static StreamLimits at(int memoryMib) {

@@ -7,7 +7,6 @@ import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
-import skytile.owner.TileOwners;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Watermarks;
@@ -55,7 +54,17 @@ public record StreamRange(
   }
 
   StreamRange resumingAfter(StreamKey mark) {
-    return new StreamRange(from, fromMjd, Optional.of(mark), digest, until, untilMjd, recipe, liveRecipe, lastPublished, ahead);
+    return new StreamRange(
+        from,
+        fromMjd,
+        Optional.of(mark),
+        digest,
+        until,
+        untilMjd,
+        recipe,
+        liveRecipe,
+        lastPublished,
+        ahead);
   }
 
   /** Where the stream starts. */
@@ -110,11 +119,10 @@ public record StreamRange(
   /**
    * Works out all but {@link #after}, and so needs only that alert's exposure.
    *
-   * <p>Doubt about the alert's exposure is judged after the watermarks are read. Before, the exposure
-   * might not be saved yet, and the stream would then resume in it unchecked.
+   * <p>Doubt about the alert's exposure is judged after the watermarks are read. Before, the
+   * exposure might not be saved yet, and the stream would then resume in it unchecked.
    */
-  static CompletableFuture<StreamRange> resolve(
-      Selection.Bounds bounds, LedgerClient ledger) {
+  static CompletableFuture<StreamRange> resolve(Selection.Bounds bounds, LedgerClient ledger) {
     return watermarks(bounds, ledger)
         .thenCompose(
             watermarks ->
@@ -144,7 +152,8 @@ public record StreamRange(
     if (bounds.after().map(Ids::exposureOf).orElse(0L) > watermarks.lastDecided()) {
       throw new NoSuchAlert(bounds.after().orElseThrow());
     }
-    boolean isLive = bounds.from().isEmpty() && bounds.fromMjd().isEmpty() && bounds.after().isEmpty();
+    boolean isLive =
+        bounds.from().isEmpty() && bounds.fromMjd().isEmpty() && bounds.after().isEmpty();
     long least =
         Math.max(
             isLive ? watermarks.lastPublished() + 1 : Math.max(1, bounds.from().orElse(1L)),
@@ -190,7 +199,7 @@ public record StreamRange(
                         new StreamRange(
                             from.join(),
                             bounds.fromMjd().orElse(0.0),
-Optional.empty(),
+                            Optional.empty(),
                             before,
                             last,
                             bounds.untilMjd(),

@@ -1,20 +1,17 @@
 package skytile.publish.stream;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import skytile.world.Futures;
-import skytile.world.Scheduler;
-import skytile.exposure.ExposureRecord;
-import skytile.exposure.Ids;
 import skytile.owner.TileOwners;
 import skytile.save.access.LedgerClient;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
 
 /**
  * Finds where new streams start. When a node dies, thousands resume here at once, within a few
- * exposures. They share their quorum reads, and find their alerts in the cached listings. Any thread
- * may use it.
+ * exposures. They share their quorum reads, and find their alerts in the cached listings. Any
+ * thread may use it.
  */
 final class StreamStarts {
   /** A subscriber may take this long to come over from a failed node, and still counts as live. */
@@ -58,7 +55,7 @@ final class StreamStarts {
                     .after()
                     .map(alertId -> resume(found, alertId))
                     .orElse(CompletableFuture.completedFuture(found))
-                    .thenApply(range -> new Start(range, lagOf(answer))));
+                    .thenApply(range -> new Start(range, lagOf(found))));
   }
 
   /** A shared read names no caller's own alert. */
@@ -69,8 +66,7 @@ final class StreamStarts {
   }
 
   private SubscriberLag lagOf(StreamRange found) {
-    return new SubscriberLag(
-        found.ahead(), found.lastPublished(), firstRecent(), loop.nanoTime());
+    return new SubscriberLag(found.ahead(), found.lastPublished(), firstRecent(), loop.nanoTime());
   }
 
   private long firstRecent() {
@@ -79,7 +75,9 @@ final class StreamStarts {
 
   private CompletableFuture<StreamRange> resume(StreamRange range, long alertId) {
     Optional<Long> cached = sheets.objectOf(alertId, range.recipe());
-    return (cached.isPresent() ? CompletableFuture.completedFuture(cached) : owners.objectOf(alertId))
+    return (cached.isPresent()
+            ? CompletableFuture.completedFuture(cached)
+            : owners.objectOf(alertId))
         .thenApply(object -> object.orElseThrow(() -> new StreamRange.NoSuchAlert(alertId)))
         .thenApply(object -> range.resumingAfter(new StreamRange.StreamKey(object, alertId)));
   }

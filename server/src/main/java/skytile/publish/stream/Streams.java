@@ -117,7 +117,8 @@ public final class Streams implements AutoCloseable {
         .thenApply(
             start -> {
               requireFit.accept(start.range().until());
-              return new OpenStream(this, selection, patch, start.range(), start.lag(), client, requireFit);
+              return new OpenStream(
+                  this, selection, patch, start.range(), start.lag(), client, requireFit);
             });
   }
 

@@ -2,11 +2,10 @@ package skytile.publish.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import java.time.Duration;
 import skytile.world.ManualClock;
 
 class SharedReadsTest {

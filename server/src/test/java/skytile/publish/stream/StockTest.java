@@ -144,7 +144,8 @@ class StockTest {
       }
     }
     for (Reader reader : readers) {
-      assertThat(reader.got).isEqualTo(LongStream.of(reader.pick.keys().alertIds()).boxed().toList());
+      assertThat(reader.got)
+          .isEqualTo(LongStream.of(reader.pick.keys().alertIds()).boxed().toList());
     }
   }
 
@@ -161,7 +162,9 @@ class StockTest {
 
     void step(int mostBytes) {
       int ordered = orders.isEmpty() ? got.size() : orders.getLast().to();
-      if (ordered < pick.size() && orders.size() < 3 && orders.stream().allMatch(Stock.Order::isGranted)) {
+      if (ordered < pick.size()
+          && orders.size() < 3
+          && orders.stream().allMatch(Stock.Order::isGranted)) {
         orders.add(stock.order(pick, ordered, true, mostBytes, 1));
       }
       if (orders.isEmpty() || !orders.element().ready().isDone()) {
@@ -195,7 +198,8 @@ class StockTest {
           pending.add(new Fetch(keys, new CompletableFuture<>()));
           return pending.getLast().chunk;
         };
-    return new Stock(maker, Runnable::run, clock, (long) chunks * CHUNK_BYTES, fetches, CHUNK_BYTES);
+    return new Stock(
+        maker, Runnable::run, clock, (long) chunks * CHUNK_BYTES, fetches, CHUNK_BYTES);
   }
 
   private void deliver(int index) {
