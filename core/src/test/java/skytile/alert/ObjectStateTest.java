@@ -223,7 +223,7 @@ class ObjectStateTest {
       }
       if (random.nextInt(120) == 0) {
         BitSet chips = BitSet.valueOf(new long[] {random.nextInt(1, 4)});
-        long gone = Math.max(1, exposure - random.nextInt(2) * random.nextInt(100));
+        long gone = Math.max(1, exposure - random.nextLong(2) * random.nextInt(100));
         star.withdrawn.add(new Withdrawal(gone, chips, exposure + random.nextInt(1, 4)));
       }
     }

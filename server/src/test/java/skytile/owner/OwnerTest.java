@@ -49,7 +49,7 @@ class OwnerTest {
         default -> {}
       }
       for (int asked = random.nextInt(3); asked > 0; asked--) {
-        long until = Math.max(1, last - random.nextInt(2) * random.nextInt(3));
+        long until = Math.max(1, last - random.nextLong(2) * random.nextInt(3));
         AlertKeys rows =
             shard
                 .alerts(until - random.nextInt(2), until)
