@@ -1,6 +1,5 @@
 package skytile.alert;
 
-
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +94,7 @@ final class Assessor {
 
   void endObject() {
     if (keeper != null && state != null) {
-      keeper.taker().accept(state);
+      keeper.take(state);
       state = null;
     }
   }
@@ -216,7 +215,9 @@ final class Assessor {
             limits.before(
                 objectId, anchor, twins.exposureId[own], mjd, detectedIn, known, withdrawals),
             leftOut);
-    if (keeper != null && detections >= keeper.leastHistory()) {
+    if (keeper != null
+        && detections >= ObjectState.LEAST_HISTORY
+        && keeper.wants(objectId, detections)) {
       state = ObjectState.after(recipe, objectId, history, walked, twins, own);
     }
     return walked;

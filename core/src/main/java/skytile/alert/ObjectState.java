@@ -3,7 +3,6 @@ package skytile.alert;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Assessor.Assessment;
 import skytile.coverage.LastLimits;
@@ -19,8 +18,15 @@ import skytile.sky.Vector;
  * thread at a time may use it.
  */
 public final class ObjectState {
-  /** Takes the states of objects that have at least so many earlier detections. */
-  public record Keeper(int leastHistory, Consumer<ObjectState> taker) {}
+  /** Takes the states that walks leave. */
+  public interface Keeper {
+    /** Whether to make the state of an object that was just walked, which costs as much again. */
+    default boolean wants(long objectId, int detections) {
+      return true;
+    }
+
+    void take(ObjectState state);
+  }
 
   /** A shorter history costs less to walk than to keep. */
   public static final int LEAST_HISTORY = 56;

@@ -90,7 +90,7 @@ class ObjectStateTest {
               .toArray();
       if (rest.length > 0) {
         walkedRows += curve.size();
-        var keeper = new ObjectState.Keeper(ObjectState.LEAST_HISTORY, made -> state = made);
+        ObjectState.Keeper keeper = made -> state = made;
         CurveSource all = isPaged ? new InPages() : records(curve);
         Alerts walked =
             recipe.buildLight(objects(rest), rest, all, LastLimits.NONE, withdrawals, keeper);
@@ -173,6 +173,35 @@ class ObjectStateTest {
     }
     assertThat(fromState).isGreaterThan(alerts / 2);
     assertThat(outbursts).isGreaterThan(alerts / 100);
+  }
+
+  @Test
+  void aWildFluxAtTheStartOfANightHidesNoOutburst() {
+    Star star = new Star(3, false);
+    IntStream.range(0, 200).forEach(day -> see(star, day, 0, 400 + day % 7));
+    see(star, 200, 0, -1e6f);
+    see(star, 200.1, 0, 3000);
+    assertThat(see(star, 201, 0, 3500).doubles(AlertField.OUTBURST)[0]).isPositive();
+  }
+
+  @Test
+  void theRateRunsFromTheStrongestOfTwoAtOneTimeInAThinnedNight() {
+    Star star = new Star(3, false);
+    IntStream.range(0, 100).forEach(visit -> see(star, visit * 0.001, 0, 400));
+    see(star, 0.2, 0, 500);
+    see(star, 0.2, 0, 900);
+    see(star, 0.3, 1, 400);
+    int before = star.fromState;
+    assertThat(see(star, 1.2, 0, 900).doubles(AlertField.RISE_RATE)[0]).isZero();
+    assertThat(star.fromState).isEqualTo(before + 1);
+  }
+
+  /** Adds a detection, and gives its alert. */
+  private static AlertColumns see(Star star, double day, int band, float flux) {
+    long id = Ids.alertId(star.curve.size() + 1L, 0);
+    star.curve.add(new Seen(id, 60_000 + day, band, flux, 50, 0));
+    return AlertColumns.decode(
+        star.recipe.schema(), star.alertsFrom(Ids.exposureOf(id)).get(id), 1);
   }
 
   /** A random cadence and light curve, with or without each kind of mischief. */

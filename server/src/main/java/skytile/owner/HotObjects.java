@@ -1,5 +1,6 @@
 package skytile.owner;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -13,12 +14,16 @@ import skytile.world.Disposable;
  *
  * <p>Fields come round in turn, so if each new state pushed out the oldest, none would ever be used
  * once they are too many. A state therefore gives way only when it has been idle for a while, or to
- * that of a much longer history.
+ * that of a much longer history. And most fields do not return for days, so beyond a quarter of the
+ * budget an object must come back before it gets one.
  */
 final class HotObjects {
   static final Duration IDLE = Duration.ofSeconds(15);
 
   private static final int ENTRY_BYTES = 80;
+
+  /** One walk is remembered for so much of the budget: several times as many as states fit. */
+  private static final int BYTES_FOR_A_WALK = 256;
 
   private record Kept(StoreTag tag, ObjectState state, long bytes, long sinceNanos) {}
 
@@ -27,6 +32,19 @@ final class HotObjects {
     final Long2ObjectLinkedOpenHashMap<Kept> byObject = new Long2ObjectLinkedOpenHashMap<>();
 
     long bytes;
+
+    /** Hashes of objects that were lately walked, each in the one place that it may take. */
+    int[] walked = {};
+
+    /** Says whether it was there already. */
+    boolean noteWalk(long objectId, int places) {
+      walked = walked.length == 0 ? new int[places] : walked;
+      long hash = HashCommon.murmurHash3(objectId);
+      int place = (int) Math.unsignedMultiplyHigh(hash, places);
+      boolean wasThere = walked[place] == (int) hash;
+      walked[place] = (int) hash;
+      return wasThere;
+    }
 
     @Nullable Kept remove(long objectId) {
       Kept kept = byObject.remove(objectId);
@@ -66,12 +84,15 @@ final class HotObjects {
     }
   }
 
-  /** The shortest history whose state could be kept now. */
-  synchronized int leastHistory() {
+  /** Notes that an object was walked, and says whether its state is worth making. */
+  synchronized boolean wants(long objectId, int detections) {
     Contents held = contents.get();
-    return held.bytes < maxBytes - maxBytes / 256
-        ? ObjectState.LEAST_HISTORY
-        : leastToReplaceOldest(held, nanoTime.getAsLong());
+    boolean isBack = held.noteWalk(objectId, (int) (1 + maxBytes / BYTES_FOR_A_WALK));
+    if (held.bytes < maxBytes / 4) {
+      return true;
+    }
+    boolean hasRoom = held.bytes < maxBytes - maxBytes / 64;
+    return isBack && (hasRoom || detections >= leastToReplaceOldest(held, nanoTime.getAsLong()));
   }
 
   synchronized long bytes() {

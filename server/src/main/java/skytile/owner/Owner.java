@@ -100,13 +100,19 @@ final class Owner {
       @Nullable ObjectState[] states,
       RecentHeads.Draft draft) {
     var keeper =
-        new ObjectState.Keeper(
-            hot.leastHistory(),
-            state -> {
-              int object = Arrays.binarySearch(objects, state.objectId());
-              ObjectState old = states[object];
-              states[object] = old == null || old.through() <= state.through() ? state : old;
-            });
+        new ObjectState.Keeper() {
+          @Override
+          public boolean wants(long objectId, int detections) {
+            return hot.wants(objectId, detections);
+          }
+
+          @Override
+          public void take(ObjectState state) {
+            int object = Arrays.binarySearch(objects, state.objectId());
+            ObjectState old = states[object];
+            states[object] = old == null || old.through() <= state.through() ? state : old;
+          }
+        };
     Alerts light = reading.walk(rows, keeper);
     for (int row = 0; row < rows.size(); row++) {
       draft.add(rows.alertIds()[row], light.heads(), light.headStart(row), light.headEnds()[row]);

@@ -120,14 +120,18 @@ class OwnerTest {
   }
 
   @Test
-  void idleObjectsGiveWayToANewField() {
+  void idleObjectsGiveWayToAFieldThatComesBack() {
     StaredShard shard = aged(100, 70);
     Owner owner = owner(new HotObjects(60_000, () -> nowNanos), 0);
-    owner.heads(0, reading(shard, 3), shard.alerts(60, 60).where(row -> row >= 30));
+    for (long exposure = 60; exposure <= 62; exposure++) {
+      owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure).where(row -> row >= 5));
+    }
+    long before = heads("state");
     nowNanos += HotObjects.IDLE.toNanos();
-    owner.heads(0, reading(shard, 3), shard.alerts(61, 61).where(row -> row < 30));
-    owner.heads(0, reading(shard, 3), shard.alerts(62, 62).where(row -> row < 30));
-    assertThat(heads("state")).isEqualTo(30);
+    for (long exposure = 63; exposure <= 66; exposure++) {
+      owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure).where(row -> row < 5));
+    }
+    assertThat(heads("state") - before).as("from the third visit on").isEqualTo(10);
   }
 
   @Test
