@@ -56,7 +56,7 @@ public final class ExposureFile {
                     rows,
                     (first, block, count) -> {
                       for (int i = 0; i < count; i++) {
-                        block[i] = exposure.keys()[first + i] - (first + i);
+                        block[i] = (long) exposure.keys()[first + i] - (first + i);
                       }
                     }), // sources count up
                 PackedColumn.of(

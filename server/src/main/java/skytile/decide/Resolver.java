@@ -238,7 +238,11 @@ public final class Resolver {
   private void fill(Ledger ledger) {
     offers.headMap(ledger.lastSaved(), true).clear();
     boolean goesOn = !isPaused;
-    while (goesOn && matching() < (isAtOwners() ? MAX_MATCHING_AT_OWNERS : MAX_MATCHING_HERE)) {
+    // Where entries go one at a time, exposures must gather, or each would wait for its own commit.
+    int maxBatches = ledger.has(FeatureLevel.EDITIONS) ? Integer.MAX_VALUE : 2;
+    while (goesOn
+        && pipeline.size() < maxBatches
+        && matching() < (isAtOwners() ? MAX_MATCHING_AT_OWNERS : MAX_MATCHING_HERE)) {
       long after = pipeline.isEmpty() ? ledger.lastDecided() : pipeline.getLast().through;
       goesOn = after < ledger.lastSaved() ? beginSaved(ledger, after) : beginOffered(ledger, after);
     }

@@ -103,7 +103,7 @@ class PipelineTest {
   }
 
   @Test
-  void besideAVoterThatWouldSkipTheDigestEntriesGoOneAtATime() {
+  void besideAVoterThatWouldSkipTheDigestEntriesGoOneAtATimeAndKeepUp() {
     Site old =
         LongStream.iterate(1, seed -> seed + 1)
             .mapToObj(seed -> new Site(new Timeline(seed), map -> map.withFeatureLevel(1)))
@@ -116,7 +116,9 @@ class PipelineTest {
         night -> {
           night.delay(ROUND_TRIP);
           night.observe(1);
-          assertThat(old.timeline.runUntil(() -> night.uncommitted().size() > 1, MINUTE)).isFalse();
+          Duration twiceTheNight = Duration.ofNanos(2 * EXPOSURES * GAP);
+          assertThat(old.timeline.runUntil(() -> night.uncommitted().size() > 1, twiceTheNight))
+              .isFalse();
           assertThat(old.machines.get(1).services.ledger().lastWatermarks().lastPublished())
               .isEqualTo(EXPOSURES);
           return true;
@@ -154,7 +156,7 @@ class PipelineTest {
     night.observe(1);
     List<Long> waits = new ArrayList<>();
     while (waits.size() < EXPOSURES) {
-      long id = waits.size() + 1;
+      long id = waits.size() + 1L;
       night.await(() -> alerts.size() >= id * ROWS && night.savedNanos.containsKey(id));
       waits.add(night.site.timeline.now() - night.savedNanos.get(id));
     }
