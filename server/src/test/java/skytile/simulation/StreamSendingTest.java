@@ -80,18 +80,21 @@ class StreamSendingTest {
       reader.take();
       assertThat(finish(reader)).isEqualTo(expected.get(readers.indexOf(reader)));
     }
+    assertThat(sender.rewinds()).isPositive();
     assertThat(sender.unsentBytes()).isZero();
   }
 
   @Test
-  void blocksEndEarlyWhileUnfinishedOnesHoldTooMuch() throws IOException {
+  void blocksEndAtTheSameAlertsThoughNoMemoryHoldsThemAllUnfinished() {
     expose(1500, Duration.ofSeconds(5));
     Asked asked = new Asked(Optional.empty(), _ -> AvroContainer.PLAIN, ALONE);
-    byte[] usual = finish(open(asked, last, () -> 0));
-    sender = new StreamSender(machine.life.world(), 200_000, 1);
-    byte[] early = finish(open(asked, last, () -> 0));
-    assertThat(early.length).isGreaterThan(usual.length);
-    assertThat(records(early)).hasSize(1500).isEqualTo(records(usual));
+    byte[] alone = finish(open(asked, last, () -> 0));
+    sender = new StreamSender(machine.life.world(), 600_000, 1);
+    List<SimulatedSocket> crowd =
+        Stream.generate(() -> new SimulatedSocket(machine.life, () -> 0)).limit(30).toList();
+    crowd.forEach(reader -> connect(asked, 1, last, reader));
+    crowd.forEach(reader -> assertThat(finish(reader)).isEqualTo(alone));
+    assertThat(sender.rewinds()).isPositive();
   }
 
   @ParameterizedTest
@@ -188,6 +191,7 @@ class StreamSendingTest {
   private SimulatedSocket open(Asked asked, long until, LongSupplier pauseNanos) {
     SimulatedSocket reader = new SimulatedSocket(machine.life, pauseNanos);
     connect(asked, 1, until, reader);
+    site.timeline.rest(Duration.ofMillis(20));
     return reader;
   }
 
@@ -197,7 +201,6 @@ class StreamSendingTest {
     site.insist(
         node -> node.streams().open(selection, reader),
         stream -> sender.connect(stream, asked.formats, asked.framing, reader));
-    site.timeline.rest(Duration.ofMillis(20));
   }
 
   private byte[] finish(SimulatedSocket reader) {

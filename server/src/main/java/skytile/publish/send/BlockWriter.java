@@ -24,8 +24,8 @@ import skytile.world.Unavailable;
 
 /**
  * Cuts a subscription's alerts into blocks, for its {@link Outbox}. A block ends with the alert
- * that fills it, or with its exposure, and a long alert is a block by itself. Only while unfinished
- * blocks hold too much memory does one end sooner, and never on a stripe.
+ * that fills it, or with its exposure, and a long alert is a block by itself. So the bytes depend
+ * on the alerts and the format alone.
  */
 final class BlockWriter implements Subscriber {
   private static final Logger LOG = LoggerFactory.getLogger(BlockWriter.class);
@@ -94,7 +94,7 @@ final class BlockWriter implements Subscriber {
   void start() {
     stream.keepUntil(socket.closed());
     sender.lateness.watch(stream, progress.format().isRendered(), outbox::readerNanos);
-    Futures.whenDone(socket.closed(), () -> executor.execute(this::discard));
+    Futures.whenDone(socket.closed(), () -> executor.execute(this::dropUnfinished));
     executor.execute(
         () -> {
           progress.mark();
@@ -133,9 +133,11 @@ final class BlockWriter implements Subscriber {
       gather(chunk, end++);
     }
     lastAlertId = chunk.alertId(end - 1);
-    if (length >= blockBytes || !pause()) {
+    if (length >= blockBytes) {
       finishBlock();
       outbox.flush();
+    } else {
+      pause();
     }
     return end;
   }
@@ -153,20 +155,24 @@ final class BlockWriter implements Subscriber {
     }
   }
 
-  /** Says whether there is memory for the block to stay unfinished. */
-  private boolean pause() {
-    if (gathered == null) {
-      return true;
+  private void pause() {
+    if (gathered != null && !gathered.isDropped()) {
+      gathered.pause();
+      if (countUnfinished(gathered.bytes().weight())) {
+        return;
+      }
     }
-    gathered.pause();
-    double filled = countUnfinished(gathered.bytes().weight());
-    if (framing.stripes() > 1 && filled > 2) {
-      throw new Unavailable("the unfinished blocks of stripes hold too much memory");
-    }
-    return framing.stripes() > 1 || filled <= 1;
+    dropUnfinished();
   }
 
-  private double countUnfinished(long bytes) {
+  private void dropUnfinished() {
+    if (gathered != null) {
+      gathered.drop();
+      boolean _ = countUnfinished(0);
+    }
+  }
+
+  private boolean countUnfinished(long bytes) {
     long more = bytes - unfinishedBytes;
     unfinishedBytes = bytes;
     return sender.memory.countUnfinished(more);
@@ -214,7 +220,9 @@ final class BlockWriter implements Subscriber {
 
   @Override
   public void heartbeat() {
-    if (room().isDone() && !hasEnded) {
+    if (!room().isDone()) {
+      dropUnfinished();
+    } else if (!hasEnded) {
       progress.heartbeat();
       outbox.flush();
     }
@@ -247,6 +255,7 @@ final class BlockWriter implements Subscriber {
     }
     refill = new Refill(outbox, dropped, lastAlertId, this::newBlock, this::fill);
     awaitsRewind = true;
+    sender.rewinds.incrementAndGet();
     stream.rewind(dropped.getFirst().firstObjectId, dropped.getFirst().firstAlertId);
   }
 
@@ -265,21 +274,21 @@ final class BlockWriter implements Subscriber {
     }
     progress.beforeBlock();
     if (gathered != null) {
-      OpenBlock source = takeGathered(gathered);
       var block = new Unsent.Block(progress.format(), firstObjectId, firstAlertId, count);
-      outbox.add(block, source);
-      fill(block, source);
+      if (gathered.isDropped()) {
+        gathered.drop();
+        outbox.addDropped(block);
+      } else {
+        gathered.finish();
+        outbox.add(block, gathered);
+        fill(block, gathered);
+      }
+      gathered = null;
+      boolean _ = countUnfinished(0);
     }
     blocks++;
     count = 0;
     length = 0;
-  }
-
-  private OpenBlock takeGathered(OpenBlock block) {
-    double _ = countUnfinished(0);
-    gathered = null;
-    block.finish();
-    return block;
   }
 
   private void fill(Unsent.Block block, OpenBlock source) {
@@ -295,12 +304,6 @@ final class BlockWriter implements Subscriber {
             .thenAccept(bytes -> outbox.fill(block, source, bytes));
     if (filled.state() != CompletableFuture.State.SUCCESS) {
       Futures.listen(filled, _ -> outbox.flush(), this::cut);
-    }
-  }
-
-  private void discard() {
-    if (gathered != null) {
-      takeGathered(gathered).bytes().release();
     }
   }
 

@@ -34,6 +34,7 @@ final class OpenBlock {
   private int runBytes;
 
   private int count;
+  private int droppedBytes;
 
   OpenBlock(StreamFormat format, Optional<Watchlist> toMatch) {
     tagBytes = format.isTagged() ? AlertBytes.TAG_BYTES : 0;
@@ -84,6 +85,17 @@ final class OpenBlock {
     latest.release();
   }
 
+  /** Lets go of its alerts. It goes on counting, so the block ends where it would have. */
+  void drop() {
+    finish();
+    droppedBytes += bytes.length();
+    bytes.release();
+  }
+
+  boolean isDropped() {
+    return droppedBytes > 0;
+  }
+
   void finish() {
     endRun();
     bytes.share(latest);
@@ -96,7 +108,7 @@ final class OpenBlock {
   }
 
   int length() {
-    return bytes.length() + latest.length() + runBytes;
+    return droppedBytes + bytes.length() + latest.length() + runBytes;
   }
 
   /** They and their starts are kept only for a format that is rendered. */

@@ -104,6 +104,12 @@ final class Outbox {
     items.add(block);
   }
 
+  /** Queues a block that was dropped before it was finished. */
+  synchronized void addDropped(Unsent.Block block) {
+    items.add(block);
+    blocks = blocks == Blocks.ASKED_FOR ? blocks : Blocks.DROPPED;
+  }
+
   /** Gives a block its bytes, or releases them if it has been dropped meanwhile. */
   synchronized void fill(Unsent.Block block, OpenBlock source, SlabRanges bytes) {
     if (source.equals(block.source) && !isClosed) {
@@ -155,19 +161,18 @@ final class Outbox {
     return isFull ? -1 - waitedNanos : waitedNanos;
   }
 
-  /** Lets go of all its memory, and returns how many blocks that drops. */
-  synchronized int drop() {
-    int dropped = 0;
+  /** Lets go of all its memory. */
+  synchronized void drop() {
+    boolean dropsBlock = false;
     for (Unsent item : items) {
-      dropped += item instanceof Unsent.Block block && !block.isDropped() ? 1 : 0;
+      dropsBlock |= item instanceof Unsent.Block block && !block.isDropped();
       letGo(item);
     }
-    if (dropped > 0) {
+    if (dropsBlock) {
       blocks = blocks == Blocks.ASKED_FOR ? blocks : Blocks.DROPPED;
       windowBytes = LEAST_WINDOW_BYTES;
       closeRoomIfFull();
     }
-    return dropped;
   }
 
   /** Returns all its blocks, to be {@linkplain #regather gathered again} in order. */
@@ -175,7 +180,7 @@ final class Outbox {
     List<Unsent.Block> all = new ArrayList<>();
     CompletableFuture<?> opened;
     synchronized (this) {
-      int _ = drop();
+      drop();
       blocks = Blocks.REFILLING;
       for (Unsent item : items) {
         if (item instanceof Unsent.Block block) {
@@ -263,7 +268,9 @@ final class Outbox {
       alert.isReading = true;
       return () -> read(alert);
     }
-    if (items.peek() instanceof Unsent.Block && blocks == Blocks.DROPPED) {
+    if (items.peek() instanceof Unsent.Block first
+        && first.isDropped()
+        && blocks == Blocks.DROPPED) {
       blocks = Blocks.ASKED_FOR;
       return askForRefill;
     }

@@ -2,8 +2,6 @@ package skytile.publish.send;
 
 import static java.util.Comparator.comparingLong;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Metrics;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,10 +24,6 @@ final class SendMemory {
 
   private final AtomicLong unfinishedBytes = new AtomicLong();
   private final AtomicLong numbers = new AtomicLong();
-  private final Counter drops =
-      Counter.builder("skytile.stream.dropped.blocks")
-          .description("Unsent blocks that were dropped for memory, to be built again")
-          .register(Metrics.globalRegistry);
 
   SendMemory(long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -65,31 +59,31 @@ final class SendMemory {
     }
   }
 
-  /**
-   * Notes a change in what unfinished blocks hold. Dropping those would never let them finish.
-   *
-   * @return how many times their own budget they all hold now
-   */
-  double countUnfinished(long bytes) {
-    return unfinishedBytes.addAndGet(bytes) / (budgetBytes / 2.0);
+  /** Notes a change in what unfinished blocks hold, and says whether they leave the others room. */
+  boolean countUnfinished(long bytes) {
+    return unfinishedBytes.addAndGet(bytes) <= budgetBytes / 3 * 2;
+  }
+
+  private long mostUnsentBytes() {
+    return Math.max(budgetBytes / 3, budgetBytes - unfinishedBytes.get());
   }
 
   /** Called after counting more, and under no outbox's lock. */
   void trim() {
-    if (unsentBytes() > budgetBytes) {
+    if (unsentBytes() > mostUnsentBytes()) {
       sweep();
     }
   }
 
   private synchronized void sweep() {
-    if (unsentBytes() > budgetBytes) {
+    if (unsentBytes() > mostUnsentBytes()) {
       outboxes.stream()
           .map(outbox -> new Ranked(outbox, outbox.rankToDrop()))
           .sorted(comparingLong(Ranked::rank).thenComparingLong(it -> it.outbox.number))
-          .takeWhile(_ -> unsentBytes() > budgetBytes / 4 * 3)
+          .takeWhile(_ -> unsentBytes() > mostUnsentBytes() / 4 * 3)
           .forEach(
               it -> {
-                drops.increment(it.outbox.drop());
+                it.outbox.drop();
                 it.outbox.wake();
               });
     }

@@ -1,6 +1,7 @@
 package skytile.publish.send;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import skytile.alert.AlertSchema;
@@ -11,29 +12,30 @@ import skytile.world.World;
 /** Takes a node's streams from their alerts' bytes to their sockets. Any thread may use it. */
 public final class StreamSender {
   /** Several of the largest blocks fit. */
-  private static final long LEAST_BUDGET_BYTES = 24 << 20;
+  private static final long LEAST_BUDGET_BYTES = 36 << 20;
 
   final LongSupplier clock;
   final SendMemory memory;
   final Renderer renderer;
   final Lateness lateness;
+  final AtomicLong rewinds = new AtomicLong();
 
   public StreamSender(World world, StreamLimits limits) {
     this(
         world,
-        Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 4),
+        Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 8 * 3),
         limits.live().renders());
   }
 
   /**
    * Makes one.
    *
-   * @param budgetBytes for unsent blocks. Unfinished and cached ones may each take half as much
+   * @param budgetBytes for unfinished and unsent blocks. Cached ones may take a third as much
    */
   public StreamSender(World world, long budgetBytes, int renders) {
     clock = world.loop()::nanoTime;
     memory = new SendMemory(budgetBytes);
-    renderer = new Renderer(world.senders(), renders, budgetBytes / 2);
+    renderer = new Renderer(world.senders(), renders, budgetBytes / 3);
     lateness = new Lateness(world.loop(), world.senders());
   }
 
@@ -49,6 +51,11 @@ public final class StreamSender {
   /** How late this node itself is in handing alerts to readers that keep up. */
   public Duration lateness() {
     return lateness.latest();
+  }
+
+  /** How often a stream has gone back for blocks that were dropped. */
+  public long rewinds() {
+    return rewinds.get();
   }
 
   /** The memory that unsent blocks keep alive. */

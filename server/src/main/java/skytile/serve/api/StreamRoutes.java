@@ -1,6 +1,7 @@
 package skytile.serve.api;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,9 @@ public final class StreamRoutes {
     this.subscribers = subscribers;
     this.streams = streams;
     this.sender = sender;
+    FunctionCounter.builder("skytile.stream.rewinds", sender, StreamSender::rewinds)
+        .description("How often a stream has gone back for blocks that were dropped for memory")
+        .register(Metrics.globalRegistry);
   }
 
   public List<Route> routes() {
