@@ -17,7 +17,7 @@ public record StreamPart(int index, int count, boolean isByPlace) {
   private static final int FIRST_RECIPE_BY_PLACE = 3;
 
   /** Larger cells are cheaper to read, and smaller ones divide a small field more evenly. */
-  private static final int CELL_ORDER = 11;
+  private static final int CELL_ORDER = 10;
 
   /**
    * 2^64 over the golden ratio. Its multiples deal any run of cells evenly to any count of parts.

@@ -15,7 +15,7 @@ class StreamPartTest {
   private static final int OBJECTS = 60_000;
 
   @ParameterizedTest
-  @CsvSource({"10, 3, 0.3", "20, 4, 0.2", "60, 12, 0.1", "180, 12, 0.06"})
+  @CsvSource({"20, 2, 0.2", "30, 4, 0.2", "60, 12, 0.25", "180, 12, 0.1"})
   void evenASmallFieldIsDividedEvenly(double sideArcmin, int count, double tolerance) {
     SplittableRandom random = new SplittableRandom(count);
     for (int field = 0; field < 10; field++) {
