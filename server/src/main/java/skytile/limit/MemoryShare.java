@@ -31,6 +31,7 @@ public enum MemoryShare {
 
   // Caches on the heap.
   FILE_CACHE(80),
+  RUN_DIRECTORIES(64),
   TIME_TABLES(48),
   HOT_HISTORIES(448),
   SLICE_CACHE(96),

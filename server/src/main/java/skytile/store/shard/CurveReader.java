@@ -50,16 +50,6 @@ final class CurveReader {
     return places.nextObject(from);
   }
 
-  /** The length of the pieces that {@link #take} would read. */
-  long measure(long objectId) {
-    long length = 0;
-    places.start(objectId, floorId);
-    for (Layer.Place place = places.next(); place != null; place = places.next()) {
-      length += place.recordBytes();
-    }
-    return length;
-  }
-
   /**
    * Takes an object's detections past an id, and gives {@link #WHOLE}, or else the id to go on
    * after in another read.

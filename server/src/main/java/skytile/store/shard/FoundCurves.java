@@ -60,12 +60,23 @@ public final class FoundCurves implements AutoCloseable {
 
   /** Of what was found, up to an exposure. It reads only blocks that one of the bounds may cut. */
   public Sizes sizes(long through) {
+    return sizes(through, true);
+  }
+
+  /** The same for all that was found, but a block that goes on past its end may count whole. */
+  long[] mostBytes() {
+    return sizes(through, false).bytes;
+  }
+
+  private Sizes sizes(long through, boolean isExact) {
     Sizes sizes = new Sizes(new int[objectIds.length], new long[objectIds.length]);
     List<OpenCurves.Part> cut = new ArrayList<>();
     for (int object = 0; object < objectIds.length; object++) {
       Tally tally = new Tally();
       for (int at = starts[object]; at < starts[object + 1]; at++) {
-        if (!places.get(at).count(afters[object], within(through), tally)) {
+        Layer.Place place = places.get(at);
+        if (!place.count(afters[object], within(through), tally)
+            && (isExact || !place.count(afters[object], Long.MAX_VALUE, tally))) {
           cut.add(new OpenCurves.Part(object, afters[object], at, at + 1));
         }
       }

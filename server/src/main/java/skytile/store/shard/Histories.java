@@ -27,8 +27,7 @@ public final class Histories implements AutoCloseable {
     hot = cache.get(token, objectIds);
     long[] afters = new long[objectIds.length];
     for (int object = 0; object < afters.length; object++) {
-      HotHistory history = hot[object];
-      afters[object] = history == null ? 0 : history.through();
+      afters[object] = HotHistory.markOf(hot[object]).through();
     }
     found = finder.apply(afters);
     open = found.open(ExtrasWanted.NONE);
@@ -52,7 +51,7 @@ public final class Histories implements AutoCloseable {
     }
     long last = found.within(through);
     try {
-      if (history.through() < last) {
+      if (HotHistory.markOf(history).through() < last) {
         open.write(object, last, history);
         history.completeThrough(last);
       }

@@ -31,9 +31,13 @@ final class HotHistories {
   }
 
   private static final class Entry {
-    final HotHistory history = new HotHistory();
+    final HotHistory history;
     long bytes;
     long lastUse;
+
+    Entry(long expectedBytes) {
+      history = new HotHistory(expectedBytes);
+    }
   }
 
   private static final class Contents {
@@ -85,7 +89,7 @@ final class HotHistories {
       }
       dropOldest(held);
     }
-    return held.entries.computeIfAbsent(key, _ -> new Entry()).history;
+    return held.entries.computeIfAbsent(key, _ -> new Entry(bytes)).history;
   }
 
   /** It is 0 if that is not known. */

@@ -2,6 +2,7 @@ package skytile.store.shard;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
 import skytile.wire.ByteSink;
@@ -11,40 +12,63 @@ import skytile.wire.ByteSink;
  * Several may append the same tail at once, since a record that it has is passed over.
  */
 final class HotHistory implements ByteSink {
-  private static final int CHUNK_BYTES = 4 << 10;
+  /** It has every detection up to this exposure, and those take so many bytes. */
+  record Mark(long through, long bytes) {}
+
+  private static final Mark START = new Mark(0, 0);
+  private static final int LEAST_CHUNK_BYTES = 4 << 10;
+  private static final int MOST_CHUNK_BYTES = 128 << 10;
+  private static final int CHUNK_OVERHEAD_BYTES = 64;
 
   /** Whole records. */
   private static final class Chunk {
-    final byte[] bytes = new byte[CHUNK_BYTES];
+    final byte[] bytes;
     int end;
     long lastId;
+
+    Chunk(int length) {
+      bytes = new byte[length];
+    }
   }
 
-  private final List<Chunk> chunks = new ArrayList<>(List.of(new Chunk()));
-  private long through;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private final long expectedBytes;
+  private Chunk last = new Chunk(0);
+  private long bytes;
+  private long memoryBytes = 256;
+  private volatile Mark mark = START;
 
-  /** It has every detection up to this exposure. */
-  synchronized long through() {
-    return through;
+  HotHistory(long expectedBytes) {
+    this.expectedBytes = expectedBytes;
   }
 
+  static Mark markOf(@Nullable HotHistory history) {
+    return history == null ? START : history.mark;
+  }
+
+  /** If another thread has appended later rows meanwhile, the mark is left to that one. */
   synchronized void completeThrough(long exposureId) {
-    through = Math.max(through, exposureId);
+    if (exposureId > mark.through && last.lastId <= Ids.lastOf(exposureId)) {
+      mark = new Mark(exposureId, bytes);
+    }
   }
 
   /** The records must leave no gap after those that it has. */
   @Override
   public synchronized void append(byte[] records, int from, int to) {
-    Chunk last = chunks.getLast();
+
     for (var record = new DetectionCodec.Reader(records, from, to); record.next(); ) {
       int length = record.end() - record.start();
       if (record.id() > last.lastId) {
-        if (last.end + length > CHUNK_BYTES) {
-          last = new Chunk();
-          chunks.add(last);
+        if (last.end + length > last.bytes.length) {
+          chunks.add(
+              new Chunk(Math.clamp(expectedBytes - bytes, LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES)));
+          last = chunks.getLast();
+          memoryBytes += last.bytes.length + CHUNK_OVERHEAD_BYTES;
         }
         System.arraycopy(records, record.start(), last.bytes, last.end, length);
         last.end += length;
+        bytes += length;
         last.lastId = record.id();
       }
     }
@@ -62,6 +86,6 @@ final class HotHistory implements ByteSink {
   }
 
   synchronized long memoryBytes() {
-    return 256 + (CHUNK_BYTES + 64L) * chunks.size();
+    return memoryBytes;
   }
 }

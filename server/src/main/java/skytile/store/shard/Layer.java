@@ -40,6 +40,11 @@ sealed interface Layer permits MemoryLayer, Run {
      */
     long seek(long key);
 
+    /** The same if it has this object. If not, it may give any later id up to the next object's. */
+    default long seekExactly(long key) {
+      return seek(key);
+    }
+
     /** Moves to the same object's next piece, if it has one. */
     default boolean nextPiece() {
       return false;

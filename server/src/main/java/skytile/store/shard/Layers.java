@@ -179,14 +179,6 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     return new CurveReader(layers, region, SeekHints.keys(ids), extras, maxBytes);
   }
 
-  int[] lightCurveBytes(long[] objectIds, long through) {
-    CurveReader reader = reader(objectIds, through, ExtrasWanted.NONE, Long.MAX_VALUE);
-    int[] lengths = new int[objectIds.length];
-    Arrays.setAll(
-        lengths, object -> Math.clamp(reader.measure(objectIds[object]), 0, Integer.MAX_VALUE));
-    return lengths;
-  }
-
   LightCurves lightCurves(long[] objectIds, long through) {
     CurveReader reader = reader(objectIds, through, ExtrasWanted.ALL, Long.MAX_VALUE);
     for (int object = 0; object < objectIds.length; object++) {

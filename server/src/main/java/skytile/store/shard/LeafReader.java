@@ -1,5 +1,6 @@
 package skytile.store.shard;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import skytile.world.Extents;
 
 /**
@@ -23,33 +24,54 @@ final class LeafReader {
   /**
    * Checks only this leaf, so that a flipped bit in another fails no read that can do without it.
    */
-  <L> L leaf(Block directory, int entry, TableCursor.Parser<L> parser) {
+  <L> L leaf(Directory parent, int entry, TableCursor.Parser<L> parser) {
+    Block directory = parent.leaves;
     long position = directory.position(entry);
     while (next < held.size() && held.position(next) < position) {
       next++;
     }
     if (next == held.size() || held.position(next) != position) {
-      readFrom(directory, entry);
+      readFrom(parent, entry);
     }
     int offset = held.target(next);
     file.check(bytes, offset, held.length(next), directory.checksum(entry), position);
     return parser.parse(bytes, offset, held.length(next));
   }
 
-  private void readFrom(Block directory, int first) {
-    held = new Extents(MAX_LEAVES);
+  private void readFrom(Directory parent, int first) {
+    IntArrayList entries = new IntArrayList();
+    for (int entry = first;
+        entry >= 0 && entries.size() < MAX_LEAVES;
+        entry = nextWanted(parent, entry)) {
+      entries.add(entry);
+    }
+    held = new Extents(entries.size());
     next = 0;
     int total = 0;
-    for (int entry = first; held.size() < MAX_LEAVES; ) {
-      held.add(directory.position(entry), directory.length(entry), total);
-      total += directory.length(entry);
-      long key = wanted.after(directory.key(entry));
-      if (key <= directory.key(entry) || !directory.reaches(key)) {
-        break;
-      }
-      entry = directory.ceiling(key, entry + 1);
+    for (int at = 0; at < entries.size(); at++) {
+      held.add(
+          parent.leaves.position(entries.getInt(at)),
+          parent.leaves.length(entries.getInt(at)),
+          total);
+      total += held.length(at);
     }
     bytes = new byte[total];
     file.read(held, bytes);
+  }
+
+  /** It is -1 if the directory has none. */
+  private int nextWanted(Directory parent, int last) {
+    int entry = last;
+    for (long key = parent.leaves.key(last); ; ) {
+      long later = wanted.after(key);
+      if (later <= key || !parent.leaves.reaches(later)) {
+        return -1;
+      }
+      key = later;
+      entry = parent.leaves.ceiling(key, entry);
+      if (!wanted.areKeys() || parent.mayHave(entry, key)) {
+        return entry;
+      }
+    }
   }
 }

@@ -165,8 +165,7 @@ final class MemoryLayer implements Layer {
 
   @Override
   public boolean mayHold(long fromKey, long toKey) {
-    int first = ceiling(fromKey, 0);
-    return first < ids.length && ids[first] < toKey;
+    return ids.length > 0 && ids[0] < toKey && ids[ids.length - 1] >= fromKey;
   }
 
   KnownObjects sumsIn(SearchArea area, long through) {

@@ -102,6 +102,11 @@ final class PackedRun extends Run {
     }
 
     @Override
+    public long seekExactly(long key) {
+      return key < Region.VISITS && table.seekExactly(key) ? table.key() : key + 1;
+    }
+
+    @Override
     public boolean nextPiece() {
       boolean continues = get(Field.CONTINUES) != 0;
       if (continues) {

@@ -78,7 +78,7 @@ final class PlaceCursor {
       if (floors[at] <= objectId
           && objectId < regions[at].toKey()
           && Ids.lastOf(regions[at].through()) > afterId) {
-        floors[at] = cursors[at].seek(objectId);
+        floors[at] = cursors[at].seekExactly(objectId);
         if (floors[at] == objectId) {
           layer = at;
           return true;

@@ -6,9 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import skytile.wire.Checksum;
-import skytile.world.BoundedCache;
 import skytile.world.Disk;
 import skytile.world.Extents;
 
@@ -17,12 +15,10 @@ import skytile.world.Extents;
  * that cannot be read are {@link UnreadableData}.
  */
 final class RunFile {
-  private record Directory(long position, Block block) {}
+  /** Names a node among those of all runs. A run takes a new token to forget its own. */
+  record NodeKey(Object token, long position) {}
 
-  /** Names a time table among those of all runs. A run takes a new token to forget its own. */
-  record TimesKey(Object token, long position) {}
-
-  private final BoundedCache<TimesKey, Times> knownTimes;
+  private final Caches caches;
   private volatile Object token = new Object();
   private final Supplier<Optional<Disk.Input>> opener;
   private final String name;
@@ -30,16 +26,10 @@ final class RunFile {
   private volatile boolean closed;
   private final AtomicBoolean damaged;
 
-  /** A stream reads a shard a tile at a time, and a field's tiles lie under one or two of these. */
-  private volatile @Nullable Directory lastDirectory;
-
   /** Notes any damage in the flag, which two openings of one run share. */
   RunFile(
-      String name,
-      Supplier<Optional<Disk.Input>> opener,
-      AtomicBoolean damaged,
-      BoundedCache<TimesKey, Times> knownTimes) {
-    this.knownTimes = knownTimes;
+      String name, Supplier<Optional<Disk.Input>> opener, AtomicBoolean damaged, Caches caches) {
+    this.caches = caches;
     this.name = name;
     this.opener = opener;
     this.damaged = damaged;
@@ -47,7 +37,7 @@ final class RunFile {
   }
 
   RunFile reopened(Supplier<Optional<Disk.Input>> anew) {
-    return new RunFile(name, anew, damaged, knownTimes);
+    return new RunFile(name, anew, damaged, caches);
   }
 
   String name() {
@@ -95,27 +85,32 @@ final class RunFile {
   }
 
   Block child(Block parent, int entry) {
-    Directory known = lastDirectory;
-    if (known == null || known.position() != parent.position(entry)) {
-      known = new Directory(parent.position(entry), new Block(value(parent, entry)));
-      lastDirectory = known;
+    return new Block(value(parent, entry));
+  }
+
+  Directory directory(Block root, int entry) {
+    NodeKey key = new NodeKey(token, root.position(entry));
+    Directory directory = caches.directories().get(key);
+    if (directory == null) {
+      directory = new Directory(child(root, entry));
+      caches.directories().put(key, directory, directory.memoryBytes());
     }
-    return known.block();
+    return directory;
   }
 
   Times times(long position, int length, int checksum) {
-    TimesKey key = new TimesKey(token, position);
-    Times times = knownTimes.get(key);
+    NodeKey key = new NodeKey(token, position);
+    Times times = caches.times().get(key);
     if (times == null) {
       times = new Times(readChecked(position, length, checksum));
-      knownTimes.put(key, times, times.memoryBytes());
+      caches.times().put(key, times, times.memoryBytes());
     }
     return times;
   }
 
   /** Has every byte that is asked for from now on read anew. */
   void forget() {
-    lastDirectory = null;
+
     token = new Object();
   }
 

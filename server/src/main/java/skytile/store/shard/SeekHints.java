@@ -12,10 +12,23 @@ interface SeekHints {
   /** The first of them past this key, or {@link #NONE}. */
   long after(long key);
 
+  /** Whether they are single keys, which a leaf's filter can rule out. */
+  default boolean areKeys() {
+    return false;
+  }
+
   static SeekHints keys(long[] rising) {
-    return key -> {
-      int next = Ranges.boundsUpTo(rising, key);
-      return next == rising.length ? NONE : rising[next];
+    return new SeekHints() {
+      @Override
+      public long after(long key) {
+        int next = Ranges.boundsUpTo(rising, key);
+        return next == rising.length ? NONE : rising[next];
+      }
+
+      @Override
+      public boolean areKeys() {
+        return true;
+      }
     };
   }
 

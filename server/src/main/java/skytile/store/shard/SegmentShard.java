@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.ExtrasWanted;
@@ -333,8 +334,23 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public int[] lightCurveBytes(long[] objectIds, long through) {
-    try (Layers layers = snapshot()) {
-      return layers.lightCurveBytes(objectIds, through);
+    @Nullable HotHistory[] hot = files.caches().histories().get(token, objectIds);
+    long[] afters = new long[objectIds.length];
+    long[] bytes = new long[objectIds.length];
+    for (int object = 0; object < hot.length; object++) {
+      HotHistory.Mark mark = HotHistory.markOf(hot[object]);
+      if (mark.through() <= through) {
+        afters[object] = mark.through();
+        bytes[object] = mark.bytes();
+      }
+    }
+    try (FoundCurves found = find(objectIds, afters, through)) {
+      long[] tails = found.mostBytes();
+      int[] lengths = new int[objectIds.length];
+      for (int object = 0; object < lengths.length; object++) {
+        lengths[object] = Math.clamp(bytes[object] + tails[object], 0, Integer.MAX_VALUE);
+      }
+      return lengths;
     }
   }
 

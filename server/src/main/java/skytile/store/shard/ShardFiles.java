@@ -319,8 +319,7 @@ final class ShardFiles {
         label.isSection()
             ? "the section of shard " + shard + " in " + FlushFile.name(label.number())
             : runName(label.number());
-    return Run.open(
-        new RunFile(name, opener(label, sections), new AtomicBoolean(), caches.times()), label);
+    return Run.open(new RunFile(name, opener(label, sections), new AtomicBoolean(), caches), label);
   }
 
   /** Opens a run a second time, since what is held open would hide damage until the next start. */

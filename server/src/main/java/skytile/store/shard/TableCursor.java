@@ -19,7 +19,8 @@ final class TableCursor<L extends SortedKeys> {
   private final Block root;
   private final LeafReader leaves;
   private final Parser<L> parser;
-  private Block directory = Block.EMPTY;
+  private final SeekHints wanted;
+  private Directory directory = Directory.EMPTY;
   private @Nullable L leaf;
   private long lastKeyOfLeaf = Long.MIN_VALUE;
   private int inRoot;
@@ -29,6 +30,7 @@ final class TableCursor<L extends SortedKeys> {
   TableCursor(RunFile file, Block root, SeekHints wanted, Parser<L> parser) {
     this.file = file;
     this.root = root;
+    this.wanted = wanted;
     this.leaves = new LeafReader(file, wanted);
     this.parser = parser;
   }
@@ -38,15 +40,35 @@ final class TableCursor<L extends SortedKeys> {
    */
   boolean seek(long key) {
     if (key > lastKeyOfLeaf) {
-      if (!directory.reaches(key)) {
-        if (!root.reaches(key)) {
-          return false;
-        }
-        enterDirectory(root.ceiling(key, inRoot));
+      if (!findLeaf(key)) {
+        return false;
       }
-      enterLeaf(directory.ceiling(key, inDirectory));
+      enterLeaf(inDirectory);
     }
     inLeaf = leaf().ceiling(key, inLeaf);
+    return true;
+  }
+
+  /** The same, but it may also give false, and read no leaf, if the table lacks this very key. */
+  boolean seekExactly(long key) {
+    if (key > lastKeyOfLeaf && wanted.areKeys()) {
+      if (!findLeaf(key) || !directory.mayHave(inDirectory, key)) {
+        return false;
+      }
+      enterLeaf(inDirectory);
+      directory.learn(inDirectory, leaf());
+    }
+    return seek(key);
+  }
+
+  private boolean findLeaf(long key) {
+    if (!directory.leaves.reaches(key)) {
+      if (!root.reaches(key)) {
+        return false;
+      }
+      enterDirectory(root.ceiling(key, inRoot));
+    }
+    inDirectory = directory.leaves.ceiling(key, inDirectory);
     return true;
   }
 
@@ -55,7 +77,7 @@ final class TableCursor<L extends SortedKeys> {
     if (++inLeaf < leaf().size()) {
       return;
     }
-    if (++inDirectory == directory.size()) {
+    if (++inDirectory == directory.leaves.size()) {
       enterDirectory(inRoot + 1);
     }
     enterLeaf(inDirectory);
@@ -81,24 +103,32 @@ final class TableCursor<L extends SortedKeys> {
       return false;
     }
     int first = inDirectory + 1;
-    int more = Bisection.first(directory.size() - first, it -> directory.key(first + it) > key);
+    int more =
+        Bisection.first(
+            directory.leaves.size() - first, it -> directory.leaves.key(first + it) > key);
     if (more > 0) {
       IntFunction<L> later =
-          it -> parser.parse(file.value(directory, first + it), 0, directory.length(first + it));
+          it ->
+              parser.parse(
+                  file.value(directory.leaves, first + it), 0, directory.leaves.length(first + it));
       enterLeaf(first + Bisection.first(more - 1, it -> !isPassed.test(later.apply(it))));
     }
     return more > 0;
   }
 
   private void enterDirectory(int entry) {
-    directory = file.child(root, entry);
+    // A scan would only push out what other reads come back to.
+    directory =
+        wanted.equals(SeekHints.ALL)
+            ? new Directory(file.child(root, entry))
+            : file.directory(root, entry);
     inRoot = entry;
     inDirectory = 0;
   }
 
   private void enterLeaf(int entry) {
     leaf = leaves.leaf(directory, entry, parser);
-    lastKeyOfLeaf = directory.key(entry);
+    lastKeyOfLeaf = directory.leaves.key(entry);
     inDirectory = entry;
     inLeaf = 0;
   }

@@ -11,7 +11,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.world.BoundedCache;
 import skytile.world.SimulatedDisk;
 
 class HotHistoriesTest {
@@ -20,7 +19,7 @@ class HotHistoriesTest {
   private final SimulatedDisk disk = new SimulatedDisk(1);
 
   private Store store(HotHistories hot) {
-    return new SegmentStore(disk, SMALL, 0, new Caches(new BoundedCache<>(1 << 20), hot));
+    return new SegmentStore(disk, SMALL, 0, new Caches(hot));
   }
 
   private static byte[] written(ShardStore shard, long[] ids, long through) {
@@ -48,6 +47,9 @@ class HotHistoriesTest {
       }
       long[] ids = Arrays.stream(model.allIds()).filter(_ -> random.nextInt(4) > 0).toArray();
       long now = model.position();
+      int[] ends = shard.lightCurveBytes(ids);
+      Arrays.parallelPrefix(ends, Integer::sum);
+      assertThat(ends).isEqualTo(shard.lightCurves(ids).ends());
       LongStream.of(now + 5, now, Math.max(0, now - 2), random.nextLong(now + 1))
           .parallel()
           .forEach(

@@ -87,6 +87,27 @@ class StoreCostTest {
     assertThat(disk.readBytes() - before).isLessThan(shard.diskBytes() / 10);
   }
 
+  @Test
+  void newObjectsCostNextToNoReadsOfLeavesThatHaveBeenSearched() {
+    AgedField field = new AgedField(0, 1_000_000);
+    Slice slice = field.fullSlice(1);
+    shard.append(List.of(slice), ModelShard.at(1));
+    shard.flush();
+    long[] known = slice.visit().objectIds();
+    long[] others =
+        IntStream.range(0, known.length / 300).mapToLong(it -> known[300 * it] + 1).toArray();
+    long start = disk.readBytes();
+    assertThat(shard.lightCurveBytes(others)).containsOnly(0);
+    long first = disk.readBytes() - start;
+
+    assertThat(shard.lightCurveBytes(Arrays.stream(others).map(id -> id + 1).toArray()))
+        .containsOnly(0);
+    assertThat(disk.readBytes() - start - first).isLessThan(first / 10);
+    for (long id : known) {
+      assertThat(shard.lightCurveBytes(new long[] {id})[0]).isPositive();
+    }
+  }
+
   private long readsOf(Runnable work) {
     long before = disk.reads();
     work.run();

@@ -60,8 +60,7 @@ class WarmingTest {
     CachingInput input = new CachingInput(disk.open(name).orElseThrow());
     Run.Label label =
         Manifest.decode(0, disk.read("shard-0000.manifest").orElseThrow()).runs().getFirst();
-    RunFile file =
-        new RunFile(name, () -> Optional.of(input), new AtomicBoolean(), new Caches().times());
+    RunFile file = new RunFile(name, () -> Optional.of(input), new AtomicBoolean(), new Caches());
     long[] all = field.fullSlice(1).visit().objectIds();
     long[] half = Arrays.copyOfRange(all, all.length / 4, all.length * 3 / 4);
     try (Layers layers = new Layers(List.of(Run.open(file, label)))) {
