@@ -1,7 +1,8 @@
 package skytile.owner;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,8 @@ final class HotObjects {
 
   private static final int ENTRY_BYTES = 80;
 
-  /** One walk is remembered for so much of the budget: several times as many as states fit. */
-  private static final int BYTES_FOR_A_WALK = 256;
+  /** A generation has a walk for so much of the budget, which is more than states fit. */
+  private static final int BYTES_FOR_A_WALK = 1100;
 
   private record Kept(StoreTag tag, ObjectState state, long bytes, long sinceNanos) {}
 
@@ -33,17 +34,17 @@ final class HotObjects {
 
     long bytes;
 
-    /** Hashes of objects that were lately walked, each in the one place that it may take. */
-    int[] walked = {};
+    // Objects that were lately walked, in two generations.
+    LongSet walked = new LongOpenHashSet();
+    LongSet walkedBefore = LongSet.of();
 
     /** Says whether it was there already. */
-    boolean noteWalk(long objectId, int places) {
-      walked = walked.length == 0 ? new int[places] : walked;
-      long hash = HashCommon.murmurHash3(objectId);
-      int place = (int) Math.unsignedMultiplyHigh(hash, places);
-      boolean wasThere = walked[place] == (int) hash;
-      walked[place] = (int) hash;
-      return wasThere;
+    boolean noteWalk(long objectId, long generation) {
+      if (walked.size() >= generation) {
+        walkedBefore = walked;
+        walked = new LongOpenHashSet();
+      }
+      return !walked.add(objectId) || walkedBefore.contains(objectId);
     }
 
     @Nullable Kept remove(long objectId) {
@@ -87,7 +88,7 @@ final class HotObjects {
   /** Notes that an object was walked, and says whether its state is worth making. */
   synchronized boolean wants(long objectId, int detections) {
     Contents held = contents.get();
-    boolean isBack = held.noteWalk(objectId, (int) (1 + maxBytes / BYTES_FOR_A_WALK));
+    boolean isBack = held.noteWalk(objectId, maxBytes / BYTES_FOR_A_WALK);
     if (held.bytes < maxBytes / 4) {
       return true;
     }
