@@ -3,8 +3,10 @@ package skytile.association;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import skytile.sky.Vector;
 
 /**
  * Each chip's scatter and shift, fitted to the gaps between its detections and their nearest
@@ -50,6 +52,9 @@ public final class Calibration {
   private static final double LEAST_VARIANCE = 0.05 * 0.05;
   private static final int CLIPPING_ROUNDS = 3;
 
+  /** A squared shift, over the variance. With normal errors, one begins to help at about 0.4. */
+  private static final double HARMLESS_SHIFT = 0.25;
+
   private final BitSet present;
   private final List<Gaps> gaps;
   private final List<Misfits> plain;
@@ -89,6 +94,20 @@ public final class Calibration {
 
   Trial trial() {
     return trial;
+  }
+
+  /** The fit if no shift helps, unless one is so large beside its chip's scatter that it may. */
+  Optional<Fit> guess(Scale scale) {
+    Fit fit = new Fit(new int[3 * pairs.length], new double[pairs.length]);
+    double unitSquared = scale.unitMicroarcsec() * scale.unitMicroarcsec();
+    for (int chip = present.nextSetBit(0); chip >= 0; chip = present.nextSetBit(chip + 1)) {
+      Vector shift = Fit.shift(trial.tried(), chip);
+      if (shift.dot(shift) / unitSquared > HARMLESS_SHIFT * first.get(chip).variance()) {
+        return Optional.empty();
+      }
+      fit.variances()[chip] = Math.max(LEAST_VARIANCE, first.get(chip).variance());
+    }
+    return Optional.of(fit);
   }
 
   /** Takes in the second pass. A chip without detections gets no shift. */

@@ -1,5 +1,6 @@
 package skytile.association;
 
+import java.util.Arrays;
 import skytile.sky.Vector;
 
 /**
@@ -9,6 +10,10 @@ import skytile.sky.Vector;
  * @param variances along one axis, in squared units of length
  */
 public record Fit(int[] shifts, double[] variances) {
+  public boolean isSameAs(Fit other) {
+    return Arrays.equals(shifts, other.shifts) && Arrays.equals(variances, other.variances);
+  }
+
   Vector shift(int chip) {
     return shift(shifts, chip);
   }

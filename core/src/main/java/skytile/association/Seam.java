@@ -3,6 +3,7 @@ package skytile.association;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +38,11 @@ public final class Seam {
 
   public Trial trial() {
     return calibration.trial();
+  }
+
+  /** What {@link #fit} will most likely give, if that can be told. */
+  public Optional<Fit> guess() {
+    return calibration.guess(whole.scale());
   }
 
   public Fit fit(List<Shifted> answers) {

@@ -1,11 +1,13 @@
 package skytile.match;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import skytile.association.Association;
+import skytile.association.Fit;
 import skytile.association.KnownObjects;
 import skytile.association.Seam;
 import skytile.association.Split;
@@ -109,8 +111,7 @@ public final class Coordinator {
   private CompletableFuture<Outcome> run() {
     return askPieces(
             node -> new Measure(mandate, split.piecesOf(owners.indexOf(node))), split::seam)
-        .thenCompose(this::settle)
-        .thenCompose(this::conclude)
+        .thenCompose(this::calibrate)
         .exceptionallyCompose(
             failure ->
                 Futures.cause(failure) instanceof Barrier.Lapsed lapse
@@ -119,20 +120,32 @@ public final class Coordinator {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<Seam.Outcome> settle(Seam seam) {
-    return askPieces(_ -> new MeasureAgain(mandate.turn(), seam.trial()), seam::fit)
-        .thenCompose(
-            fit ->
-                askPieces(
-                    _ -> new Settle(mandate.turn(), fit), settled -> seam.settle(fit, settled)));
+  /**
+   * Most exposures need no shift. So the owners settle under that guess while they measure again,
+   * which saves a round trip, and settle once more if it was wrong.
+   */
+  private CompletableFuture<Outcome> calibrate(Seam seam) {
+    var fitted = askPieces(_ -> new MeasureAgain(mandate.turn(), seam.trial()), seam::fit);
+    Optional<Fit> guess = seam.guess();
+    var early = guess.map(likely -> settle(seam, likely, true));
+    return fitted.thenCompose(
+        fit -> {
+          boolean byGuess = guess.filter(fit::isSameAs).isPresent();
+          return (byGuess ? early.orElseThrow() : settle(seam, fit, false))
+              .thenCompose(outcome -> conclude(outcome, byGuess));
+        });
+  }
+
+  private CompletableFuture<Seam.Outcome> settle(Seam seam, Fit fit, boolean isGuess) {
+    return askPieces(_ -> new Settle(mandate.turn(), fit, isGuess), settled -> seam.settle(fit, settled));
   }
 
   /** The next exposure waits only for these calls, so they leave before the decision is packed. */
-  private CompletableFuture<Outcome> conclude(Seam.Outcome outcome) {
+  private CompletableFuture<Outcome> conclude(Seam.Outcome outcome, boolean byGuess) {
     List<KnownObjects> added = tiling.byOwner(outcome.addedBySeam());
     return ask(
             owners,
-            node -> new Conclude(mandate.turn(), rowsOf(node) > 0, added.get(owners.indexOf(node))))
+            node -> new Conclude(mandate.turn(), rowsOf(node) > 0, byGuess, added.get(owners.indexOf(node))))
         .thenCombine(step(() -> Matched.of(exposure, outcome.decision())), (_, matched) -> matched);
   }
 

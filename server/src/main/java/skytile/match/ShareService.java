@@ -43,22 +43,27 @@ public final class ShareService {
   public record MeasureAgain(Turn turn, Calibration.Trial trial)
       implements Request.Saving<List<Calibration.Shifted>> {}
 
-  /** Asks for the verdicts. */
-  public record Settle(Turn turn, Fit fit) implements Request.Saving<List<Piece.Settled>> {}
+  /** Asks for the verdicts, under the true fit or under the turn's one guess at it. */
+  public record Settle(Turn turn, Fit fit, boolean isGuess) implements Request.Saving<List<Piece.Settled>> {}
 
   /**
    * Brings what the seam adds to the owner's objects. Every owner gets one.
    *
    * @param hadPieces if not, the exposure adds nothing else
+   * @param byGuess which of the owner's verdicts stand
    */
-  public record Conclude(Turn turn, boolean hadPieces, KnownObjects added)
+  public record Conclude(Turn turn, boolean hadPieces, boolean byGuess, KnownObjects added)
       implements Request.Saving<Boolean> {}
 
   /** Says that no more calls will come. */
   public record Abandon(Turn turn) implements Request<Boolean> {}
 
   /** A share between its calls. It holds its memory until {@code end} completes. */
-  private record Open(Share.Measured share, CompletableFuture<Void> end) {}
+  private record Open(Share.Measured share, CompletableFuture<KnownObjects> guessed, CompletableFuture<KnownObjects> fitted, CompletableFuture<Void> end) {
+    CompletableFuture<KnownObjects> added(boolean byGuess) {
+      return byGuess ? guessed : fitted;
+    }
+  }
 
   /** The exposure to read the shards as of, and what the later ones that matter add. */
   private record Past(
@@ -79,8 +84,8 @@ public final class ShareService {
     overlay = new Overlay(world.loop());
     peers.handleWhileWanted(Measure.class, this::measure);
     peers.handle(
-        MeasureAgain.class, call -> step(call.turn(), share -> share.measureAgain(call.trial())));
-    peers.handle(Settle.class, call -> step(call.turn(), share -> settle(call, share)));
+        MeasureAgain.class, call -> step(call.turn(), kept -> kept.share().measureAgain(call.trial())));
+    peers.handle(Settle.class, call -> step(call.turn(), kept -> settle(call, kept)));
     peers.handle(Conclude.class, this::conclude);
     peers.handle(Abandon.class, call -> close(call.turn()));
   }
@@ -170,7 +175,7 @@ public final class ShareService {
 
   private CompletableFuture<Void> keep(Turn turn, Share.Measured share) {
     CompletableFuture<Void> end = new CompletableFuture<>();
-    if (open.putIfAbsent(turn, new Open(share, end)) != null) {
+    if (open.putIfAbsent(turn, new Open(share, new CompletableFuture<>(), new CompletableFuture<>(), end)) != null) {
       return completedFuture(null); // the call came twice
     }
     Futures.whenDone(end, () -> open.remove(turn));
@@ -178,26 +183,29 @@ public final class ShareService {
     return end;
   }
 
-  private <T> CompletableFuture<T> step(Turn turn, Function<Share.Measured, T> work) {
+  private Open kept(Turn turn) {
     Open found = open.get(turn);
-    return found == null
-        ? Futures.unavailable(
-            "node %s has not measured exposure %s".formatted(self, turn.exposureId()))
-        : CompletableFuture.supplyAsync(() -> work.apply(found.share()), world.workers());
+    if (found == null) {
+      throw new Unavailable("node %s has not measured exposure %s".formatted(self, turn.exposureId()));
+    }
+    return found;
+  }
+
+  private <T> CompletableFuture<T> step(Turn turn, Function<Open, T> work) {
+    return CompletableFuture.supplyAsync(() -> work.apply(kept(turn)), world.workers());
   }
 
   /** What it adds is worked out while the coordinator decides the seam. */
-  private List<Piece.Settled> settle(Settle call, Share.Measured share) {
-    Share.Settled settled = share.settle(call.fit());
-    var _ = overlay.of(call.turn()).byOwner().completeAsync(settled::added, world.workers());
+  private List<Piece.Settled> settle(Settle call, Open kept) {
+    Share.Settled settled = kept.share().settle(call.fit());
+    var _ = kept.added(call.isGuess()).completeAsync(settled::added, world.workers());
     return settled.answers();
   }
 
   private CompletableFuture<Boolean> conclude(Conclude call) {
     Overlay.Added added = overlay.of(call.turn());
-    if (!call.hadPieces()) {
-      added.byOwner().complete(KnownObjects.NONE);
-    }
+    var own = call.hadPieces() ? kept(call.turn()).added(call.byGuess()) : completedFuture(KnownObjects.NONE);
+    Futures.listen(own, added.byOwner()::complete, added.byOwner()::completeExceptionally);
     added.bySeam().complete(call.added());
     return close(call.turn());
   }

@@ -96,7 +96,9 @@ class OwnerMatchingTest {
                     backlog -> {
                       backlog.send();
                       backlog.verify();
-                      assertThat(backlog.callsOf("Propose")).isEmpty();
+assertThat(backlog.callsOf("Propose")).isEmpty();
+long once = backlog.callsOf("MeasureAgain").count();
+assertThat(backlog.callsOf("Settle").count()).as("some guesses hold, and some do not").isStrictlyBetween(once, 2 * once);
                       return assertThat(backlog.callsOf("Settle").map(Call::from).distinct())
                           .hasSizeGreaterThanOrEqualTo(3);
                     }));
@@ -192,16 +194,17 @@ class OwnerMatchingTest {
         .filter(site -> site.first.voters().size() >= 3 && site.maxBacklog > EXPOSURES);
   }
 
-  /** Three fields in a row, of which neighbours overlap, with a thin chip that is off. */
+  /** Three fields in a row, of which neighbours overlap, with a thin chip that may be off. */
   private static Exposure exposure(long id, SplittableRandom random) {
     int field = random.nextInt(3);
+    int off = random.nextInt(2);
     Exposure exposure = Exposure.blank(id, 61_000 + id / 100.0, Band.R, 80);
     for (int row = 0; row < exposure.size(); row++) {
       int chip = row / 70;
-      double east = 160 * field + 10 * random.nextInt(20) + chip + random.nextGaussian(0, 0.2);
+      double east = 160 * field + 10 * random.nextInt(20) + off * chip;
       exposure.keys()[row] = Ids.key(chip, row);
-      exposure.ra()[row] = 45 + east / 3600;
-      exposure.dec()[row] = (2 * random.nextInt(5) + random.nextGaussian(0, 0.2)) / 3600;
+      exposure.ra()[row] = 45 + random.nextGaussian(east, 0.1) / 3600;
+      exposure.dec()[row] = random.nextGaussian(2 * random.nextInt(5), 0.1) / 3600;
       exposure.fluxErr()[row] = 10;
     }
     return exposure;
