@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import skytile.cluster.PeerHealth;
 import skytile.cluster.Timeouts;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -14,8 +13,8 @@ import skytile.world.Unavailable;
 
 /**
  * One call to each of some owners, all of whose answers are needed. It fails as soon as one of them
- * refuses, falls silent or lags. An owner is judged against the others, since a cold field or a
- * predecessor holds up all of them alike.
+ * refuses or lags. An owner is judged against the others, since a cold field or a predecessor holds
+ * up all of them alike.
  */
 public final class Barrier {
   /** The owner that a barrier failed by. */
@@ -35,12 +34,10 @@ public final class Barrier {
   private static final Duration GRACE_A_ROW = Duration.ofNanos(4000);
 
   private final Scheduler loop;
-  private final PeerHealth health;
   private final Duration grace;
 
-  Barrier(Scheduler loop, PeerHealth health, long mostRows) {
+  Barrier(Scheduler loop, long mostRows) {
     this.loop = loop;
-    this.health = health;
     grace = graceFor(mostRows);
   }
 
@@ -63,7 +60,6 @@ public final class Barrier {
                 .ifPresent(at -> fail(result, nodes.get(at), "it lags the other owners"));
     for (int at = 0; at < calls.size(); at++) {
       int node = nodes.get(at);
-      onSilence(loop, health, node, calls.get(at), () -> fail(result, node, "it is silent"));
       Futures.listen(
           calls.get(at),
           _ -> {
@@ -77,21 +73,6 @@ public final class Barrier {
     Futures.listen(Futures.all(calls), result::complete, _ -> {});
     Futures.listen(result, _ -> {}, _ -> calls.forEach(one -> one.cancel(false)));
     return result;
-  }
-
-  /** Giving a node up costs all the work under way, so its silence must last through the grace. */
-  static void onSilence(
-      Scheduler loop, PeerHealth health, int node, CompletableFuture<?> call, Runnable giveUp) {
-    Runnable lookAgain =
-        () -> {
-          if (health.heardWithin(node, GRACE)) {
-            onSilence(loop, health, node, call, giveUp);
-          } else {
-            giveUp.run();
-          }
-        };
-    health.watch(
-        node, call, Timeouts.LASTING, () -> Futures.unlessDone(loop, GRACE, call, lookAgain));
   }
 
   private static void fail(CompletableFuture<?> result, int node, String why) {

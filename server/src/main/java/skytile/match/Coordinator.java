@@ -37,7 +37,7 @@ public final class Coordinator {
   /** The decision, or whom to do without next time. */
   public sealed interface Outcome permits Matched, OwnerLapsed {}
 
-  /** An owner refused, fell silent or lagged. */
+  /** An owner refused or lagged. */
   public record OwnerLapsed(int node, String why) implements Outcome {}
 
   private final World world;
@@ -64,9 +64,7 @@ public final class Coordinator {
         Association.prepare(exposure, mandate.owners().charter().matchRadiusArcsec())
             .split(tiling, mandate.owners().pieceRows());
     withPieces = owners.stream().filter(node -> rowsOf(node) > 0).toList();
-    barrier =
-        new Barrier(
-            world.loop(), peers.health(), owners.stream().mapToInt(this::rowsOf).max().orElse(0));
+    barrier = new Barrier(world.loop(), owners.stream().mapToInt(this::rowsOf).max().orElse(0));
   }
 
   public static void serve(World world, Peers peers, Payloads payloads) {
@@ -137,7 +135,8 @@ public final class Coordinator {
   }
 
   private CompletableFuture<Seam.Outcome> settle(Seam seam, Fit fit, boolean isGuess) {
-    return askPieces(_ -> new Settle(mandate.turn(), fit, isGuess), settled -> seam.settle(fit, settled));
+    return askPieces(
+        _ -> new Settle(mandate.turn(), fit, isGuess), settled -> seam.settle(fit, settled));
   }
 
   /** The next exposure waits only for these calls, so they leave before the decision is packed. */
@@ -145,7 +144,9 @@ public final class Coordinator {
     List<KnownObjects> added = tiling.byOwner(outcome.addedBySeam());
     return ask(
             owners,
-            node -> new Conclude(mandate.turn(), rowsOf(node) > 0, byGuess, added.get(owners.indexOf(node))))
+            node ->
+                new Conclude(
+                    mandate.turn(), rowsOf(node) > 0, byGuess, added.get(owners.indexOf(node))))
         .thenCombine(step(() -> Matched.of(exposure, outcome.decision())), (_, matched) -> matched);
   }
 

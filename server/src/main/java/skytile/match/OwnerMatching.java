@@ -62,6 +62,8 @@ public final class OwnerMatching {
    */
   private static final double MARGIN_ARCSEC = 60;
 
+  private static final Duration PING_LIMIT = Timeouts.HEARTBEAT.multipliedBy(3);
+
   private final Scheduler loop;
   private final Peers peers;
   private final Supplier<ClusterMap> map;
@@ -177,8 +179,6 @@ public final class OwnerMatching {
             : coordinators.get(Math.floorMod(sharedOut++, coordinators.size()));
     CompletableFuture<Outcome> call =
         peers.call(node, new Coordinate(mandate, job.rows(), job.detections()));
-    Runnable giveUp = () -> call.completeExceptionally(new Unavailable("it is silent or slow"));
-    Barrier.onSilence(loop, peers.health(), node, call, giveUp);
     CompletableFuture<Matched> decision = new CompletableFuture<>();
     // Only now is a delay or a failure this exposure's own, and not an earlier one's.
     Futures.listen(
@@ -187,10 +187,10 @@ public final class OwnerMatching {
         _ -> {
           Duration patience =
               Timeouts.SLOW.plus(Barrier.graceFor(job.detections()).multipliedBy(2));
-          Futures.unlessDone(loop, patience, call, giveUp);
+          pingWhileOpen(decision, mandate.owners());
           Futures.listen(
               loop,
-              call,
+              Futures.within(loop, patience, call, () -> "its decision has not come"),
               outcome -> end(decision, outcome),
               failure ->
                   end(decision, new OwnerLapsed(node, String.valueOf(failure.getMessage()))));
@@ -227,6 +227,24 @@ public final class OwnerMatching {
         }
       }
     }
+  }
+
+  /** Giving a node up costs all the work under way, so a ping gets longer here than elsewhere. */
+  private void pingWhileOpen(CompletableFuture<Matched> decision, Owners owners) {
+    Futures.unlessDone(
+        loop,
+        Timeouts.HEARTBEAT,
+        decision,
+        () -> {
+          for (int node : owners.nodes()) {
+            Futures.listen(
+                loop,
+                peers.call(node, new Peers.Ping(), PING_LIMIT),
+                _ -> {},
+                _ -> end(decision, new OwnerLapsed(node, "it is silent")));
+          }
+          pingWhileOpen(decision, owners);
+        });
   }
 
   private void abandon(int owner, Turn turn) {

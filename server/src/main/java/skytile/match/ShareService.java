@@ -44,7 +44,8 @@ public final class ShareService {
       implements Request.Saving<List<Calibration.Shifted>> {}
 
   /** Asks for the verdicts, under the true fit or under the turn's one guess at it. */
-  public record Settle(Turn turn, Fit fit, boolean isGuess) implements Request.Saving<List<Piece.Settled>> {}
+  public record Settle(Turn turn, Fit fit, boolean isGuess)
+      implements Request.Saving<List<Piece.Settled>> {}
 
   /**
    * Brings what the seam adds to the owner's objects. Every owner gets one.
@@ -59,7 +60,11 @@ public final class ShareService {
   public record Abandon(Turn turn) implements Request<Boolean> {}
 
   /** A share between its calls. It holds its memory until {@code end} completes. */
-  private record Open(Share.Measured share, CompletableFuture<KnownObjects> guessed, CompletableFuture<KnownObjects> fitted, CompletableFuture<Void> end) {
+  private record Open(
+      Share.Measured share,
+      CompletableFuture<KnownObjects> guessed,
+      CompletableFuture<KnownObjects> fitted,
+      CompletableFuture<Void> end) {
     CompletableFuture<KnownObjects> added(boolean byGuess) {
       return byGuess ? guessed : fitted;
     }
@@ -84,7 +89,8 @@ public final class ShareService {
     overlay = new Overlay(world.loop());
     peers.handleWhileWanted(Measure.class, this::measure);
     peers.handle(
-        MeasureAgain.class, call -> step(call.turn(), kept -> kept.share().measureAgain(call.trial())));
+        MeasureAgain.class,
+        call -> step(call.turn(), kept -> kept.share().measureAgain(call.trial())));
     peers.handle(Settle.class, call -> step(call.turn(), kept -> settle(call, kept)));
     peers.handle(Conclude.class, this::conclude);
     peers.handle(Abandon.class, call -> close(call.turn()));
@@ -175,7 +181,9 @@ public final class ShareService {
 
   private CompletableFuture<Void> keep(Turn turn, Share.Measured share) {
     CompletableFuture<Void> end = new CompletableFuture<>();
-    if (open.putIfAbsent(turn, new Open(share, new CompletableFuture<>(), new CompletableFuture<>(), end)) != null) {
+    if (open.putIfAbsent(
+            turn, new Open(share, new CompletableFuture<>(), new CompletableFuture<>(), end))
+        != null) {
       return completedFuture(null); // the call came twice
     }
     Futures.whenDone(end, () -> open.remove(turn));
@@ -186,7 +194,8 @@ public final class ShareService {
   private Open kept(Turn turn) {
     Open found = open.get(turn);
     if (found == null) {
-      throw new Unavailable("node %s has not measured exposure %s".formatted(self, turn.exposureId()));
+      throw new Unavailable(
+          "node %s has not measured exposure %s".formatted(self, turn.exposureId()));
     }
     return found;
   }
@@ -204,7 +213,10 @@ public final class ShareService {
 
   private CompletableFuture<Boolean> conclude(Conclude call) {
     Overlay.Added added = overlay.of(call.turn());
-    var own = call.hadPieces() ? kept(call.turn()).added(call.byGuess()) : completedFuture(KnownObjects.NONE);
+    var own =
+        call.hadPieces()
+            ? kept(call.turn()).added(call.byGuess())
+            : completedFuture(KnownObjects.NONE);
     Futures.listen(own, added.byOwner()::complete, added.byOwner()::completeExceptionally);
     added.bySeam().complete(call.added());
     return close(call.turn());

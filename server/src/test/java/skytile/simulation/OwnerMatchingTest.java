@@ -96,9 +96,11 @@ class OwnerMatchingTest {
                     backlog -> {
                       backlog.send();
                       backlog.verify();
-assertThat(backlog.callsOf("Propose")).isEmpty();
-long once = backlog.callsOf("MeasureAgain").count();
-assertThat(backlog.callsOf("Settle").count()).as("some guesses hold, and some do not").isStrictlyBetween(once, 2 * once);
+                      assertThat(backlog.callsOf("Propose")).isEmpty();
+                      long once = backlog.callsOf("MeasureAgain").count();
+                      assertThat(backlog.callsOf("Settle").count())
+                          .as("some guesses hold, and some do not")
+                          .isStrictlyBetween(once, 2 * once);
                       return assertThat(backlog.callsOf("Settle").map(Call::from).distinct())
                           .hasSizeGreaterThanOrEqualTo(3);
                     }));
