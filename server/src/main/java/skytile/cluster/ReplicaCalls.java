@@ -1,6 +1,5 @@
 package skytile.cluster;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -111,19 +110,6 @@ public final class ReplicaCalls {
   /** Whether this node holds a replica of the shard, but not its site's first. */
   public boolean isLaterReplica(ClusterMap known, int shard) {
     return ranked(known, shard).indexOf(peers.self()) > 0;
-  }
-
-  /** Asks the voters of this site first, in an order that its nodes agree on for each turn. */
-  public <R> CompletableFuture<R> askVoterInTurn(long turn, Patience patience, Request<R> request) {
-    Comparator<Integer> order =
-        Comparator.comparingLong(voter -> HashCommon.murmurHash3(HashCommon.mix(turn) + voter));
-    return new Inquiry<R>(
-            (known, _) -> known.voters().stream().sorted(order).toList(),
-            false,
-            patience,
-            _ -> request)
-        .start(List.of(0))
-        .thenApply(List::getFirst);
   }
 
   /** Asks any voter, in the same way. */

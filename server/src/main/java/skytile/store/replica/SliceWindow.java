@@ -17,8 +17,8 @@ import skytile.save.access.SliceService.Followed;
 
 /**
  * Fetches the slices of the next few large exposures at once, while earlier ones are appended. Each
- * has a request of its own, so that different voters can cut them. Small exposures are fetched only
- * when they are wanted, many in one request. The control thread owns this.
+ * has a request of its own, so that it is known where the next begins. Small exposures are fetched
+ * only when they are wanted, many in one request. The control thread owns this.
  */
 final class SliceWindow {
   private record Fetch(long after, ExposureRecord exposure, CompletableFuture<Followed> answer) {

@@ -40,7 +40,7 @@ class SliceSourceTest {
 
   private int transfers;
   private final ReplicaCalls replicas = new ReplicaCalls(clock, own, () -> Optional.of(MAP));
-  private final SliceSource source = new SliceSource(own, replicas, _ -> ownLogIsLed, () -> 0);
+  private final SliceSource source = new SliceSource(own, replicas, _ -> ownLogIsLed);
 
   @BeforeEach
   void serve() {
@@ -73,35 +73,6 @@ class SliceSourceTest {
     assertThat(fetchFor(3)).isCompletedExceptionally();
     ownLogIsLed = false;
     assertThat(fetchFor(11)).isCompletedWithValue(SLICES);
-  }
-
-  @Test
-  void inABacklogVotersThatHoldLittleTakeTurnsAtLargeExposures() {
-    ownLogHasIt = true;
-    ClusterMap wide =
-        new ClusterMap(
-            1,
-            new Charter(10, 2, 3, 1),
-            MEMBERS,
-            List.of(0, 1),
-            List.of(List.of(0), List.of(1), List.of(1)),
-            0);
-
-    assertThat(transfersOfAHundred(wide, 9, true)).isBetween(35, 65);
-    assertThat(transfersOfAHundred(wide, 1, true)).isZero();
-    assertThat(transfersOfAHundred(wide, 9, false)).isZero();
-    assertThat(transfersOfAHundred(MAP, 9, true)).isZero();
-  }
-
-  private int transfersOfAHundred(ClusterMap map, int backlog, boolean areLarge) {
-    ReplicaCalls voters = new ReplicaCalls(clock, own, () -> Optional.of(map));
-    SliceSource slices = new SliceSource(own, voters, _ -> true, () -> backlog);
-    transfers = 0;
-    for (long after = 0; after < 100; after++) {
-      var _ = slices.fetch(new Follow(after, Lineage.NONE, List.of(0), areLarge));
-    }
-    clock.advance(Duration.ZERO);
-    return transfers;
   }
 
   private CompletableFuture<Followed> fetchFor(int seconds) {

@@ -17,23 +17,22 @@ import skytile.exposure.Visit;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
 
-/** Six nodes hold a third of the shards each, so in a backlog the voters take turns at cutting. */
-class SliceTurnsTest {
+/** Large exposures come at once to six nodes. The one without a vote fetches its slices ahead. */
+class LargeBacklogTest {
   private static final Charter CHARTER = new Charter(10, 2, 12, 2);
   private static final int LAST = 8;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void everyReplicaGetsEveryRowThoughAVoterDiesOrFreezesInItsTurn(boolean dies) {
+  void everyReplicaGetsEveryRowThoughAVoterDiesOrFreezesWhileItCuts(boolean dies) {
     Site site = settledSite();
     List<Integer> voters = site.first.voters();
-    int leader = site.log.leader().orElseThrow();
     boolean[] isFollow = {false};
     List<Integer> asked = new ArrayList<>();
     site.links.onCall = (_, request) -> isFollow[0] = Links.isNamed(request, "Follow");
     site.links.dropsCalls =
         (from, to) -> {
-          if (isFollow[0] && voters.contains(from) && to != leader) {
+          if (isFollow[0] && !voters.contains(from)) {
             asked.add(to);
           }
           return false;
@@ -50,7 +49,15 @@ class SliceTurnsTest {
       site.timeline.after(4 * SECOND, () -> cutter.life.pause(false));
     }
 
-    var ledger = site.machines.get(leader).services.ledger();
+    var ledger =
+        site.machines
+            .get(
+                voters.stream()
+                    .filter(it -> !it.equals(asked.getFirst()))
+                    .findFirst()
+                    .orElseThrow())
+            .services
+            .ledger();
     assertThat(
             site.timeline.runUntil(
                 () -> ledger.lastWatermarks().lastPublished() == LAST, Duration.ofSeconds(3)))
