@@ -87,6 +87,13 @@ public final class Distances {
 
   /** This site's nodes in their given order, and then the others by their round trips. */
   public List<Integer> nearestFirst(Collection<Integer> nodes) {
+    boolean areNear = true;
+    for (int node : nodes) {
+      areNear &= isNear(node);
+    }
+    if (areNear) {
+      return List.copyOf(nodes);
+    }
     Map<Integer, Duration> now = new TreeMap<>();
     nodes.forEach(node -> now.put(node, to(node)));
     return nodes.stream()

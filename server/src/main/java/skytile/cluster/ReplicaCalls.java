@@ -269,11 +269,19 @@ public final class ReplicaCalls {
     }
 
     private Optional<Integer> best(List<Integer> nodes, Map<Integer, ?> asked) {
+      int self = peers.self();
+      // The usual case, which a stream meets for nearly every long alert.
+      if (prefersSelf
+          && asked.isEmpty()
+          && nodes.contains(self)
+          && peers.health().doubt(self) == 0) {
+        return Optional.of(self);
+      }
       return nodes.stream()
           .filter(node -> !asked.containsKey(node))
           .min(
               Comparator.comparingInt(peers.health()::doubt)
-                  .thenComparing(node -> prefersSelf && node != peers.self())
+                  .thenComparing(node -> prefersSelf && node != self)
                   .thenComparing(peers.distances()::to));
     }
 

@@ -215,7 +215,8 @@ public final class AlertSource {
     CompletableFuture<Optional<Built>> build(Order order) {
       int longest = order.rows().longestCurveBytes();
       if (order.headEnds().length > 0) {
-        return read(order, crew, this::join);
+        return shards.read(
+            order.shard(), order.rows().lastExposure(), asker, crew, store -> join(order, store));
       }
       boolean isOwners = request.live() && !request.history();
       BiFunction<Order, Reading, Optional<Built>> work = isOwners ? this::heads : this::walk;
@@ -260,10 +261,10 @@ public final class AlertSource {
           .map(alerts -> new Built(order.shard(), alerts));
     }
 
-    private Optional<Built> join(Order order, Reading reading) {
+    private Optional<Built> join(Order order, ShardStore store) {
       Heads heads = new Heads(order.rows(), request.recipe(), order.heads(), order.headEnds());
       int first = joined.size();
-      return reading.join(heads, onlyIfCached.contains(order.shard()), joined)
+      return heads.join(store, onlyIfCached.contains(order.shard()), joined)
           ? Optional.of(new Built(order.shard(), Alerts.NONE, Optional.of(joined.since(first))))
           : Optional.empty();
     }

@@ -1,9 +1,14 @@
 package skytile.owner;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
+import skytile.store.shard.Histories;
+import skytile.store.shard.ShardStore;
+import skytile.wire.ByteSink;
 
 /**
  * The scalar fields of some alerts, which nobody changes.
@@ -47,6 +52,11 @@ public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
     return new Heads(keys.select(rows), recipe, some, someEnds);
   }
 
+  void copy(int row, AlertBytes.Builder out) {
+    out.begin(end(row) - start(row)).put(bytes, start(row), end(row) - start(row));
+    out.end();
+  }
+
   LightAlert alert(int row) {
     return new LightAlert(Recipe.of(recipe).schema(), bytes, start(row), end(row));
   }
@@ -60,12 +70,36 @@ public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
     return row == size();
   }
 
+  /**
+   * Adds their whole alerts, and says so. They are {@linkplain #areJoinable joinable}, and of this
+   * one shard.
+   *
+   * @param onlyIfCached to do nothing if the histories would have to come from the disk
+   */
+  boolean join(ShardStore store, boolean onlyIfCached, AlertBytes.Builder out) {
+    long[] objects = keys.where(row -> alert(row).historyLength() > 0).objects();
+    try (Histories histories = store.histories(objects, keys.lastExposure() - 1)) {
+      if (onlyIfCached && !histories.isCached()) {
+        return false;
+      }
+
+      for (int row = 0; row < keys.size(); row++) {
+        int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
+        long through = keys.exposureId(row) - 1;
+        LightAlert light = alert(row);
+        ByteBuffer alert = out.begin(light.mostWholeBytes());
+        light.writeWith(() -> histories.write(object, through, ByteSink.into(alert)), alert);
+        out.end();
+      }
+      return true;
+    }
+  }
+
   /** The light alerts, ready to send. The caller releases them. */
   public BuiltAlerts light() {
     AlertBytes.Builder alerts = new AlertBytes.Builder(size(), start(size()));
     for (int row = 0; row < size(); row++) {
-      alerts.begin(end(row) - start(row)).put(bytes, start(row), end(row) - start(row));
-      alerts.end();
+      copy(row, alerts);
     }
     return new BuiltAlerts(alerts.build(), Collections.emptyNavigableMap());
   }

@@ -1,22 +1,16 @@
 package skytile.owner;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
 import skytile.alert.Alerts;
-import skytile.alert.LightAlert;
 import skytile.alert.ObjectState;
 import skytile.alert.Recipe;
-import skytile.buffer.AlertBytes;
 import skytile.coverage.LastLimits;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Withdrawals;
 import skytile.store.shard.FoundCurves;
-import skytile.store.shard.Histories;
 import skytile.store.shard.OpenCurves;
 import skytile.store.shard.ShardStore;
-import skytile.wire.ByteSink;
 
 /**
  * One thread's reading of a shard for alerts, with all that they are a function of. A call with
@@ -40,27 +34,6 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
             recipe.buildLight(
                 rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
     return read(rows, false, false, build).orElseThrow();
-  }
-
-  /** Adds the whole alerts of some {@linkplain Heads#areJoinable joinable} heads, and says so. */
-  boolean join(Heads heads, boolean onlyIfCached, AlertBytes.Builder out) {
-    AlertKeys rows = heads.keys();
-    long[] objects = rows.where(row -> heads.alert(row).historyLength() > 0).objects();
-    try (Histories histories = store.histories(objects, rows.lastExposure() - 1)) {
-      if (onlyIfCached && !histories.isCached()) {
-        return false;
-      }
-
-      for (int row = 0; row < rows.size(); row++) {
-        int object = Arrays.binarySearch(objects, rows.objectIds()[row]);
-        long through = rows.exposureId(row) - 1;
-        LightAlert light = heads.alert(row);
-        ByteBuffer alert = out.begin(light.mostWholeBytes());
-        light.writeWith(() -> histories.write(object, through, ByteSink.into(alert)), alert);
-        out.end();
-      }
-      return true;
-    }
   }
 
   private <T> Optional<T> read(

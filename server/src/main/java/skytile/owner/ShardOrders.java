@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
 import skytile.buffer.AlertBytes;
@@ -15,35 +16,48 @@ final class ShardOrders {
   /** Shorter runs of one shard's alerts cost less to copy together than to send apart. */
   private static final int LEAST_SHARED_BYTES = 8 << 10;
 
+  private static final int NO_SHARD = -1;
+
+  private final @Nullable Heads heads;
   private final int[] shardOfRow;
   private final int[][] rowsOfShard;
   private final List<Integer> shards = new ArrayList<>();
   private int runs;
+  private long bareBytes;
 
-  ShardOrders(AlertKeys keys, Charter charter) {
+  /** With heads, an alert that has no history is whole already, and goes to no shard. */
+  ShardOrders(AlertKeys keys, @Nullable Heads heads, Charter charter) {
+    this.heads = heads;
     long[] objectIds = keys.objectIds();
     shardOfRow = new int[objectIds.length];
     int[] counts = new int[charter.shards()];
-    for (int row = 0; row < objectIds.length; row++) {
-      boolean goesOn =
-          row > 0 && charter.tileOf(objectIds[row]) == charter.tileOf(objectIds[row - 1]);
-      shardOfRow[row] = goesOn ? shardOfRow[row - 1] : charter.shardOf(objectIds[row]);
-      counts[shardOfRow[row]]++;
-      runs += goesOn ? 0 : 1;
-    }
-    rowsOfShard = new int[counts.length][];
-    for (int shard = 0; shard < counts.length; shard++) {
-      if (counts[shard] > 0) {
+    long tile = -1;
+    for (int row = 0, shard = NO_SHARD; row < objectIds.length; row++) {
+      if (heads != null && heads.alert(row).historyLength() == 0) {
+        shardOfRow[row] = NO_SHARD;
+        bareBytes += heads.end(row) - heads.start(row);
+        continue;
+      }
+      if (charter.tileOf(objectIds[row]) != tile) {
+        tile = charter.tileOf(objectIds[row]);
+        shard = charter.shardOf(objectIds[row]);
+        runs++;
+      }
+      shardOfRow[row] = shard;
+      if (counts[shard]++ == 0) {
         shards.add(shard);
-        rowsOfShard[shard] = new int[counts[shard]];
       }
     }
+    rowsOfShard = new int[counts.length][];
+    shards.forEach(shard -> rowsOfShard[shard] = new int[counts[shard]]);
     for (int row = objectIds.length - 1; row >= 0; row--) {
-      rowsOfShard[shardOfRow[row]][--counts[shardOfRow[row]]] = row;
+      if (shardOfRow[row] != NO_SHARD) {
+        rowsOfShard[shardOfRow[row]][--counts[shardOfRow[row]]] = row;
+      }
     }
   }
 
-  /** Those that have any of the alerts. */
+  /** Those that have any of the alerts, in the order of their first. */
   List<Integer> shards() {
     return shards;
   }
@@ -74,11 +88,15 @@ final class ShardOrders {
     for (Built built : answers) {
       bytes -= shares && built.joined().isPresent() ? built.length() : 0;
     }
-    AlertBytes.Builder out = new AlertBytes.Builder(shardOfRow.length, bytes);
+    AlertBytes.Builder out = new AlertBytes.Builder(shardOfRow.length, bytes + bareBytes);
     NavigableMap<Integer, LongHistory> leftOut = new TreeMap<>();
     Built[] byShard = byShard(answers);
     int[] next = new int[byShard.length];
     for (int row = 0; row < shardOfRow.length; row++) {
+      if (heads != null && shardOfRow[row] == NO_SHARD) {
+        heads.copy(row, out);
+        continue;
+      }
       Built built = byShard[shardOfRow[row]];
       int at = next[shardOfRow[row]]++;
       if (built.joined().isEmpty()) {

@@ -128,7 +128,7 @@ public final class TileOwners {
       this.recipe = recipe;
       this.history = history;
       this.live = live;
-      orders = new ShardOrders(keys, known.charter());
+      orders = new ShardOrders(keys, heads, known.charter());
     }
 
     CompletableFuture<List<Built>> fromOwners(List<Integer> shards) {

@@ -63,7 +63,8 @@ public final class OwnerBench {
         AlertBytes.Builder out = new AlertBytes.Builder(stars, rows.allCurveBytes());
         time(
             "join",
-            () -> reading.join(new Heads(rows, 3, light.heads(), light.headEnds()), false, out));
+            () ->
+                new Heads(rows, 3, light.heads(), light.headEnds()).join(shard.store, false, out));
         out.discard();
       }
       if (id % Math.min(VISITS_A_FLUSH, history / 2) == 0) {

@@ -82,7 +82,7 @@ class OwnerTest {
     Heads heads = new Heads(rows, reading.recipe().version(), got.heads(), got.headEnds());
     if (heads.areJoinable()) {
       AlertBytes.Builder out = new AlertBytes.Builder(0, 0);
-      assertThat(reading.join(heads, false, out)).isTrue();
+      assertThat(heads.join(reading.store(), false, out)).isTrue();
       AlertBytes joined = out.build();
       Alerts whole = reading.walk(rows, true, false).orElseThrow();
       for (int row = 0; row < rows.size(); row++) {
