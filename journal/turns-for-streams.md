@@ -28,3 +28,5 @@ The first version gave a turn for one block. Beside 1,000 Arrow streams that nev
 A turn now lasts 5 s, or until it lies unused for one, and counts as a full block meanwhile.
 
 A stream asks only when its alerts are in hand, or replays would hold turns while they wait for their fetches. A part of a long alert asks before it is read, since it has no other bound.
+
+Release 4 replaced the turns for blocks, and the overflow, with [dropping blocks](unsent-blocks-are-a-cache.md).

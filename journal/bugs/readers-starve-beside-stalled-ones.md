@@ -27,3 +27,5 @@ Among a client's streams, live ones get the next turn first. Eviction remains on
 With under 1 GiB free in the temporary folder, the node behaves as before.
 
 **Tests.** `CrowdedStreamsTest.nobodyIsCutForTheMemoryThatSlowAndStalledReadersWouldHold` and `norNeedOneFromTheirOwnAddress`. The two older tests of eviction keep their assertions, and now run with a full temporary folder.
+
+Release 4 replaced the turns for blocks, and the overflow, with [dropping blocks](../unsent-blocks-are-a-cache.md).

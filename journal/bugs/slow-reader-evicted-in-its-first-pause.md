@@ -14,6 +14,8 @@ The eviction for memory takes stalled streams. It takes slow readers after them,
 **What stays.** Until its first pause has ended, a slow reader sends exactly what a stopped one does. So one that connects while a node is at its limit can be evicted after 3 s, and again each time that it returns. It loses nothing.
 More patience for everyone would make a newcomer wait that much longer behind those that never read. Sparing the lighter client would not help against a flood with one stream for each address.
 
+Since release 4 [nobody is evicted for memory](../unsent-blocks-are-a-cache.md), and the limit on streams is twelve times as high. At that limit the bug stays.
+
 **Cost.** A reader that once paused, and then stops for good, keeps its place for up to a minute.
 
-**Tests.** `HttpLimitsTest.aClientThatHasReadAfterAPauseIsNotStalledInPausesLikeIt`, and the two of slow readers in `StreamSlotsTest`. `HttpLimitsTest.aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo` is expected to fail.
+**Tests.** `HttpLimitsTest.aClientThatHasReadAfterAPauseIsNotStalledInPausesLikeIt`. `HttpLimitsTest.aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo` is expected to fail.
