@@ -46,9 +46,4 @@ public final class SpillFiles {
     Path file = place.folderOfNextFile().resolve("spill-" + UUID.randomUUID());
     return FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
   }
-
-  /** What the data disk has free beyond the reserve. */
-  public static long spareBytes() {
-    return place.spareBytes();
-  }
 }

@@ -36,6 +36,7 @@ import skytile.publish.send.JsonLines;
 import skytile.publish.send.StreamFormat;
 import skytile.publish.send.StreamSender;
 import skytile.publish.stream.Selection;
+import skytile.publish.stream.StreamLimits;
 import skytile.save.access.ClusterStatus;
 
 /** From alerts to sockets: dropped blocks, progress marks, and the node's own lateness. */
@@ -100,18 +101,34 @@ class StreamSendingTest {
   @ParameterizedTest
   @ValueSource(strings = {"null", "deflate", "zstandard"})
   void aLaterMarkStandsForEarlierOnesAndTheLastComesSoon(String codec) throws IOException {
+    site.streams = StreamLimits.at(1024);
+    machine.life.kill();
+    site.start(machine);
+    sender = machine.services.sender();
     expose(1, Duration.ofSeconds(5));
     Asked asked = new Asked(Optional.empty(), _ -> new AvroContainer(codec, true, false), ALONE);
     SimulatedSocket reader = open(asked, Long.MAX_VALUE, () -> 0);
+    Asked quiet = new Asked(Optional.of(Where.parse("snr > 9")), asked.formats, ALONE);
+    List<SimulatedSocket> others =
+        Stream.generate(() -> open(quiet, Long.MAX_VALUE, () -> 0)).limit(300).toList();
+    long startNanos = machine.life.nanoTime();
     IntStream.range(0, 40).forEach(_ -> expose(1, Duration.ofMillis(50)));
     while (machine.services.ledger().lastWatermarks().lastPublished() < last) {
       site.timeline.rest(Duration.ofMillis(50));
     }
+    int gaps = (int) ((machine.life.nanoTime() - startNanos) / (350 * Timeline.MILLI));
     site.timeline.rest(Duration.ofSeconds(1));
     List<GenericRecord> records = records(reader.bytes.toByteArray());
     assertThat(records).filteredOn(it -> it.hasField("alertId")).hasSize(41);
-    assertThat(records).filteredOn(it -> it.hasField("padding")).hasSizeBetween(5, 16);
+    // Two came before, two are at the ends, and one may be a heartbeat.
+    assertThat(records)
+        .filteredOn(it -> it.hasField("padding"))
+        .hasSizeBetween(4, Math.min(20, gaps + 5));
     assertThat(records.getLast().get("completeThrough")).isEqualTo(last);
+    site.timeline.rest(Duration.ofSeconds(1));
+    List<GenericRecord> marks = records(others.getLast().bytes.toByteArray());
+    assertThat(marks).hasSizeLessThanOrEqualTo(6);
+    assertThat(marks.getLast().get("completeThrough")).isEqualTo(last);
   }
 
   @Test

@@ -87,7 +87,7 @@ final class BlockWriter implements Subscriber {
             stream.start(),
             formats,
             framing.hasCheckpoints(),
-            sender.clock,
+            sender,
             (delay, task) -> socket.schedule(delay, () -> executor.execute(task)));
   }
 

@@ -3,9 +3,9 @@ package skytile.publish.send;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertSchema;
 import skytile.exposure.DecidedExposure;
@@ -23,24 +23,23 @@ final class ProgressWriter {
   private static final int MAX_HELD_MARKS = 64;
 
   /**
-   * While exposures come rapidly, a later mark stands for earlier ones, and they are this far
-   * apart. One that follows alerts comes sooner, since Java's reader holds them back until then.
+   * A mark costs its reader as much as a block of alerts, so a later one stands for earlier ones.
+   * The gap between a live stream's grows by this much for each stream on the node.
    */
-  private static final long QUIET_GAP_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long GAP_NANOS_A_STREAM = Duration.ofMillis(3).toNanos();
 
-  private static final long GAP_NANOS = Duration.ofMillis(350).toNanos();
+  private static final long MOST_GAP_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** Java's reader holds a block back until the padding comes. */
+  private static final long MOST_GAP_AFTER_ALERTS_NANOS = Duration.ofMillis(350).toNanos();
 
   /** A mark that is due waits this long for an exposure, with whose alerts it can be written. */
   private static final long SLACK_NANOS = Duration.ofMillis(100).toNanos();
 
-  // They come rapidly once they are so many ahead of one a second.
-  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int BURST = 4;
-
   private final Outbox outbox;
   private final Function<AlertSchema, StreamFormat> formats;
   private final boolean hasCheckpoints;
-  private final LongSupplier clock;
+  private final StreamSender sender;
   private final BiConsumer<Duration, Runnable> timer;
   private final ProgressTracker progress;
   private final long lastOldId;
@@ -51,12 +50,12 @@ final class ProgressWriter {
   private @Nullable AlertSchema schema;
 
   private long markedNanos;
-  private long completedNanos;
-  private long aheadNanos;
   private boolean followsAlerts;
   private boolean owesCheckpoint;
   private boolean owesMark;
-  private boolean hasTimer;
+
+  /** When the mark is due for which a timer runs. */
+  private OptionalLong timerNanos = OptionalLong.empty();
 
   /**
    * Makes one.
@@ -68,15 +67,15 @@ final class ProgressWriter {
       StreamRange start,
       Function<AlertSchema, StreamFormat> formats,
       boolean hasCheckpoints,
-      LongSupplier clock,
+      StreamSender sender,
       BiConsumer<Duration, Runnable> timer) {
     this.outbox = outbox;
     this.formats = formats;
     this.hasCheckpoints = hasCheckpoints;
-    this.clock = clock;
+    this.sender = sender;
     this.timer = timer;
     progress = new ProgressTracker(start);
-    completedNanos = clock.getAsLong();
+    markedNanos = sender.clock.getAsLong() - MOST_GAP_NANOS;
     lastOldId = start.lastPublished();
     format = formats.apply(start.schema());
   }
@@ -117,15 +116,8 @@ final class ProgressWriter {
   void complete(long exposureId) {
     progress.complete(exposureId);
     owesMark = true;
-    long now = clock.getAsLong();
-    aheadNanos =
-        SECOND_NANOS + Math.clamp(aheadNanos - (now - completedNanos), 0, BURST * SECOND_NANOS);
-    completedNanos = now;
     // A checkpoint before alerts would need the padding that this mark is spared.
-    if (aheadNanos > BURST * SECOND_NANOS
-        && exposureId > lastOldId
-        && format.hasProgress()
-        && !(hasCheckpoints && followsAlerts)) {
+    if (exposureId > lastOldId && format.hasProgress() && !(hasCheckpoints && followsAlerts)) {
       markIfDue();
     } else {
       mark();
@@ -133,18 +125,24 @@ final class ProgressWriter {
   }
 
   private void markIfDue() {
-    long leftNanos =
-        markedNanos + (followsAlerts ? GAP_NANOS : QUIET_GAP_NANOS) - clock.getAsLong();
+    long mostNanos = followsAlerts ? MOST_GAP_AFTER_ALERTS_NANOS : MOST_GAP_NANOS;
+    long gapNanos = Math.min(mostNanos, GAP_NANOS_A_STREAM * (sender.memory.streams() - 1));
+    long leftNanos = markedNanos + gapNanos - sender.clock.getAsLong();
     if (owesMark && leftNanos <= 0) {
       mark();
-    } else if (owesMark && !hasTimer) {
-      hasTimer = true;
+    } else if (owesMark
+        && (timerNanos.isEmpty()
+            || markedNanos + gapNanos - timerNanos.getAsLong() < -SLACK_NANOS)) {
+      OptionalLong due = OptionalLong.of(markedNanos + gapNanos);
+      timerNanos = due;
       timer.accept(
-          Duration.ofNanos(Math.min(leftNanos, GAP_NANOS) + SLACK_NANOS),
+          Duration.ofNanos(leftNanos + SLACK_NANOS),
           () -> {
-            hasTimer = false;
-            markIfDue();
-            outbox.flush();
+            if (timerNanos.equals(due)) {
+              timerNanos = OptionalLong.empty();
+              markIfDue();
+              outbox.flush();
+            }
           });
     }
   }
@@ -173,9 +171,9 @@ final class ProgressWriter {
   }
 
   void mark() {
+    markedNanos = owesMark ? sender.clock.getAsLong() : markedNanos;
     owesMark = false;
     followsAlerts = false;
-    markedNanos = clock.getAsLong();
     if (schema == null
         && (progress.likelySchema().equals(progress.liveSchema())
             || heldMarks.size() == MAX_HELD_MARKS)) {

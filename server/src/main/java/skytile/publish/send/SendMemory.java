@@ -39,6 +39,10 @@ final class SendMemory {
     outboxes.remove(outbox);
   }
 
+  int streams() {
+    return outboxes.size();
+  }
+
   long unsentBytes() {
     return unsentBytes.get();
   }
