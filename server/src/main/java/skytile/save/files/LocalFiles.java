@@ -158,7 +158,8 @@ public final class LocalFiles {
         PutFile.class, (put, asker) -> Futures.on(world.loop(), () -> put(put, asker)));
     peers.handleOnLoop(
         FindFiles.class, ask -> isOpen ? completedFuture(find(ask.names())) : notOpen());
-    peers.handleOnLoop(GetFile.class, get -> read(get.name(), !get.canWait()));
+    // Old files that a peer catches up on must not push the newest out of the cache.
+    peers.handleOnLoop(GetFile.class, get -> read(get.name(), false));
   }
 
   /** Calls back with each file that is sent here, before it is synced. */

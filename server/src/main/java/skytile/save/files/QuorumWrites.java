@@ -87,12 +87,14 @@ public final class QuorumWrites {
     return seen == null || loop.hasPassed(Timeouts.SILENT, seen);
   }
 
+  /** This node is always asked, or it would fetch back from the others what it has just sent. */
   private boolean isLagging(Receipt voter) {
-    return surplus.stream()
-        .anyMatch(
-            open ->
-                open.node() == voter.node()
-                    && loop.hasPassed(graceOf(open.node()), open.sinceNanos()));
+    return voter.node() != peers.self()
+        && surplus.stream()
+            .anyMatch(
+                open ->
+                    open.node() == voter.node()
+                        && loop.hasPassed(graceOf(open.node()), open.sinceNanos()));
   }
 
   /** A far voter has its round trip, and two more for a lost packet. */
