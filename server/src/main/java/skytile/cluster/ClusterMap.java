@@ -96,7 +96,7 @@ public record ClusterMap(
     return IntStream.range(0, charter.shards()).boxed().toList();
   }
 
-  /** The node that reads a shard's cold light curves from its disk, for all who want them. */
+  /** The preferred replica, which a cluster within one site asks first. */
   public int firstReplica(int shard) {
     return replicas.get(shard).getFirst();
   }

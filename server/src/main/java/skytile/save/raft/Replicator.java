@@ -7,9 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +41,8 @@ import skytile.world.Futures;
  * void every probe.
  */
 final class Replicator extends LogAppenderBase {
+  private record OpenCall(CompletableFuture<?> reply, int entryBytes) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
   private static final long HEARTBEAT_NANOS = Timeouts.HEARTBEAT.toNanos() / 2;
 
@@ -67,8 +67,8 @@ final class Replicator extends LogAppenderBase {
 
   private final Contact contact = new Contact(System.nanoTime());
 
-  /** This round's calls that have yet to end, with the bytes of their entries. */
-  private final Map<CompletableFuture<?>, Integer> open = new HashMap<>();
+  /** This round's calls that have yet to end. */
+  private final List<OpenCall> open = new ArrayList<>();
 
   private long nextIndex;
   private long round;
@@ -246,7 +246,7 @@ final class Replicator extends LogAppenderBase {
 
   private boolean mayPipeline(int bytes) {
     return open.size() < MAX_OPEN_CALLS
-        && bytes + open.values().stream().mapToInt(it -> it).sum() <= MAX_PIPELINED_BYTES;
+        && bytes + open.stream().mapToInt(OpenCall::entryBytes).sum() <= MAX_PIPELINED_BYTES;
   }
 
   private List<LogEntryProto> readFrom(long first, long end) {
@@ -371,7 +371,8 @@ final class Replicator extends LogAppenderBase {
 
   /** The call counts as open until it ends, or its round does. */
   private void track(CompletableFuture<?> call, int bytes) {
-    open.put(call, bytes);
+    OpenCall tracked = new OpenCall(call, bytes);
+    open.add(tracked);
     long sentIn = round;
     Futures.whenDone(
         call,
@@ -381,7 +382,7 @@ final class Replicator extends LogAppenderBase {
                   if (sentIn == round && call.isCompletedExceptionally()) {
                     pause();
                   } else if (sentIn == round) {
-                    open.remove(call);
+                    open.remove(tracked);
                   }
                 }));
   }
@@ -394,7 +395,7 @@ final class Replicator extends LogAppenderBase {
   private void restartRound() {
     round++;
     probing = true;
-    open.keySet().forEach(call -> call.cancel(false));
+    open.forEach(call -> call.reply().cancel(false));
     open.clear();
   }
 

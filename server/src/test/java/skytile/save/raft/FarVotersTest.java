@@ -40,7 +40,7 @@ class FarVotersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void theOtherTwoSitesGoOnWithoutTheLeaders(int count) {
+  void twoSitesGoOnOnceTheLeadersIsLost(int count) {
     try (Voters voters = new Voters(root, count)) {
       voters.assertNothingLost(voters.others(-1));
       voters.spread(Duration.ofMillis(150));
