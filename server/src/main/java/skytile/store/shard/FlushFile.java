@@ -54,7 +54,7 @@ final class FlushFile implements AutoCloseable {
   private void writeGroup() {
     List<Optional<Packed>> packed =
         (groupBytes < GROUP_BYTES / 16 ? group.stream() : group.parallelStream())
-            .map(part -> part.layers().stream().reduce(MemoryLayer::join).map(this::pack))
+            .map(part -> Optional.of(part).filter(it -> !it.layers().isEmpty()).map(this::pack))
             .toList();
     for (int at = 0; at < group.size(); at++) {
       sections.put(group.get(at).withoutLayers(), packed.get(at).map(this::write));
@@ -63,13 +63,13 @@ final class FlushFile implements AutoCloseable {
     groupBytes = 0;
   }
 
-  private Packed pack(MemoryLayer layer) {
-    Memory bytes = new Memory((int) layer.memoryBytes());
+  private Packed pack(SegmentShard.Unflushed part) {
+    Memory bytes = new Memory((int) part.bytes());
     try (RunWriter writer = new RunWriter(number, tuning, bytes)) {
-      for (MergeInput input = layer.mergeInput(); input.key() != Region.END; ) {
+      for (MergeInput input = new MergeOrder(part.layers()); input.key() != Region.END; ) {
         input.copyTo(writer);
       }
-      return new Packed(writer.finish(layer.region()), bytes.toByteArray());
+      return new Packed(writer.finish(Merge.regionOf(part.layers())), bytes.toByteArray());
     }
   }
 

@@ -9,8 +9,7 @@ final class IndexSums {
   private IndexSums() {}
 
   /** Gives at least the first {@code limit} objects. Any after those may have partial sums. */
-  static KnownObjects of(PackedRun run, SearchArea area, int limit) {
-    RunningSums sums = new RunningSums();
+  static KnownObjects of(PackedRun run, SearchArea area, int limit, RunningSums sums) {
     TableCursor<Leaf> index = run.index(SeekHints.ranges(area.ranges()));
     long end = run.region().toObjectId();
     long from = area.firstFrom(run.region().fromKey());

@@ -121,15 +121,16 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
    */
   KnownObjects objects(SearchArea area, long through, int limit) {
     KnownObjects all = KnownObjects.NONE;
+    RunningSums sums = new RunningSums();
     // Newest first, so that the largest list is copied only once.
     for (Layer layer : within(area.ranges(), through).reversed()) {
 
       all =
           all.plus(
               switch (layer) {
-                case MemoryLayer memory -> memory.sumsIn(area, through);
+                case MemoryLayer memory -> memory.sumsIn(area, through, sums);
                 case PackedRun run when run.region().through() <= through ->
-                    IndexSums.of(run, area, limit);
+                    IndexSums.of(run, area, limit, sums);
                 case PackedRun run -> sumsBefore(run, area, through);
                 case PlainRun run -> new Layers(List.of(run)).sumHistories(area, through, limit);
               });
@@ -140,7 +141,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
 
   /** The index's sums, less what the exposures after this one added. */
   private static KnownObjects sumsBefore(PackedRun run, SearchArea area, long through) {
-    KnownObjects all = IndexSums.of(run, area, Integer.MAX_VALUE);
+    KnownObjects all = IndexSums.of(run, area, Integer.MAX_VALUE, new RunningSums());
     Region since = Region.ofExposures(through, run.region().through());
     KnownObjects later = new Layers(List.of(run)).sumHistories(all.ids(), since, Integer.MAX_VALUE);
     for (int row = 0, at = 0; row < later.size(); row++) {

@@ -76,7 +76,7 @@ final class MemoryLayer implements Layer {
     return new MemoryLayer(List.of(new HeldSlice(slice)), ids, new long[0], starts);
   }
 
-  MemoryLayer join(MemoryLayer later) {
+  private MemoryLayer join(MemoryLayer later) {
     long[] allIds = new long[ids.length + later.ids.length];
     long[] allRows = new long[allIds.length];
     int[] starts = new int[allIds.length + 1];
@@ -168,8 +168,7 @@ final class MemoryLayer implements Layer {
     return ids.length > 0 && ids[0] < toKey && ids[ids.length - 1] >= fromKey;
   }
 
-  KnownObjects sumsIn(SearchArea area, long through) {
-    RunningSums sums = new RunningSums();
+  KnownObjects sumsIn(SearchArea area, long through, RunningSums sums) {
     for (int entry : area.find(ids)) {
       if (exposureId(entry) <= through) {
         long[] offsets = held(entry).places().offsets();

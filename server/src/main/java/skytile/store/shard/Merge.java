@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites layers of consecutive exposures as packed runs, a step at a time, so that it can give
@@ -23,18 +24,22 @@ final class Merge implements AutoCloseable {
   private long promisedBytes;
 
   /** Made by the first step, since opening them reads the disk. */
-  private List<MergeInput> levels = List.of();
+  private @Nullable MergeOrder levels;
 
   /** The inputs stay open until the merge is closed, because nothing else retires them. */
   Merge(List<? extends Layer> layers, ShardFiles files) {
     inputs = new Layers(layers);
-    region =
-        Region.ofExposures(layers.getFirst().region().after(), layers.getLast().region().through());
+    region = regionOf(layers);
     writer = new RegionWriter(files, region);
     room = files.room();
     inputBytes = inputs.runs().stream().mapToLong(Run::bytes).sum();
     room.begin(inputs.runs());
     promise(inputBytes);
+  }
+
+  static Region regionOf(List<? extends Layer> layers) {
+    return Region.ofExposures(
+        layers.getFirst().region().after(), layers.getLast().region().through());
   }
 
   /** The newest of these runs, as many as are due for a merge and have room; or none. */
@@ -83,32 +88,18 @@ final class Merge implements AutoCloseable {
 
   /** Writes about this many bytes, and says whether all is now written. */
   boolean step(long bytes) {
-    if (levels.isEmpty()) {
-      levels = MergeInput.of(inputs.layers());
+    if (levels == null) {
+      levels = new MergeOrder(inputs.layers());
     }
-    MergeInput[] all = levels.toArray(MergeInput[]::new);
-    long[] keys = levels.stream().mapToLong(MergeInput::key).toArray();
     for (long end = writer.bytes() + Math.min(bytes, Long.MAX_VALUE / 2); writer.bytes() < end; ) {
-      int next = firstLeast(keys);
-      if (keys[next] == Region.END) {
+      if (levels.key() == Region.END) {
         return true;
       }
-      all[next].copyTo(writer.writerFor(keys[next]));
-      keys[next] = all[next].key();
+      levels.copyTo(writer.writerFor(levels.key()));
     }
-    levels.forEach(MergeInput::pause);
+    levels.pause();
     promise(Math.max(0, inputBytes - writer.bytes()));
     return false;
-  }
-
-  private static int firstLeast(long[] keys) {
-    int first = 0;
-    long least = keys[0];
-    for (int at = 1; at < keys.length; at++) {
-      first += (at - first) & (int) ((keys[at] - least) >> 63); // a branch would be a guess
-      least = Math.min(least, keys[at]);
-    }
-    return first;
   }
 
   private void promise(long bytes) {
