@@ -33,6 +33,11 @@ final class WarmUpSky {
 
   private static final int CHIPS_ACROSS = 4;
 
+/** The first rows lie in piles of twins, whose histories are soon as long as those of a stare. */
+private static final int PILED_ROWS = 1000;
+
+private static final int PILE = 20;
+
   private WarmUpSky() {}
 
   /** Four fifths of the sources are the same each time. They lie across two HEALPix zones. */
@@ -44,7 +49,7 @@ final class WarmUpSky {
     double dec = 0;
     for (int row = 0; row < detections; row++) {
       Random place = row % 5 == 0 ? chance : known;
-      boolean isTwin = row % 100 < 2 && row > 0;
+      boolean isTwin = row < PILED_ROWS ? row % PILE != 1 && row > 0 : row % 100 < 2;
       ra = isTwin ? ra : 270 + SIDE_DEG * place.nextDouble();
       dec = isTwin ? dec : -41.95 + SIDE_DEG * place.nextDouble();
       made.keys()[row] = Ids.key(row / 1000, row % 1000);
