@@ -33,10 +33,10 @@ final class WarmUpSky {
 
   private static final int CHIPS_ACROSS = 4;
 
-/** The first rows lie in piles of twins, whose histories are soon as long as those of a stare. */
-private static final int PILED_ROWS = 1000;
+  /** The first rows lie in piles of twins, whose histories are soon as long as those of a stare. */
+  private static final int PILED_ROWS = 1000;
 
-private static final int PILE = 20;
+  private static final int PILE = 20;
 
   private WarmUpSky() {}
 

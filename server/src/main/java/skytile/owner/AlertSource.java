@@ -119,7 +119,7 @@ public final class AlertSource {
 
   private static final int LONG_CURVES_MIB = 32;
 
-  /** Threads for a list or for heads, which a whole exposure waits for. */
+  /** Threads for the lists, heads or walks of one request, which may each wait for the disk. */
   private static final int WIDE_CREW = 8;
 
   private final World world;
@@ -154,7 +154,7 @@ public final class AlertSource {
   }
 
   private CompletableFuture<ByShard<AlertKeys>> list(ListAlerts request, Requester asker) {
-    Executor crew = new Crew(pool(request.live()), WIDE_CREW);
+    Executor crew = new Crew(pool(request.live()), WIDE_CREW, world.loop()::nanoTime);
     Set<Integer> empty = Set.copyOf(request.empty());
     return ByShard.of(
         request.shards(),
@@ -188,13 +188,17 @@ public final class AlertSource {
     return built.thenApply(ByShard::present);
   }
 
-  /** The work on one request. Its whole alerts are built in turn, since they share a buffer. */
+  /** The work on one request. */
   private final class Building {
     private final BuildAlerts request;
     private final Requester asker;
     private final Set<Integer> onlyIfCached;
     private final Executor pool;
     private final Executor crew;
+
+    /** Of one thread, since the joins share a buffer. */
+    private final Executor joiner;
+
     private final AlertBytes.Builder joined;
 
     Building(BuildAlerts request, Requester asker) {
@@ -202,7 +206,8 @@ public final class AlertSource {
       this.asker = asker;
       onlyIfCached = new IntOpenHashSet(request.onlyIfCached());
       pool = pool(request.live());
-      crew = new Crew(pool, request.history() ? 1 : WIDE_CREW);
+      crew = new Crew(pool, WIDE_CREW, world.loop()::nanoTime);
+      joiner = new Crew(pool, 1, world.loop()::nanoTime);
       int rows = 0;
       long bytes = 0;
       for (Order order : request.orders()) {
@@ -216,7 +221,7 @@ public final class AlertSource {
       int longest = order.rows().longestCurveBytes();
       if (order.headEnds().length > 0) {
         return shards.read(
-            order.shard(), order.rows().lastExposure(), asker, crew, store -> join(order, store));
+            order.shard(), order.rows().lastExposure(), asker, joiner, store -> join(order, store));
       }
       boolean isOwners = request.live() && !request.history();
       BiFunction<Order, Reading, Optional<Built>> work = isOwners ? this::heads : this::walk;

@@ -3,6 +3,7 @@ package skytile.owner;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +11,16 @@ import org.jspecify.annotations.Nullable;
  * shard, and most take less time than the waking of a thread does. No task may throw.
  */
 final class Crew implements Executor {
+  /** After this long a thread goes back in line, so that the pool can be fair to others. */
+  private static final long TURN_NANOS = 2_000_000;
+
+  private final LongSupplier nanoTime;
   private final Executor pool;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int idle;
 
-  Crew(Executor pool, int threads) {
+  Crew(Executor pool, int threads, LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
     this.pool = pool;
     idle = threads;
   }
@@ -32,8 +38,13 @@ final class Crew implements Executor {
   }
 
   private void work() {
+    long startNanos = nanoTime.getAsLong();
     for (Runnable task = next(); task != null; task = next()) {
       task.run();
+      if (nanoTime.getAsLong() - startNanos > TURN_NANOS) {
+        pool.execute(this::work);
+        return;
+      }
     }
   }
 
