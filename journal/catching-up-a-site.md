@@ -25,5 +25,5 @@ Nothing arrives in the first 4 to 5 s, while connections are made again and the 
 - All lost decisions were now found missing at once, and one voter tried to work out a later one first, which waits for tiles that need the earlier. The first tries now go oldest first.
 - A slow disk wrote files that the delete watermark had passed while they waited for it.
 - In the third row all nodes shared one disk. Catching up slowed the leader, which then lacked files of uploads that it had itself taken, and handed over. By our reading it had passed itself over as a lagging voter, and served files had pushed new ones out of its cache.
-  Both are changed, and that run was not repeated.
-- In the same run, with a site lost, one node's shards stood still for over 20 s, and the subscriber, which was past the machine's capacity already, did not catch up. We suspect the rule that [a slow disk which a majority needs](five-voters-one-slow.md) does not flush while uploads come. That is open.
+  Both are changed. In a shorter run at the same load, with twice the memory, the lead stayed, and a site caught up on 735 exposures in 15 s.
+- In the same run, with a site lost, one node's shards stood still for over 20 s, and the subscriber, which was past the machine's capacity already, did not catch up. We suspect the rule that [a slow disk which a majority needs](five-voters-one-slow.md) does not flush while uploads come. It did not recur in the shorter run, and its cause is not established.

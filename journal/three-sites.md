@@ -65,14 +65,17 @@ The aim was 3 s, and release 3 took up to 5.6 at two exposures a second. These a
 | the same, with 5,000 rows in each | 3, 20 | | 0.6, in the samples of the first seconds |
 | the same | 6, 20 | | 1.2 |
 | the lead, the telescope's and the subscriber's | 3, 10 | 2 to 3 s | **4.7** |
-| the same | 6, 2 | 2 to 3 s | **5.3** |
+| the same, with 5,000 rows in each, 15 s after another site returned | 3, 20 | 2 to 3 s | **about 7**, in the samples of the first seconds. The machine then needed over 40 s to work off the backlog |
+| the same, with small ones | 6, 2 | 2 to 3 s | **5.3** |
 | the same | 6, 20 | 0.3 s | **8.7** with a subscriber that moves, and **4.2** without |
 | and with open connections, a first probe that carries an entry, and files that cross meanwhile | 6, 20 | 0.3 s | **8.4**, and **5.0** and **3.7** without |
 
 **So the aim is missed when the leader's site is lost,** and those three changes, which save six trips by count, were lost in the noise. In both runs of over 8 s the subscriber moved to a node whose warm-up had been cut short for want of cores.
-Opening its stream also took four quorum reads in a row. It now takes two, which only the row of 4.7 s has.
+Opening its stream also took four quorum reads in a row. It now takes two, which only the rows of three nodes have.
 
 The floor is about 2.6 s: 0.8 to miss the leader, 3 R for the votes, 1 R for the first entry, 1 R to find the leader, and the exposure's own trips.
 Real logs in one process had a new leader after 1.46 s with three voters. With five they took 1.7 s, and at worst 2.7 in 30 tries. [Our own timer](shorter-election.md) made that 1.45, but at worst 13.8, so it stays off for five.
+
+Six nodes, of which three ran release 3, also went on without site a, and all replayed the same bytes. With no warm-up, that cost 13 s.
 
 **Tests.** `DistancesTest`, `FarVotersTest`, `ThreeSitesTest` and `ThreeSitesEndToEndTest`. The simulation delays calls between sites, but not its model of the log.
