@@ -1,4 +1,5 @@
 package skytile.alert;
+import org.apache.commons.lang3.ArrayUtils;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
@@ -30,6 +31,9 @@ final class AlertBuilder {
   /** The rows by object, and then in their own order. Heads are first written so. */
   private final int[] order;
 
+/** Whether that is the order of the rows, as it is within one exposure. */
+private final boolean isByObject;
+
   private final HeadWriter heads;
   private final int[] headStarts;
   private final int[] headEnds;
@@ -57,7 +61,10 @@ final class AlertBuilder {
     curve = new Curve(withHistory, withHistory ? curves.recordBytes() : 0);
     order = new int[alertIds.length];
     Arrays.setAll(order, row -> row);
-    IntArrays.mergeSort(order, (a, b) -> Long.compare(objectIds[a], objectIds[b]));
+    isByObject = ArrayUtils.isSorted(objectIds);
+if (!isByObject) {
+IntArrays.mergeSort(order, (a, b) -> Long.compare(objectIds[a], objectIds[b]));
+}
     heads = new HeadWriter(recipe, withHistory, alertIds.length);
     headStarts = new int[alertIds.length];
     headEnds = new int[alertIds.length];
@@ -73,6 +80,13 @@ final class AlertBuilder {
   }
 
   private Alerts finish() {
+    byte[] all = isByObject ? heads.bytes() : headsByRow();
+    longHistories.sort(Comparator.comparingInt(Alerts.LeftOut::row));
+    return new Alerts(all, headEnds, curve.records, historyStarts, historyEnds, longHistories)
+        .compact();
+  }
+
+  private byte[] headsByRow() {
     byte[] inOrder = new byte[heads.length()];
     for (int row = 0, end = 0; row < order.length; row++) {
       int length = headEnds[row] - headStarts[row];
@@ -80,9 +94,7 @@ final class AlertBuilder {
       end += length;
       headEnds[row] = end;
     }
-    longHistories.sort(Comparator.comparingInt(Alerts.LeftOut::row));
-    return new Alerts(inOrder, headEnds, curve.records, historyStarts, historyEnds, longHistories)
-        .compact();
+    return inOrder;
   }
 
   /** Adds one object's alerts, from a place in the {@link #order}, and returns the next place. */

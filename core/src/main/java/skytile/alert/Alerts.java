@@ -10,7 +10,7 @@ import skytile.world.Bisection;
  * its way and twins share one. An alert is its head, and if it has a history, that and a zero byte.
  * A head is the fields before the history, and the count that opens the history's array.
  *
- * @param heads end to end
+ * @param heads end to end, with perhaps some room after them
  * @param longHistories those that are left out, by rising row. Their alerts are here as light ones
  */
 public record Alerts(

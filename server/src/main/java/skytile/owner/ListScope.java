@@ -66,8 +66,12 @@ public record ListScope(StreamPart part, List<Long> patch) {
 
   /** Whether an object's alerts are listed. */
   public boolean holds(long objectId) {
+    return part.holds(objectId) && (patch.isEmpty() || isInPatch(objectId));
+  }
+
+  private boolean isInPatch(long objectId) {
     int found = Collections.binarySearch(patch, objectId);
-    return part.holds(objectId) && (patch.isEmpty() || (found < 0 ? ~found : found + 1) % 2 == 1);
+    return (found < 0 ? ~found : found + 1) % 2 == 1;
   }
 
   /** The shards that can hold none of its alerts. */
