@@ -1,5 +1,4 @@
 package skytile.alert;
-import org.apache.commons.lang3.ArrayUtils;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
@@ -7,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.Assessor.Assessment;
 import skytile.exposure.Curve;
 import skytile.exposure.CurveSource;
@@ -31,8 +31,8 @@ final class AlertBuilder {
   /** The rows by object, and then in their own order. Heads are first written so. */
   private final int[] order;
 
-/** Whether that is the order of the rows, as it is within one exposure. */
-private final boolean isByObject;
+  /** Whether that is the order of the rows, as it is within one exposure. */
+  private final boolean isByObject;
 
   private final HeadWriter heads;
   private final int[] headStarts;
@@ -62,9 +62,9 @@ private final boolean isByObject;
     order = new int[alertIds.length];
     Arrays.setAll(order, row -> row);
     isByObject = ArrayUtils.isSorted(objectIds);
-if (!isByObject) {
-IntArrays.mergeSort(order, (a, b) -> Long.compare(objectIds[a], objectIds[b]));
-}
+    if (!isByObject) {
+      IntArrays.mergeSort(order, (a, b) -> Long.compare(objectIds[a], objectIds[b]));
+    }
     heads = new HeadWriter(recipe, withHistory, alertIds.length);
     headStarts = new int[alertIds.length];
     headEnds = new int[alertIds.length];
