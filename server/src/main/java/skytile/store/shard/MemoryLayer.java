@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.Curve;
@@ -23,9 +22,6 @@ import skytile.world.Invariants;
 final class MemoryLayer implements Layer {
   /** Larger layers are not joined, so that an append never does much. */
   private static final int MAX_JOINED_ROWS = 2048;
-
-  /** So many rows of an object are read from their slices. */
-  private static final int FEW_ENTRIES = 2;
 
   /** Its columns, its length and its {@link HeldSlice.Places}. */
   private static final int BYTES_A_DETECTION = 69;
@@ -48,12 +44,6 @@ final class MemoryLayer implements Layer {
 
   /** Each slice's. */
   private final long[] exposureIds;
-
-  /**
-   * Those records, once a history has been read. An object's rows lie in six arrays of each slice,
-   * and a stare would otherwise gather them again for every exposure.
-   */
-  private volatile byte @Nullable [] records;
 
   private MemoryLayer(List<HeldSlice> slices, long[] ids, long[] rows, int[] recordStarts) {
     this.recordStarts = recordStarts;
@@ -136,25 +126,11 @@ final class MemoryLayer implements Layer {
     return recordStarts[toEntry] - recordStarts[fromEntry];
   }
 
-  /** Two threads may both write them, and get the same. */
-  private byte[] records() {
-    byte[] known = records;
-    if (known == null) {
-      known = new byte[recordStarts[ids.length]];
-      for (int entry = 0; entry < ids.length; entry++) {
-        held(entry).slice.writeRecord(row(entry), known, recordStarts[entry]);
-      }
-      records = known;
-    }
-    return known;
-  }
-
   /** About what it holds of the heap. */
   long memoryBytes() {
     return (long) BYTES_A_DETECTION * ids.length
         + (long) BYTES_AN_INDEX_ENTRY * rows.length
         + (long) BYTES_A_SLICE * slices.size()
-        + (records == null ? 0 : recordStarts[ids.length])
         + extraBytes;
   }
 
@@ -234,11 +210,6 @@ final class MemoryLayer implements Layer {
       return entry;
     }
 
-    /** Only small layers are joined, so their records are never many. */
-    private boolean isWorthRecords(int entries) {
-      return entries > FEW_ENTRIES && slices.size() > 1;
-    }
-
     @Override
     public int recordBytes() {
       return MemoryLayer.this.recordBytes(first, end);
@@ -291,11 +262,6 @@ final class MemoryLayer implements Layer {
     @Override
     public void appendTo(Curve curve, long after, BlockDecoder decoder) {
       int entry = endOf(after);
-      int past = endOf(curve.firstAlertExposure() - 1);
-      if (extraBytes == 0 && isWorthRecords(past - entry)) {
-        curve.addRecords(records(), recordStarts[entry], recordStarts[past]);
-        entry = past;
-      }
       for (boolean goesOn = true; goesOn && entry < end; entry++) {
         Slice slice = held(entry).slice;
         curve.reserve(1, MemoryLayer.this.recordBytes(entry, entry + 1));
@@ -309,13 +275,7 @@ final class MemoryLayer implements Layer {
 
     @Override
     public void write(long after, long through, BlockDecoder decoder, ByteSink out) {
-      int from = endOf(after);
-      int to = endOf(through);
-      if (isWorthRecords(to - from)) {
-        out.append(records(), recordStarts[from], recordStarts[to]);
-        return;
-      }
-      for (int entry = from; entry < to; entry++) {
+      for (int entry = endOf(after), to = endOf(through); entry < to; entry++) {
         out.append(
             decoder.records, 0, held(entry).slice.writeRecord(row(entry), decoder.records, 0));
       }
