@@ -422,7 +422,7 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public List<Visit> visits(long first, long last, int detections) {
-    try (Layers layers = snapshot()) {
+    try (Layers layers = snapshot(first - 1)) {
       return layers.visits(first, last, detections);
     }
   }
