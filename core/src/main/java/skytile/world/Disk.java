@@ -82,6 +82,14 @@ public interface Disk {
       return bytes;
     }
 
+    /** The same, but it leaves the page cache as it was, so that a copy displaces nothing. */
+    default byte[] readOnce(long position, int length) {
+      return read(position, length);
+    }
+
+    /** Takes a file that is synced out of the page cache. It is only a hint. */
+    default void evict() {}
+
     @Override
     void close();
   }

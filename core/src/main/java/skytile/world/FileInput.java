@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.BitSet;
 
 /**
  * Reads a real file, taking extents that lie close together in one system call. It does not read
@@ -64,6 +65,19 @@ final class FileInput implements Disk.Input {
   @Override
   public boolean isCached(long position, int length) {
     return readAhead.isCached(position, length);
+  }
+
+  @Override
+  public byte[] readOnce(long position, int length) {
+    BitSet cold = readAhead.coldPages(position, length);
+    byte[] bytes = read(position, length);
+    readAhead.evict(cold);
+    return bytes;
+  }
+
+  @Override
+  public void evict() {
+    readAhead.evict(0, size);
   }
 
   private void fill(ByteBuffer buffer, long position) {

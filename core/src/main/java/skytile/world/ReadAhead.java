@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,8 @@ final class ReadAhead implements AutoCloseable {
   static final long PAGE_BYTES = Math.max(16 << 10, pageBytes());
 
   private static final int WILL_NEED = 3;
+  private static final int PAGE_OUT = 21;
+  private static final int POPULATE = 22;
   private static final MethodHandle ADVISE =
       Libc.function(
           "posix_madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
@@ -95,10 +98,45 @@ final class ReadAhead implements AutoCloseable {
     return size > 0 && mapping.asSlice(position, length).isLoaded();
   }
 
+  /** The pages among these bytes that are not cached. The file must be open. */
+  BitSet coldPages(long position, int length) {
+    BitSet cold = new BitSet();
+    long end = Math.min(size, position + length);
+    if (position < end && !isCached(position, (int) (end - position))) {
+      for (long at = position / PAGE_BYTES * PAGE_BYTES; at < end; at += PAGE_BYTES) {
+        cold.set((int) (at / PAGE_BYTES), !isCached(at, (int) Math.min(PAGE_BYTES, size - at)));
+      }
+    }
+    return cold;
+  }
+
+  void evict(BitSet pages) {
+    for (int first = pages.nextSetBit(0); first >= 0; ) {
+      int end = pages.nextClearBit(first);
+      evict(first * PAGE_BYTES, end * PAGE_BYTES);
+      first = pages.nextSetBit(end);
+    }
+  }
+
+  /**
+   * Linux reclaims only what the mapping holds, so it is asked to map the pages first. Before 5.14
+   * it refuses, and they stay until their turn.
+   */
+  void evict(long from, long to) {
+    long length = Math.min(size, to) - from;
+    if (length > 0 && advise(mapping.address() + from, length, POPULATE) == 0) {
+      int _ = advise(mapping.address() + from, length, PAGE_OUT);
+    }
+  }
+
   /** Gives 0, or the number of the kernel's error. */
   static int advise(long start, long length) {
+    return advise(start, length, WILL_NEED);
+  }
+
+  private static int advise(long start, long length, int advice) {
     try {
-      return (int) ADVISE.invokeExact(start, length, WILL_NEED);
+      return (int) ADVISE.invokeExact(start, length, advice);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }

@@ -10,9 +10,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import skytile.exposure.ExposureRecord;
@@ -25,12 +30,13 @@ import skytile.serve.backup.SurveySnapshot;
 import skytile.store.release1.Migration;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
+import skytile.store.replica.ShardRuns;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.CurvePosition;
+import skytile.store.shard.Offering;
 import skytile.store.shard.Region;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
-import skytile.store.shard.Store;
 import skytile.world.BadInput;
 import skytile.world.Bisection;
 import skytile.world.Disk;
@@ -38,15 +44,24 @@ import skytile.world.FolderDisk;
 import skytile.world.ReadOnlyDisk;
 
 /**
- * A backup's folder: every shard and the register, in a node's own formats, and their {@link
- * BackupContents}.
+ * A backup's folder: every shard and the register as the first backup found them, in a node's own
+ * formats; an {@link Increment} for each later one; and their {@link BackupContents}.
  */
 public final class Backup implements AutoCloseable {
-  private final Store store;
+  private final Path folder;
+  private final List<SegmentStore> stores = new ArrayList<>();
+
+  /** Where each of those ends. */
+  private final List<Lineage> ends = new ArrayList<>();
+
   private final BackupContents contents;
   private final Lineage lineage;
   private final RegisterSource register;
   private final Map<Integer, ShardStore> shards = new ConcurrentHashMap<>();
+
+  private final Set<Integer> cutShort = new ConcurrentSkipListSet<>();
+
+  private final ExecutorService readers = Executors.newCachedThreadPool();
 
   /** Opens a backup for reading, which changes nothing in its folder. */
   public Backup(Path folder) {
@@ -54,7 +69,8 @@ public final class Backup implements AutoCloseable {
       throw new BadInput(folder + " is not a folder");
     }
     Disk disk = new ReadOnlyDisk(new FolderDisk(folder));
-    store = new SegmentStore(disk);
+    this.folder = folder;
+    stores.add(new SegmentStore(disk));
     BackupContents found =
         BackupContents.read(disk)
             .filter(it -> it.fromId() == 0)
@@ -68,10 +84,12 @@ public final class Backup implements AutoCloseable {
     }
     contents = whole;
     lineage = contents.lineage();
-    register =
-        found.base().isEmpty()
-            ? (after, _) -> completedFuture(pageOf(inline, after))
-            : registerIn(folder, lineage);
+    if (found.base().isEmpty()) {
+      ends.add(lineage);
+      register = (after, _) -> completedFuture(pageOf(inline, after));
+    } else {
+      register = openParts();
+    }
   }
 
   private static List<RegisterRow> pageOf(List<RegisterRow> rows, long after) {
@@ -79,28 +97,37 @@ public final class Backup implements AutoCloseable {
     return rows.subList(first, Math.min(rows.size(), first + RegisterStore.PAGE_ROWS));
   }
 
-  private static RegisterSource registerIn(Path folder, Lineage end) {
+  /** The first backup ends where its register does. */
+  private RegisterSource openParts() {
     Path pages = folder.resolve(RegisterStore.FOLDER);
-    RegisterStore store =
-        Optional.of(pages)
-            .filter(Files::isDirectory)
-            .map(it -> RegisterStore.open(new ReadOnlyDisk(new FolderDisk(it))))
-            .filter(it -> it.end().equals(end))
-            .orElseThrow(
-                () -> new CorruptData(pages + " is missing, damaged, or another backup's"));
-    return (after, within) -> completedFuture(store.rows(after, within.exposureId()));
+    if (!Files.isDirectory(pages)) {
+      throw new CorruptData(pages + " is missing");
+    }
+    RegisterStore first = RegisterStore.open(new ReadOnlyDisk(new FolderDisk(pages)));
+    ends.add(first.end());
+    NavigableMap<Long, Increment> later = new TreeMap<>();
+    for (Increment increment : Increment.chain(folder, first.end(), lineage)) {
+      later.put(increment.start().exposureId(), increment);
+      stores.add(new SegmentStore(increment.disk()));
+      ends.add(increment.end());
+    }
+    return (after, within) ->
+        completedFuture(
+            Optional.ofNullable(later.floorEntry(after))
+                .map(it -> it.getValue().rows(after, within.exposureId()))
+                .orElseGet(() -> first.rows(after, within.exposureId())));
   }
 
-  /** Writes a backup into a folder that is new or empty. */
-  public static void write(SurveySnapshot snapshot, Path folder) {
-    Disk disk = new FolderDisk(folder);
-    if (!disk.list().isEmpty()) {
-      throw new BadInput(folder + " is not empty. Each backup needs a folder of its own.");
+  /**
+   * Refuses a backup that lacks a file, or has one cut short. Only a restore reads all their bytes.
+   */
+  void requireExtensible() {
+    SurveySnapshot all = snapshot(folder);
+    all.forEachRow(_ -> {});
+    if (!cutShort.isEmpty()) {
+      throw new CorruptData(
+          folder + " has lost part of the shards " + cutShort + ": use a new folder");
     }
-    snapshot.copyRegister(
-        List.of(RegisterStore.open(new FolderDisk(folder.resolve(RegisterStore.FOLDER)))));
-    snapshot.copy(snapshot.allShards(), new SegmentStore(disk));
-    snapshot.contents().write(disk);
   }
 
   /**
@@ -110,25 +137,8 @@ public final class Backup implements AutoCloseable {
    *     beside it for a while
    */
   public SurveySnapshot snapshot(Path destination) {
-    SurveySnapshot snapshot =
-        new SurveySnapshot(
-            contents,
-            new ShardCopy.Source() {
-              @Override
-              public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page) {
-                return read(page.shard(), shard -> ShardPages.curves(shard, page));
-              }
-
-              @Override
-              public CompletableFuture<ShardPages.VisitPage> visits(ShardPages.CopyVisits page) {
-                return read(page.shard(), shard -> ShardPages.visits(shard, page));
-              }
-            },
-            register);
-    List<Lineage> positions =
-        snapshot.allShards().stream()
-            .map(shard -> read(shard, ShardStore::syncedLineage).join())
-            .toList();
+    SurveySnapshot snapshot = new SurveySnapshot(contents, _ -> new OwnShards(), register);
+    List<Lineage> positions = snapshot.allShards().parallelStream().map(this::inspect).toList();
     if (!positions.stream().allMatch(Lineage::isStamped)) {
       migrate(destination)
           .ifPresent(
@@ -137,6 +147,13 @@ public final class Backup implements AutoCloseable {
               });
     }
     return snapshot;
+  }
+
+  private Lineage inspect(int shard) {
+    try (ShardStore open = SegmentStore.openChain(stores, ends, shard)) {
+      open.damage().ifPresent(_ -> cutShort.add(shard));
+      return open.syncedLineage();
+    }
   }
 
   private Optional<String> migrate(Path destination) {
@@ -176,21 +193,59 @@ public final class Backup implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> read(int shard, Function<ShardStore, T> reader) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          ShardStore open = shards.computeIfAbsent(shard, store::open);
-          // A shard whose files are all gone would otherwise pass for an empty one.
-          if (!List.of(lineage, Lineage.unstamped(contents.through()))
-              .contains(open.syncedLineage())) {
-            throw new CorruptData("shard " + shard + " is missing, or is another backup's");
-          }
-          return reader.apply(open);
-        },
-        Runnable::run);
+    return CompletableFuture.supplyAsync(() -> reader.apply(open(shard)), Runnable::run);
+  }
+
+  private ShardStore open(int shard) {
+    return shards.computeIfAbsent(shard, _ -> SegmentStore.openChain(stores, ends, shard));
+  }
+
+  private final class OwnShards implements ShardCopy.Source {
+    @Override
+    public CompletableFuture<Optional<ShardRuns.Offered>> offer(ShardRuns.OfferRuns wanted) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            Offering offering = new Offering(wanted.after(), wanted.asOf());
+            for (int at = 0; at < wanted.shards().size() && !offering.isFull(); at++) {
+              offering.add(open(wanted.shards().get(at)));
+            }
+            return Optional.of(new ShardRuns.Offered(0, offering.finish()));
+          },
+          Runnable::run);
+    }
+
+    @Override
+    public CompletableFuture<ShardRuns.RunBytes> read(int node, ShardRuns.ReadRuns wanted) {
+      return CompletableFuture.supplyAsync(
+          () ->
+              new ShardRuns.RunBytes(
+                  wanted.stretches().stream()
+                      .map(it -> Offering.read(open(it.shard()), it))
+                      .toList()),
+          readers);
+    }
+
+    /** With many increments, all shards together have too many files to keep open. */
+    @Override
+    public void release(List<Integer> numbers) {
+      numbers.forEach(
+          shard -> Optional.ofNullable(shards.remove(shard)).ifPresent(ShardStore::close));
+    }
+
+    @Override
+    public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page) {
+      return Backup.this.read(page.shard(), shard -> ShardPages.curves(shard, page));
+    }
+
+    @Override
+    public CompletableFuture<ShardPages.VisitPage> visits(ShardPages.CopyVisits page) {
+      return Backup.this.read(page.shard(), shard -> ShardPages.visits(shard, page));
+    }
   }
 
   @Override
   public void close() {
+    readers.close();
     shards.values().forEach(ShardStore::close);
   }
 }

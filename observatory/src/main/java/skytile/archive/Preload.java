@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
@@ -54,6 +55,15 @@ public final class Preload implements AutoCloseable {
 
   /** Locks the folders of nodes that it was announced to, and drops an unfinished load. */
   public static Preload begin(List<Settings> nodes) throws IOException {
+    return begin(nodes, Optional.empty());
+  }
+
+  /** The same, but it keeps what an unfinished restore of these very contents has stored. */
+  public static Preload resume(List<Settings> nodes, BackupContents contents) throws IOException {
+    return begin(nodes, Optional.of(CopyGoal.of(contents)));
+  }
+
+  private static Preload begin(List<Settings> nodes, Optional<CopyGoal> goal) throws IOException {
     Preload preload = new Preload(nodes);
     try {
       for (Settings node : nodes) {
@@ -61,8 +71,13 @@ public final class Preload implements AutoCloseable {
         requireUnused(node);
       }
       for (DataFolder folder : preload.folders) {
-        new FolderDisk(folder.loading());
-        PathUtils.cleanDirectory(folder.loading());
+        Disk loading = new FolderDisk(folder.loading());
+        if (goal.filter(it -> it.isIn(loading)).isEmpty()) {
+          CopyGoal.delete(loading);
+          PathUtils.cleanDirectory(folder.loading());
+          loading.syncFolder();
+          goal.ifPresent(it -> it.write(loading));
+        }
         deleteAll(replaced(folder));
       }
       deleteAll(preload.anchors());
@@ -155,6 +170,7 @@ public final class Preload implements AutoCloseable {
   public void commit(BackupContents contents) throws IOException {
     requireNoOther(contents);
     deleteAll(anchors());
+    disks().forEach(CopyGoal::delete);
     disks().forEach(contents::write);
     for (DataFolder folder : folders) {
       if (FolderDisk.exists(folder.shards())) {

@@ -94,6 +94,16 @@ public final class ReplicaCalls {
         .thenApply(List::getFirst);
   }
 
+  /** Asks for what no other replica can give. */
+  public <R> CompletableFuture<R> askOnly(int node, Request<R> request, Duration limit) {
+    return peers.call(node, request, limit);
+  }
+
+  /** Whether every member is known to have this {@link FeatureLevel}. */
+  public boolean allHave(int level) {
+    return map.get().filter(known -> known.has(level)).isPresent();
+  }
+
   /** Whether the node is this one, or in its site. */
   public boolean isNear(int node) {
     return peers.distances().isNear(node);

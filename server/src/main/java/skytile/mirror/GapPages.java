@@ -1,11 +1,13 @@
 package skytile.mirror;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.save.ledger.Lineage;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
+import skytile.store.replica.ShardRuns;
 
-/** An upstream's pages, for just the exposures whose files the mirror lacks. */
+/** An upstream's runs and pages, for just the exposures whose files the mirror lacks. */
 record GapPages(ShardCopy.Source upstream, MirrorFiles files) implements ShardCopy.Source {
   @Override
   public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page) {
@@ -18,8 +20,18 @@ record GapPages(ShardCopy.Source upstream, MirrorFiles files) implements ShardCo
   }
 
   @Override
-  public CompletableFuture<ShardCopy.Gap> gap(long after, Lineage now, boolean isAgain) {
-    return files.gap(after, now, isAgain);
+  public CompletableFuture<Lineage> gapEnd(long after, Lineage now, boolean isAgain) {
+    return files.gapEnd(after, now, isAgain);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ShardRuns.Offered>> offer(ShardRuns.OfferRuns wanted) {
+    return upstream.offer(wanted);
+  }
+
+  @Override
+  public CompletableFuture<ShardRuns.RunBytes> read(int node, ShardRuns.ReadRuns wanted) {
+    return upstream.read(node, wanted);
   }
 
   @Override

@@ -37,7 +37,6 @@ import skytile.save.ledger.Lineage;
 import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.Stored;
 import skytile.save.register.RegisterStore;
-import skytile.store.replica.ShardCopy;
 import skytile.wire.Wire;
 import skytile.world.BoundedCache;
 import skytile.world.Disk;
@@ -186,13 +185,13 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
 
   /**
    * The first gap past this exposure. An upstream that is itself catching up can give that before
-   * it can give the present. Each gap costs pages of every shard, so those with few files between
+   * it can give the present. Each gap costs a run in every shard, so those with few files between
    * them count as one.
    *
    * @param areAllWanted makes all gaps count as one, since they may open faster than they are
    *     filled
    */
-  CompletableFuture<ShardCopy.Gap> gap(long after, Lineage now, boolean areAllWanted) {
+  CompletableFuture<Lineage> gapEnd(long after, Lineage now, boolean areAllWanted) {
     return register
         .rows()
         .read(RowQuery.between(after, now.exposureId(), RegisterStore.PAGE_ROWS))
@@ -205,13 +204,9 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
                 gapRows = holds(exposures.get(row)) ? gapRows : row + 1;
               }
               if (exposures.isEmpty() || gapRows + FILES_BETWEEN_GAPS > RegisterStore.PAGE_ROWS) {
-                return new ShardCopy.Gap(now, false);
+                return now;
               }
-              List<DecidedExposure> gap = exposures.subList(0, gapRows);
-              long detections = gap.stream().mapToLong(it -> it.exposure().detections()).sum();
-              return new ShardCopy.Gap(
-                  Lineage.of(gap.getLast()),
-                  detections / register.charter().shards() <= ShardCopy.FULL_PAGE / 8);
+              return Lineage.of(exposures.get(gapRows - 1));
             });
   }
 

@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
 import skytile.publish.feed.FeedNews;
 import skytile.publish.feed.FileHead;
 import skytile.publish.feed.SliceRange;
-import skytile.store.replica.ShardPages;
+import skytile.store.replica.ShardRuns;
 
 /** What the way from its upstreams does to a mirror's feed. Upstreams go by their numbers. */
 final class FeedPath {
@@ -52,7 +52,13 @@ final class FeedPath {
   boolean forgetsWindows;
 
   /** If it is there, it takes every request for light curves, and none is answered. */
-  Optional<List<ShardPages.CopyCurves>> heldPages = Optional.empty();
+  Optional<List<ShardRuns.OfferRuns>> heldOffers = Optional.empty();
+
+  /** The shards of all requests for offers. */
+  int shardsAsked;
+
+  /** The upstream offers no runs, as one of release 3. */
+  boolean hasOnlyPages;
 
   final Set<Integer> connectedTo = new HashSet<>();
   int connectionsMade;

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import skytile.save.files.FileSettings;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 
@@ -108,7 +107,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownBug(value = "refill-is-slow-with-many-files", fails = "of its shards are catching up")
   void anEmptiedNodeCopiesHundredsOfEmptyShardsWithinSeconds() {
     try (Drill drill = new Drill(3, 0, 256, it -> it.machines.size() == 3)) {
       drill.save(1);

@@ -35,12 +35,11 @@ import skytile.publish.feed.SliceRange;
 import skytile.save.access.LedgerClient;
 import skytile.save.files.FileSettings;
 import skytile.sky.Pointing;
-import skytile.store.replica.ShardPages;
+import skytile.store.replica.ShardRuns;
 import skytile.survey.ForVerifier;
 import skytile.verify.Verifier;
 import skytile.world.BadInput;
 import skytile.world.Futures;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /**
@@ -265,13 +264,16 @@ class MirrorSimulationTest {
     Telescope telescope = new Telescope(site, 9);
     SimulatedMirror mirror = killedWithoutTheThird(site, telescope, exposures);
     long lacking = telescope.exposures.get(2).id();
-    List<ShardPages.CopyCurves> asked = new ArrayList<>();
-    mirror.path.heldPages = Optional.of(asked);
+    List<ShardRuns.OfferRuns> asked = new ArrayList<>();
+    mirror.path.heldOffers = Optional.of(asked);
     mirror.restart();
     site.timeline.rest(Duration.ofSeconds(10));
 
-    assertThat(asked).hasSize(site.first.charter().shards()).allMatch(it -> it.asOf() == lacking);
-    mirror.path.heldPages = Optional.empty();
+    assertThat(asked)
+        .allMatch(it -> it.asOf() == lacking)
+        .flatMap(ShardRuns.OfferRuns::shards)
+        .hasSize(site.first.charter().shards());
+    mirror.path.heldOffers = Optional.empty();
     mirror.restart();
     assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).isTrue();
   }
@@ -318,16 +320,15 @@ class MirrorSimulationTest {
       loseFiles(mirror, telescope.exposures.get(lost));
     }
     mirror.path.pageNanos = 10 * SECOND / site.first.charter().shards();
-    int before = mirror.pagesCopied();
+    int before = mirror.path.shardsAsked;
     mirror.restart();
 
     assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).as(mirror::waitingFor).isTrue();
-    assertThat(mirror.pagesCopied() - before).isEqualTo(2 * site.first.charter().shards());
+    assertThat(mirror.path.shardsAsked - before).isEqualTo(2 * site.first.charter().shards());
   }
 
   /** With 256 shards those requests take seconds, which a chain under stacked faults lacks. */
   @Test
-  @KnownBug(value = "far-mirror-falls-behind", fails = "to be less than: 8")
   void aGapOfAFewDetectionsDoesNotCostARequestForEachShard() {
     Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
     SimulatedMirror mirror = killedWithoutTheThird(site, new Telescope(site, 9), 9);
@@ -336,6 +337,18 @@ class MirrorSimulationTest {
     site.timeline.runUntil(mirror::isReady, PROMISE);
 
     assertThat(mirror.pagesCopied() - before).isLessThan(site.first.charter().shards());
+  }
+
+  @Test
+  void anUpstreamThatOffersNoRunsFillsAGapByPages() {
+    Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
+    SimulatedMirror mirror = killedWithoutTheThird(site, new Telescope(site, 9), 9);
+    mirror.path.hasOnlyPages = true;
+    int before = mirror.pagesCopied();
+    mirror.restart();
+
+    assertThat(site.timeline.runUntil(mirror::isReady, PROMISE)).as(mirror::waitingFor).isTrue();
+    assertThat(mirror.pagesCopied() - before).isEqualTo(site.first.charter().shards());
   }
 
   /** Its shards have two exposures, and its files all later ones but the third. */

@@ -21,6 +21,7 @@ import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
+import skytile.store.replica.ShardRuns;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
@@ -83,15 +84,26 @@ final class SimulatedUpstream implements Upstream {
   public ShardCopy.Source pages(LongFunction<CompletableFuture<Lineage>> history) {
     return new ShardCopy.Source() {
       @Override
-      public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page) {
-        onPage.run();
-        if (path.heldPages.isPresent()) {
-          path.heldPages.get().add(page);
+      public CompletableFuture<Optional<ShardRuns.Offered>> offer(ShardRuns.OfferRuns wanted) {
+        if (path.hasOnlyPages) {
+          return ShardCopy.Source.super.offer(wanted);
+        }
+        if (path.heldOffers.isPresent()) {
+          path.heldOffers.get().add(wanted);
           return new CompletableFuture<>();
         }
-        CompletableFuture<ShardPages.CurvePage> answer =
-            ask(sender -> ShardCopy.from(sender.replicas()).curves(page));
-        return path.pageNanos == 0 ? answer : pageTurn().thenCompose(_ -> answer);
+        path.shardsAsked += wanted.shards().size();
+        return counted(source -> source.offer(wanted));
+      }
+
+      @Override
+      public CompletableFuture<ShardRuns.RunBytes> read(int node, ShardRuns.ReadRuns wanted) {
+        return counted(source -> source.read(node, wanted));
+      }
+
+      @Override
+      public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page) {
+        return counted(source -> source.curves(page));
       }
 
       @Override
@@ -99,6 +111,13 @@ final class SimulatedUpstream implements Upstream {
         return ask(sender -> ShardCopy.from(sender.replicas()).visits(page));
       }
     };
+  }
+
+  private <T> CompletableFuture<T> counted(
+      Function<ShardCopy.Source, CompletableFuture<T>> request) {
+    onPage.run();
+    CompletableFuture<T> answer = ask(sender -> request.apply(ShardCopy.from(sender.replicas())));
+    return path.pageNanos == 0 ? answer : pageTurn().thenCompose(_ -> answer);
   }
 
   private CompletableFuture<Void> pageTurn() {

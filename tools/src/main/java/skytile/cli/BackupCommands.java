@@ -2,7 +2,6 @@ package skytile.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,10 +13,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skytile.alert.Recipe;
+import skytile.archive.AdminPost;
 import skytile.archive.Backup;
+import skytile.archive.BackupWriter;
 import skytile.archive.ParquetExport;
 import skytile.archive.Preload;
 import skytile.archive.Resharding;
+import skytile.archive.SnapshotCopy;
 import skytile.client.Client;
 import skytile.cluster.Charter;
 import skytile.node.settings.Setting;
@@ -28,11 +30,9 @@ import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.world.BadInput;
-import skytile.world.Unavailable;
 
 /** The commands that take a whole survey out of a cluster, or put one back. */
 abstract class BackupCommands extends Subcommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   @Parameters(
       paramLabel = "FOLDER",
@@ -52,15 +52,15 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
   @Command(
       name = "backup",
       description =
-          "Copy all that a running cluster has saved into a new folder, while it goes on.")
+          "Copy what a running cluster has saved into a folder, or add what is new to its backup.")
   static final class Take extends BackupCommands {
     @Mixin private ClusterOptions cluster = new ClusterOptions();
 
     @Override
-    String run() {
+    String run() throws IOException {
       try (Client admin = cluster.admin()) {
-        SurveySnapshot snapshot = snapshot(admin);
-        Backup.write(snapshot, folder);
+        SurveySnapshot snapshot = BackupRoutes.snapshot(new AdminPost(admin));
+        BackupWriter.write(snapshot, folder);
         return "Backed up " + snapshot.contents().describe();
       }
     }
@@ -89,11 +89,14 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
             .base()
             .filter(it -> EarlierRelease.decided(it.last().exposure(), Recipe.NEWEST))
             .ifPresent(_ -> err().println(EarlierRelease.WARNING));
-        try (Preload preload = Preload.begin(nodes)) {
+        try (Preload preload =
+            contents.fits(charter) ? Preload.resume(nodes, contents) : Preload.begin(nodes)) {
           preload.requireNoOther(contents);
           snapshot.copyRegister(preload.registers());
           if (contents.fits(charter)) {
-            preload.targets().forEach(node -> snapshot.copy(node.shards(), node.store()));
+            preload
+                .targets()
+                .forEach(node -> SnapshotCopy.restore(snapshot, node.shards(), node.store()));
           } else {
             err()
                 .printf(
@@ -141,7 +144,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         }
       }
       try (Client admin = cluster.admin()) {
-        return export(snapshot(admin));
+        return export(BackupRoutes.snapshot(new AdminPost(admin)));
       }
     }
 
@@ -149,17 +152,5 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
       ParquetExport.write(snapshot, folder);
       return "Exported " + snapshot.contents().describe();
     }
-  }
-
-  private static SurveySnapshot snapshot(Client admin) {
-    return BackupRoutes.snapshot(
-        target -> {
-          try {
-            return admin.post(target, PATIENCE).succeeded().body();
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new Unavailable("interrupted");
-          }
-        });
   }
 }

@@ -159,7 +159,9 @@ class ArchiveEndToEndTest {
       play(client, 1, 14);
       Path dir = cluster.local().dir();
       try (Client admin = new Client(cluster.endpoints().withToken(cluster.local().adminToken()))) {
-        Backup.write(BackupRoutes.snapshot(new Meddler(cluster, client, admin)), backup);
+        Meddler meddler = new Meddler(cluster, client, admin);
+        BackupWriter.write(BackupRoutes.snapshot(meddler), backup);
+        assertThat(meddler.requests).isGreaterThan(8);
       }
       assertThat(client.status().lastSaved()).isEqualTo(21);
       succeeds("backup", folder.resolve("later"), "--dir", dir);
@@ -168,7 +170,7 @@ class ArchiveEndToEndTest {
           .isEqualTo(21);
       expected = stream(client, 21);
 
-      assertThat(fails("backup", backup, "--dir", dir)).contains("is not empty");
+      assertThat(fails("backup", dir, "--dir", dir)).contains("is not empty");
       String ingestToken = cluster.local().ingestToken();
       assertThat(fails("backup", folder.resolve("no"), "--dir", dir, "--token", ingestToken))
           .contains("token");
@@ -239,13 +241,13 @@ class ArchiveEndToEndTest {
     @Override
     public synchronized byte[] apply(String target) {
       try {
-        Reply reply = admin.post(target, PATIENCE).succeeded();
+        Reply reply = admin.post(target, PATIENCE);
         if (++requests <= 7) {
           play(telescope, 14 + requests, 14 + requests);
-        } else if (requests == 12) {
+        } else if (requests == 8) {
           cluster.kill(cluster.local().urls().indexOf(reply.node()));
         }
-        return reply.body();
+        return reply.status() == 200 ? reply.body() : new AdminPost(admin).apply(target);
       } catch (IOException | InterruptedException e) {
         throw new AssertionError(e);
       }
@@ -256,14 +258,13 @@ class ArchiveEndToEndTest {
     Path target = create("damaged", 1);
     FolderDisk disk = new FolderDisk(backup);
     String run =
-        disk.list().stream().filter(name -> name.endsWith(".run")).findFirst().orElseThrow();
+        disk.list().stream().filter(name -> name.endsWith(".runs")).findFirst().orElseThrow();
     byte[] bytes = disk.read(run).orElseThrow();
     bytes[bytes.length / 3] ^= 4;
     disk.write(run, bytes);
     assertThat(fails("restore", backup, "--dir", target)).contains(run, "checksum");
-    disk.delete(run);
-    disk.delete("shard-0000.manifest");
-    assertThat(fails("restore", backup, "--dir", target)).contains("shard 0 is missing");
+    disk.list().stream().filter(name -> name.startsWith("flush-")).forEach(disk::delete);
+    assertThat(fails("restore", backup, "--dir", target)).containsPattern("shard \\d+ is missing");
     assertThatThrownBy(() -> start(target)).hasMessageContaining("did not finish");
     disk.delete(BackupContents.FILE);
     assertThat(fails("restore", backup, "--dir", target)).contains("never ended");
@@ -294,7 +295,7 @@ class ArchiveEndToEndTest {
       play(client, 8, 8);
       assertThat(stream(client, 8)).isNotEmpty();
       assertThat(new FolderDisk(dir.resolve("node-3/data/shards")).list())
-          .anyMatch(name -> name.endsWith(".run"));
+          .anyMatch(name -> name.endsWith(".runs"));
     }
   }
 

@@ -88,7 +88,7 @@ class RestoreEndToEndTest {
       try (LocalCluster _ = start(dir)) {
         assertThat(stream(client, 3)).isEqualTo(SHA_256_OF_ALERTS);
         saveFourth(client, 20);
-        assertThatThrownBy(() -> Backup.write(paused, folder.resolve("mixed")))
+        assertThatThrownBy(() -> BackupWriter.write(paused, folder.resolve("mixed")))
             .hasMessageContaining("gave up part of its history");
         succeeds("backup", folder.resolve("second"), "--dir", dir);
       }

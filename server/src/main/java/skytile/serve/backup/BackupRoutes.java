@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import skytile.cluster.Charter;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.ExposureRecord;
@@ -24,6 +25,7 @@ import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
+import skytile.store.replica.ShardRuns;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.CurvePosition;
 import skytile.store.shard.Region;
@@ -63,40 +65,42 @@ public final class BackupRoutes {
 
   public static List<Route> routes(LedgerClient ledger, ReplicaCalls replicas) {
     ShardCopy.Source pages = ShardCopy.from(replicas);
-    return List.of(
-        route(
-            "head",
-            _ ->
-                new Head(
-                    Call.await(ledger.freshMap()).charter(),
-                    Optional.of(Call.await(ledger.outlook())),
-                    Call.await(ledger.ownStatus()).watermarks().lastSaved())),
-        route("register", call -> heads(call, ledger)).taking("from", "premises"),
-        route("rows", call -> rows(call, ledger, RegisterSource.from(replicas)))
-            .taking("asOf", "after"),
-        route(
-                "curves/{shard}",
-                call -> {
-                  ShardPages.CopyCurves wanted = curves(shard(call, ledger), call);
-                  HistoryDigest _ = decidedDigest(wanted.asOf(), ledger);
-                  var page = Call.await(pages.curves(wanted));
-                  return new Curves(historyOf(page, asOf(call), ledger), page);
-                })
-            .taking("asOf", "from", "size", "after", "afterId", "to"),
-        route(
-                "visits/{shard}",
-                call -> {
-                  ShardPages.CopyVisits wanted =
-                      new ShardPages.CopyVisits(
-                          shard(call, ledger),
-                          asOf(call),
-                          from(call),
-                          size(call, ShardCopy.FULL_VISITS));
-                  HistoryDigest _ = decidedDigest(wanted.asOf(), ledger);
-                  var page = Call.await(pages.visits(wanted));
-                  return new Visits(historyOf(page, asOf(call), ledger), page);
-                })
-            .taking("asOf", "from", "size"));
+    Stream<Route> own =
+        Stream.of(
+            route(
+                "head",
+                _ ->
+                    new Head(
+                        Call.await(ledger.freshMap()).charter(),
+                        Optional.of(Call.await(ledger.outlook())),
+                        Call.await(ledger.ownStatus()).watermarks().lastSaved())),
+            route("register", call -> heads(call, ledger)).taking("from", "premises"),
+            route("rows", call -> rows(call, ledger, RegisterSource.from(replicas)))
+                .taking("asOf", "after"),
+            route(
+                    "curves/{shard}",
+                    call -> {
+                      ShardPages.CopyCurves wanted = curves(shard(call, ledger), call);
+                      HistoryDigest _ = decidedDigest(wanted.asOf(), ledger);
+                      var page = Call.await(pages.curves(wanted));
+                      return new Curves(historyOf(page.source(), asOf(call), ledger), page);
+                    })
+                .taking("asOf", "from", "size", "after", "afterId", "to"),
+            route(
+                    "visits/{shard}",
+                    call -> {
+                      ShardPages.CopyVisits wanted =
+                          new ShardPages.CopyVisits(
+                              shard(call, ledger),
+                              asOf(call),
+                              from(call),
+                              size(call, ShardCopy.FULL_VISITS));
+                      HistoryDigest _ = decidedDigest(wanted.asOf(), ledger);
+                      var page = Call.await(pages.visits(wanted));
+                      return new Visits(historyOf(page.source(), asOf(call), ledger), page);
+                    })
+                .taking("asOf", "from", "size"));
+    return Stream.concat(own, RunRoutes.routes(ledger, pages).stream()).toList();
   }
 
   /** Release 3 would leave the premises out of its backup, in silence. */
@@ -123,7 +127,7 @@ public final class BackupRoutes {
    * Refuses an exposure that is not decided. No replica may be asked for one: it would wait, and
    * then conclude that it has fallen behind.
    */
-  private static HistoryDigest decidedDigest(long asOf, LedgerClient ledger) {
+  static HistoryDigest decidedDigest(long asOf, LedgerClient ledger) {
     return Call.await(ledger.digestAsOf(asOf))
         .orElseThrow(() -> new Unavailable("exposure " + asOf + " is not decided yet"));
   }
@@ -139,12 +143,12 @@ public final class BackupRoutes {
         size(call, ShardCopy.FULL_PAGE));
   }
 
-  private static HistoryDigest historyOf(ShardPages.Page page, long asOf, LedgerClient ledger) {
-    return Call.await(ledger.digestAsOf(asOf, page.source()))
+  static HistoryDigest historyOf(Lineage source, long asOf, LedgerClient ledger) {
+    return Call.await(ledger.digestAsOf(asOf, source))
         .orElseThrow(() -> new Unavailable("the log changed while this page was read"));
   }
 
-  private static Route route(String path, Function<Call, Record> answer) {
+  static Route route(String path, Function<Call, Record> answer) {
     return Route.of(
             "POST",
             PATH + path,
@@ -159,9 +163,12 @@ public final class BackupRoutes {
         answer, hasExtras ? StoredFormat.NOT_FOR_RELEASE_3 : StoredFormat.CURRENT);
   }
 
+  static Charter charter(LedgerClient ledger) {
+    return ledger.map().orElseGet(() -> Call.await(ledger.freshMap())).charter();
+  }
+
   private static int shard(Call call, LedgerClient ledger) {
-    Charter charter = ledger.map().orElseGet(() -> Call.await(ledger.freshMap())).charter();
-    return (int) call.pathWhole("shard", 0, charter.shards() - 1);
+    return (int) call.pathWhole("shard", 0, charter(ledger).shards() - 1);
   }
 
   private static long asOf(Call call) {
@@ -176,7 +183,7 @@ public final class BackupRoutes {
     return (int) required(call, "size", 1, most);
   }
 
-  private static long required(Call call, String name, long min, long max) {
+  static long required(Call call, String name, long min, long max) {
     return call.query().whole(name, min, max).orElseThrow(() -> Query.missing(name));
   }
 
@@ -215,7 +222,9 @@ public final class BackupRoutes {
       throw rolledBack();
     }
     return new SurveySnapshot(
-        contents, pages(post, _ -> lineage, Runnable::run), register(post, Runnable::run));
+        contents,
+        end -> pages(post, _ -> end, Thread::startVirtualThread),
+        register(post, Runnable::run));
   }
 
   /** Rows of the register, which fail as {@link BadInput} if they are of another history. */
@@ -250,7 +259,7 @@ public final class BackupRoutes {
   private static BadInput rolledBack() {
     return new BadInput(
         "the cluster gave up part of its history while it was being read. What was written is"
-            + " unfinished: start again with a new folder.");
+            + " unfinished, and an earlier backup in that folder is as it was. Start again.");
   }
 
   private static <T> T ask(Function<String, byte[]> post, Class<T> type, String target) {
@@ -273,6 +282,26 @@ public final class BackupRoutes {
         throw rolledBack();
       }
       return page;
+    }
+
+    @Override
+    public CompletableFuture<Optional<ShardRuns.Offered>> offer(ShardRuns.OfferRuns wanted) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            byte[] body = post.apply(PATH + RunRoutes.target(wanted));
+            if (body.length == 0) {
+              return Optional.empty();
+            }
+            var reply = ask(_ -> body, RunRoutes.RunsOnOffer.class, "a request for runs");
+            return checked(wanted.asOf(), reply.history(), reply.offered());
+          },
+          threads);
+    }
+
+    @Override
+    public CompletableFuture<ShardRuns.RunBytes> read(int node, ShardRuns.ReadRuns wanted) {
+      return CompletableFuture.supplyAsync(
+          () -> ask(post, ShardRuns.RunBytes.class, RunRoutes.target(node, wanted)), threads);
     }
 
     @Override

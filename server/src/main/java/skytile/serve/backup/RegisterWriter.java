@@ -10,7 +10,8 @@ import skytile.exposure.RegisterRow;
 import skytile.save.register.RegisterStore;
 
 /**
- * Fills empty registers offline, for a load, a backup or a restore. All rows count as published.
+ * Fills registers offline, for a load, a backup or a restore. Each is empty, or has the first of
+ * the same rows. All rows count as published.
  */
 public final class RegisterWriter {
   private final List<RegisterStore> stores;
@@ -40,7 +41,8 @@ public final class RegisterWriter {
 
   private void write() {
     for (RegisterStore store : stores) {
-      store.append(batch);
+      long held = store.end().exposureId();
+      store.append(batch.stream().filter(row -> row.id() > held).toList());
       store.sync();
     }
     batch.clear();

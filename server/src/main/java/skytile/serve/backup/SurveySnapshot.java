@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import skytile.exposure.RegisterRow;
@@ -12,45 +13,60 @@ import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.save.register.RegisterStore;
 import skytile.store.replica.ShardCopy;
-import skytile.store.shard.Store;
 
-/** A whole survey as of one exposure, to be read from a running cluster or from a backup. */
+/**
+ * A whole survey as of one exposure, to be read from a running cluster or from a backup.
+ *
+ * @param shardsAsOf gives the shards as of a position of its history
+ */
 public record SurveySnapshot(
-    BackupContents contents, ShardCopy.Source pages, RegisterSource register) {
+    BackupContents contents,
+    Function<Lineage, ShardCopy.Source> shardsAsOf,
+    RegisterSource register) {
   /** Few, because each takes one of a live node's background threads. */
   private static final int SHARDS_AT_ONCE = 4;
+
+  public ShardCopy.Source pages() {
+    return shardsAsOf.apply(contents.lineage());
+  }
 
   public List<Integer> allShards() {
     return IntStream.range(0, contents.charter().shards()).boxed().toList();
   }
 
+  /** Whether its history passes through this position. */
+  public boolean continues(Lineage position) {
+    long id = position.exposureId();
+    return id == 0
+        || (id <= contents.through()
+            && Lineage.of(register.rows(id - 1, contents.lineage()).join().getFirst().head())
+                .equals(position));
+  }
+
   /** Reads the register, by rising id. */
   public void forEachRow(Consumer<RegisterRow> action) {
-    for (long after = 0; after < contents.through(); ) {
-      List<RegisterRow> rows = register.rows(after, contents.lineage()).join();
-      rows.forEach(action);
+    forEachPage(0, contents.lineage(), rows -> rows.forEach(action));
+  }
+
+  /** Reads the register past an exposure, up to a position of its history. */
+  public void forEachPage(long afterId, Lineage end, Consumer<List<RegisterRow>> action) {
+    for (long after = afterId; after < end.exposureId(); ) {
+      List<RegisterRow> rows = register.rows(after, end).join();
+      action.accept(rows);
       after = rows.getLast().id();
     }
   }
 
-  /** Fills these registers, which are empty. */
+  /** Fills these registers, which are empty or hold the start of its own. */
   public void copyRegister(List<RegisterStore> stores) {
-    RegisterWriter writer = new RegisterWriter(contents.charter(), stores);
-    forEachRow(writer::add);
-    writer.finish();
+    copyRegister(stores, contents.lineage());
   }
 
-  /** Replaces these shards of a store. */
-  public void copy(List<Integer> shards, Store store) {
-    Lineage lineage = contents.lineage();
-    forEach(
-        shards,
-        (shard, threads) -> {
-          try (Store.Replacement into = store.replace(shard)) {
-            ShardCopy.run(pages, threads, shard, contents.through(), into).join();
-            into.commit(lineage).close();
-          }
-        });
+  /** The same, up to a position of its history. */
+  public void copyRegister(List<RegisterStore> stores, Lineage end) {
+    RegisterWriter writer = new RegisterWriter(contents.charter(), stores);
+    forEachPage(0, end, rows -> rows.forEach(writer::add));
+    writer.finish();
   }
 
   public static void forEach(List<Integer> shards, BiConsumer<Integer, Executor> job) {

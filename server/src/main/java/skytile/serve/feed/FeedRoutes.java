@@ -63,7 +63,7 @@ public final class FeedRoutes {
         Route.get(PATH + "/saved", _ -> answer(new LastSaved(Call.await(feed.lastSaved())))));
     routes.add(Route.get(PATH + "/digest/{exposureId}", this::digest));
     BackupRoutes.routes(ledger, replicas).stream()
-        .filter(route -> route.path().matches(".*(\\{shard}|/rows)"))
+        .filter(route -> route.path().matches(".*(\\{shard}|/rows|/offer|/runs)"))
         .map(
             page ->
                 Route.get(PATH + pageTarget(page.path()), call -> inTurn(call, page.handler()))

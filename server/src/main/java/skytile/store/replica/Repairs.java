@@ -2,11 +2,17 @@ package skytile.store.replica;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
@@ -14,6 +20,7 @@ import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Lineage;
 import skytile.store.replica.Replica.Activity;
 import skytile.store.replica.Replica.Condition;
+import skytile.store.shard.Consignment;
 import skytile.store.shard.Region;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
@@ -22,15 +29,18 @@ import skytile.world.World;
 
 /**
  * Mends a replica that is damaged, or behind the log's trim, from its peers. It copies only the
- * damaged run, or the exposures that are missing. A replica that is empty, unproved or damaged in
- * another way is copied whole, and that copy resumes if it is cut short.
+ * damaged run, or the exposures that are missing. Replicas that miss the same exposures are asked
+ * for and committed together. One that is unproved or damaged in another way is copied whole.
  *
  * <p>The old files stay until the copy is synced, since they may hold the last good bytes of
  * something. Meanwhile the replica reports nothing as synced, so the log keeps all that follows.
  */
 final class Repairs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
-  private static final int MAX_COPIES = 64;
+
+  /** Shards are shared out among the copies that may run, but each asks for at least so many. */
+  private static final int FEWEST_SHARDS = 64;
+
   private static final Duration WAIT_FOR_APPEND = Duration.ofMinutes(1);
 
   private final World world;
@@ -40,8 +50,7 @@ final class Repairs {
   private final Shards shards;
   private final Set<Replica> copying = new HashSet<>();
 
-  /** Those copies that fill a small gap. They take round trips, and hardly any memory. */
-  private final Set<Replica> small = new HashSet<>();
+  private int copies;
 
   private int lastShard;
 
@@ -60,14 +69,35 @@ final class Repairs {
 
   /** Starts whatever can be started, in turn, so that shards which keep failing starve no other. */
   void advance() {
-    if (ledger.decided().isKnown()) {
-      shards.all().stream()
-          .filter(replica -> replica.needsCopy() && !isCopying(replica) && replica.isAtRest())
-          .sorted(Comparator.comparing(replica -> replica.shard <= lastShard))
-          .limit(Math.min(peers.copiesAtOnce() + small.size(), MAX_COPIES) - copying.size())
-          .toList()
-          .forEach(this::repair);
+    while (ledger.decided().isKnown() && copies < peers.copiesAtOnce()) {
+      List<Replica> waiting =
+          shards.all().stream()
+              .filter(replica -> replica.needsCopy() && !isCopying(replica) && replica.isAtRest())
+              .sorted(Comparator.comparing(replica -> replica.shard <= lastShard))
+              .toList();
+      if (waiting.isEmpty()) {
+        return;
+      }
+      repair(batchOf(waiting));
     }
+  }
+
+  /** The first, and later ones that have stopped at the same exposure. */
+  private List<Replica> batchOf(List<Replica> waiting) {
+    Replica first = waiting.getFirst();
+    return !hasGap(first)
+        ? List.of(first)
+        : waiting.stream()
+            .filter(it -> it.shard >= first.shard && hasGap(it) && it.applied() == first.applied())
+            .limit(
+                Math.max(
+                    FEWEST_SHARDS, Math.ceilDiv(waiting.size(), peers.copiesAtOnce() - copies)))
+            .toList();
+  }
+
+  private boolean hasGap(Replica replica) {
+    return replica.is(Condition.STRANDED)
+        && replica.provedStore().filter(it -> it.applied() < ledger.decided().last()).isPresent();
   }
 
   Optional<String> diskFailure() {
@@ -78,30 +108,35 @@ final class Repairs {
     return copying.contains(replica);
   }
 
-  private void repair(Replica replica) {
-    copying.add(replica);
+  private void repair(List<Replica> wanted) {
+    List<Replica> batch = new ArrayList<>(wanted);
+    Replica replica = batch.getFirst();
+    copying.addAll(batch);
+    copies++;
     lastShard = replica.shard;
     Lineage now = ledger.decided().lineage();
+    boolean isGap = hasGap(replica);
     Futures.listen(
         world.loop(),
         shards
             .keeper()
             .persist(now.exposureId())
-            .thenCompose(_ -> patch(replica, now).orElseGet(() -> replace(replica, now))),
+            .thenComposeAsync(_ -> isGap ? fillGap(batch, now) : mend(replica, now), world.loop()),
         _ -> {
           diskFailure = Optional.empty();
-          finish(replica);
+          finish(batch);
         },
         failure -> {
           LOG.warn(
               "copying shard {} failed, and will be tried again: {}",
               replica.shard,
               failure.toString());
-          world.loop().schedule(pauseAfter(failure), () -> finish(replica));
+          keepOnly(batch, List.of(replica.shard));
+          world.loop().schedule(pauseAfter(failure), () -> finish(batch));
         });
   }
 
-  /** Each try fetches pages, which a disk that stays full only throws away. */
+  /** Each try fetches bytes, which a disk that stays full only throws away. */
   private Duration pauseAfter(Throwable failure) {
     if (diskFailure.isEmpty()) {
       diskFailingSinceNanos = world.loop().nanoTime();
@@ -115,47 +150,83 @@ final class Repairs {
         : Timeouts.LATE;
   }
 
-  /** Empty if no patch will do. */
-  private Optional<CompletableFuture<ShardStore>> patch(Replica replica, Lineage now) {
-    Condition was = replica.is(Condition.DAMAGED) ? Condition.DAMAGED : Condition.STRANDED;
-    return replica
-        .provedStore()
-        .filter(open -> open.applied() > 0)
-        .flatMap(
-            open ->
-                was == Condition.DAMAGED
-                    ? open.damage().map(region -> patch(replica.shard, open, region, now))
-                    : fillGap(replica, open, now))
-        .map(
-            patching ->
-                patching.thenApplyAsync(
-                    open -> {
-                      replica.patched(was);
-                      return open;
-                    },
-                    world.loop()));
+  /** Leaves the batch's other replicas to other copies. */
+  private void keepOnly(List<Replica> batch, List<Integer> kept) {
+    Set<Integer> numbers = Set.copyOf(kept);
+    batch.removeIf(replica -> !numbers.contains(replica.shard) && copying.remove(replica));
+    advance();
   }
 
-  private Optional<CompletableFuture<ShardStore>> fillGap(
-      Replica replica, ShardStore open, Lineage now) {
-    long after = open.applied();
-    return after >= now.exposureId()
-        ? Optional.empty()
-        : Optional.of(
-            peers
-                .gap(after, now, replica.hasFilledGap)
-                .thenCompose(
-                    gap -> {
-                      if (gap.isSmall()) {
-                        small.add(replica);
-                        advance();
-                      }
-                      return patch(
-                          replica.shard,
-                          open,
-                          Region.ofExposures(after, gap.end().exposureId()),
-                          gap.end());
-                    }));
+  private CompletableFuture<Void> fillGap(List<Replica> batch, Lineage now) {
+    Replica first = batch.getFirst();
+    long after = first.applied();
+    return after == 0
+        ? extend(batch, 0, now)
+        : peers
+            .gapEnd(after, now, first.hasFilledGap)
+            .thenComposeAsync(end -> extend(batch, after, end), world.loop());
+  }
+
+  private CompletableFuture<Void> extend(List<Replica> batch, long after, Lineage end) {
+    var wanted =
+        new ShardRuns.OfferRuns(
+            batch.stream().map(it -> it.shard).toList(), after, end.exposureId());
+    return RunCopy.ask(peers, wanted)
+        .thenComposeAsync(
+            answer -> {
+              ShardRuns.Offered offered = answer.orElseGet(() -> RunCopy.asPages(wanted));
+              keepOnly(batch, offered.offer().shards());
+              return answer.isEmpty() && after == 0
+                  ? replaceByPages(batch.getFirst(), end)
+                  : extend(batch, offered, end);
+            },
+            world.loop());
+  }
+
+  private CompletableFuture<Void> extend(
+      List<Replica> batch, ShardRuns.Offered offered, Lineage end) {
+    Map<Integer, ShardStore> open = new HashMap<>();
+    batch.forEach(replica -> open.put(replica.shard, replica.provedStore().orElseThrow()));
+    return deliver(
+            offered,
+            end,
+            open,
+            into -> CompletableFuture.runAsync(into::commit, world.background()))
+        .thenRunAsync(
+            () -> {
+              LOG.info(
+                  "each of the shards {} is copied from its peers, from exposure {} to {}",
+                  offered.offer().shards(),
+                  offered.offer().after(),
+                  end.exposureId());
+              batch.forEach(replica -> replica.patched(Condition.STRANDED));
+            },
+            world.loop());
+  }
+
+  private CompletableFuture<Void> deliver(
+      ShardRuns.Offered offered,
+      Lineage end,
+      Map<Integer, ShardStore> open,
+      Function<Consignment, CompletableFuture<Void>> commit) {
+    return CompletableFuture.supplyAsync(
+            () -> store.receive(offered.offer(), end, open), world.background())
+        .thenCompose(
+            into ->
+                RunCopy.run(peers, world.background(), offered, into)
+                    .thenCompose(_ -> commit.apply(into))
+                    .whenCompleteAsync((_, _) -> into.close(), world.background()));
+  }
+
+  private CompletableFuture<Void> mend(Replica replica, Lineage now) {
+    return replica
+        .provedStore()
+        .filter(_ -> replica.is(Condition.DAMAGED))
+        .flatMap(open -> open.damage().map(region -> patch(replica.shard, open, region, now)))
+        .map(
+            patching ->
+                patching.thenRunAsync(() -> replica.patched(Condition.DAMAGED), world.loop()))
+        .orElseGet(() -> replace(replica, now));
   }
 
   private CompletableFuture<ShardStore> patch(
@@ -169,7 +240,23 @@ final class Repairs {
                     .whenCompleteAsync((_, _) -> into.close(), world.background()));
   }
 
-  private CompletableFuture<ShardStore> replace(Replica replica, Lineage now) {
+  private CompletableFuture<Void> replace(Replica replica, Lineage now) {
+    return RunCopy.ask(peers, new ShardRuns.OfferRuns(List.of(replica.shard), 0, now.exposureId()))
+        .thenCompose(
+            answer ->
+                answer
+                    .map(
+                        offered ->
+                            deliver(
+                                offered,
+                                now,
+                                Map.of(),
+                                into -> swapAtRest(replica, now, () -> into.commit().getFirst())))
+                    .orElseGet(() -> replaceByPages(replica, now)));
+  }
+
+  /** For peers of an earlier release. It resumes only as of the position at which it began. */
+  private CompletableFuture<Void> replaceByPages(Replica replica, Lineage now) {
     return CompletableFuture.supplyAsync(() -> store.unfinished(replica.shard), world.background())
         .thenComposeAsync(
             earlier ->
@@ -188,26 +275,35 @@ final class Repairs {
         .thenApply(digest -> digest.equals(earlier.digest()) ? earlier : now);
   }
 
-  private CompletableFuture<ShardStore> copy(
-      Replica replica, Lineage asOf, Store.Replacement into) {
+  private CompletableFuture<Void> copy(Replica replica, Lineage asOf, Store.Replacement into) {
     return ShardCopy.run(peers, world.background(), replica.shard, asOf.exposureId(), into)
-        .thenComposeAsync(
-            _ -> shards.watch().until(replica::isAtRest, WAIT_FOR_APPEND), world.loop())
-        .thenCompose(
-            _ ->
-                replica.isAtRest()
-                    ? swap(replica, asOf, into)
-                    : Futures.unavailable("it is still being appended to"))
+        .thenCompose(_ -> swapAtRest(replica, asOf, () -> into.commit(asOf)))
         .whenCompleteAsync((_, _) -> into.close(), world.background());
   }
 
+  private CompletableFuture<Void> swapAtRest(
+      Replica replica, Lineage asOf, Supplier<ShardStore> commit) {
+    return Futures.on(
+            world.loop(),
+            () ->
+                shards
+                    .watch()
+                    .until(replica::isAtRest, WAIT_FOR_APPEND)
+                    .thenCompose(
+                        _ ->
+                            replica.isAtRest()
+                                ? swap(replica, asOf, commit)
+                                : Futures.unavailable("it is still being appended to")))
+        .thenAccept(_ -> {});
+  }
+
   private CompletableFuture<ShardStore> swap(
-      Replica replica, Lineage asOf, Store.Replacement into) {
+      Replica replica, Lineage asOf, Supplier<ShardStore> commit) {
     Optional<ShardStore> old = replica.detach(Activity.REPLACING);
     return CompletableFuture.supplyAsync(
             () -> {
               old.ifPresent(ShardStore::close);
-              return into.commit(asOf);
+              return commit.get();
             },
             world.background())
         .whenCompleteAsync(
@@ -225,9 +321,9 @@ final class Repairs {
             world.loop());
   }
 
-  private void finish(Replica replica) {
-    copying.remove(replica);
-    small.remove(replica);
+  private void finish(List<Replica> batch) {
+    batch.forEach(copying::remove);
+    copies--;
     shards.changed();
   }
 }

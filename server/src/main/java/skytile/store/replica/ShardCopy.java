@@ -2,9 +2,11 @@ package skytile.store.replica;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.exposure.LightCurves;
@@ -21,34 +23,40 @@ import skytile.world.Futures;
  * its replicas as long as each light curve is whole on one.
  */
 public final class ShardCopy {
-  /** Where pages come from. A failure is in the future, and is never thrown. */
+  /** Where runs and pages come from. A failure is in the future, and is never thrown. */
   public interface Source {
+    /** Empty if it has only pages, as releases before 4 do. */
+    default CompletableFuture<Optional<ShardRuns.Offered>> offer(ShardRuns.OfferRuns wanted) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Bytes of runs that a node has offered. */
+    default CompletableFuture<ShardRuns.RunBytes> read(int node, ShardRuns.ReadRuns wanted) {
+      return Futures.unavailable("no run was offered");
+    }
+
+    /** Says that these shards will not be read again soon. */
+    default void release(List<Integer> shards) {}
+
     CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page);
 
     CompletableFuture<ShardPages.VisitPage> visits(ShardPages.CopyVisits page);
 
     /**
-     * What a shard that cannot follow from this exposure needs as pages, at most up to now. For the
+     * What a shard that cannot follow from this exposure needs copied, at most up to now. For the
      * control thread.
      *
      * @param isAgain whether the shard has met this gap straight after filling another
      */
-    default CompletableFuture<Gap> gap(long after, Lineage now, boolean isAgain) {
-      return CompletableFuture.completedFuture(new Gap(now, false));
+    default CompletableFuture<Lineage> gapEnd(long after, Lineage now, boolean isAgain) {
+      return CompletableFuture.completedFuture(now);
     }
 
-    /** A copy has one page under way, so it takes several copies to fill a link. */
+    /** A copy has a few megabytes under way, so it takes several copies to fill a link. */
     default int copiesAtOnce() {
       return 3;
     }
   }
-
-  /**
-   * Exposures that a shard lacks.
-   *
-   * @param isSmall whether a shard's share of them is a small part of a page
-   */
-  public record Gap(Lineage end, boolean isSmall) {}
 
   /** The objects in a page of light curves, at most. */
   public static final int FULL_PAGE = 1 << 15;
@@ -58,6 +66,9 @@ public final class ShardCopy {
 
   private static final ReplicaCalls.Patience PATIENCE =
       new ReplicaCalls.Patience(Duration.ofSeconds(3), Duration.ofSeconds(5));
+
+  /** No other node has the same bytes, and a narrow link carries many reads side by side. */
+  private static final Duration READ_LIMIT = Duration.ofSeconds(20);
 
   private final Source source;
   private final Executor writer;
@@ -76,6 +87,18 @@ public final class ShardCopy {
   public static Source from(ReplicaCalls replicas) {
     return new Source() {
       @Override
+      public CompletableFuture<Optional<ShardRuns.Offered>> offer(ShardRuns.OfferRuns wanted) {
+        return replicas.allHave(FeatureLevel.EDITIONS)
+            ? ask(wanted.shards().getFirst(), wanted).thenApply(Optional::of)
+            : Source.super.offer(wanted);
+      }
+
+      @Override
+      public CompletableFuture<ShardRuns.RunBytes> read(int node, ShardRuns.ReadRuns wanted) {
+        return replicas.askOnly(node, wanted, READ_LIMIT);
+      }
+
+      @Override
       public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page) {
         return ask(page.shard(), page);
       }
@@ -91,9 +114,9 @@ public final class ShardCopy {
     };
   }
 
-  /** Fills the replacement, and leaves it to the caller to commit or close. */
+  /** Fills the sink, and leaves it to the caller to commit or close. */
   public static CompletableFuture<Void> run(
-      Source source, Executor writer, int shard, long asOf, Store.Replacement into) {
+      Source source, Executor writer, int shard, long asOf, Store.PageSink into) {
     Region left = into.region();
     Region region =
         new Region(left.fromKey(), left.toKey(), left.after(), Math.min(asOf, left.through()));

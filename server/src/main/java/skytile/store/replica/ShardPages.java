@@ -17,10 +17,6 @@ import skytile.world.World;
  * of the replica that it came from, and so its history.
  */
 public final class ShardPages {
-  /** Either kind of page. */
-  public interface Page {
-    Lineage source();
-  }
 
   /** Asks for a region's light curves from a place on, for up to so many objects. */
   public record CopyCurves(int shard, Region region, CurvePosition from, int objects)
@@ -39,13 +35,13 @@ public final class ShardPages {
    *
    * @param next the place to go on from, which is {@link CurvePosition#END} on the last page
    */
-  public record CurvePage(Lineage source, LightCurves curves, CurvePosition next) implements Page {}
+  public record CurvePage(Lineage source, LightCurves curves, CurvePosition next) {}
 
   /** Asks for visits from an exposure on, with about this many detections. None is the end. */
   public record CopyVisits(int shard, long asOf, long fromExposureId, int detections)
       implements Request.Query<VisitPage> {}
 
-  public record VisitPage(Lineage source, List<Visit> visits) implements Page {}
+  public record VisitPage(Lineage source, List<Visit> visits) {}
 
   private ShardPages() {}
 

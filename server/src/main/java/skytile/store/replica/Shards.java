@@ -128,6 +128,11 @@ public final class Shards {
     }
   }
 
+  /** A proved shard that has this exposure now. What goes wrong with it is not noticed here. */
+  Optional<ShardStore> ready(int shard, long exposureId) {
+    return Optional.ofNullable(replicas.get(shard)).flatMap(it -> storeAt(it, exposureId));
+  }
+
   /** The last exposure that a shard can be read as of without waiting. Any thread may ask. */
   public long applied(int shard) {
     return Optional.ofNullable(replicas.get(shard))

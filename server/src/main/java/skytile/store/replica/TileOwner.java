@@ -67,6 +67,7 @@ public final class TileOwner implements LocalTiles {
     AnchorService.serve(world, peers, shards);
     UnprovedSurvey.serve(world, peers, shards);
     ShardPages.serve(world, peers, shards);
+    ShardRuns.serve(world, peers, shards, store);
   }
 
   /** Until this is called, on the control thread, no shard is opened. */

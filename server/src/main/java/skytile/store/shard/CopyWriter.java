@@ -2,17 +2,13 @@ package skytile.store.shard;
 
 import java.util.List;
 import java.util.function.BiFunction;
-import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
 import skytile.world.Invariants;
 
-/** Writes copied pages as runs, and works out their sums. */
-final class CopyWriter implements Store.Replacement {
+/** Pages that are committed by themselves. */
+final class CopyWriter extends PageWriter implements Store.Replacement {
   private final RegionWriter writer;
-  private final UpkeepSpace room;
-  private final boolean mends;
-  private final Region region;
   private final BiFunction<List<Run>, Lineage, ShardStore> install;
   private long lastExposure;
 
@@ -22,34 +18,20 @@ final class CopyWriter implements Store.Replacement {
       UpkeepSpace room,
       boolean mends,
       BiFunction<List<Run>, Lineage, ShardStore> install) {
+    super(writer, room, mends);
     this.writer = writer;
-    this.room = room;
-    this.mends = mends;
     this.install = install;
-    region = writer.unwritten();
-  }
-
-  @Override
-  public Region region() {
-    return region;
-  }
-
-  @Override
-  public void addLightCurves(LightCurves page) {
-    room.requireForCopy(page.size(), mends);
-    writer.addLightCurves(page, OffsetSums.of(page));
   }
 
   @Override
   public void addVisit(Visit visit) {
-    room.requireForCopy((long) Long.BYTES * visit.objectIds().length, mends);
-    writer.addVisit(visit);
+    super.addVisit(visit);
     lastExposure = visit.exposureId();
   }
 
   @Override
   public ShardStore commit(Lineage through) {
-    long covered = region.through() == Long.MAX_VALUE ? through.exposureId() : region.through();
+    long covered = region().through() == Long.MAX_VALUE ? through.exposureId() : region().through();
     Invariants.check(covered >= lastExposure, "a shard's position covers its visits");
     return install.apply(writer.finish(covered), through);
   }

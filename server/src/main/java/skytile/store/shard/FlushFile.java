@@ -1,6 +1,5 @@
 package skytile.store.shard;
 
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,13 +63,18 @@ final class FlushFile implements AutoCloseable {
   }
 
   private Packed pack(SegmentShard.Unflushed part) {
-    Memory bytes = new Memory((int) part.bytes());
+    MemoryFile bytes = new MemoryFile((int) part.bytes());
     try (RunWriter writer = new RunWriter(number, tuning, bytes)) {
       for (MergeInput input = new MergeOrder(part.layers()); input.key() != Region.END; ) {
         input.copyTo(writer);
       }
       return new Packed(writer.finish(Merge.regionOf(part.layers())), bytes.toByteArray());
     }
+  }
+
+  /** Adds a whole run from another store, and gives its label here. */
+  Run.Label add(Run.Label label, byte[] bytes) {
+    return write(new Packed(label.numbered(number), bytes));
   }
 
   private Run.Label write(Packed section) {
@@ -106,22 +110,5 @@ final class FlushFile implements AutoCloseable {
     if (output != null) {
       output.close();
     }
-  }
-
-  private static final class Memory extends ByteArrayOutputStream implements Disk.Output {
-    Memory(int capacity) {
-      super(capacity);
-    }
-
-    @Override
-    public void append(byte[] bytes, int offset, int length) {
-      write(bytes, offset, length);
-    }
-
-    @Override
-    public void sync() {}
-
-    @Override
-    public void close() {}
   }
 }

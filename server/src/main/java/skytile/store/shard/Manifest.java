@@ -40,6 +40,20 @@ record Manifest(Lineage position, List<Run.Label> runs, long sequence) {
     return new Manifest(position, runs.stream().map(Run::label).toList());
   }
 
+  /**
+   * Whether its runs hold all exposures up to some key. Those of a {@link Consignment} need not.
+   */
+  boolean isOneLevelFromItsStart() {
+    long key = 0;
+    for (Run.Label run : runs) {
+      if (!run.region().equals(new Region(key, run.region().toKey(), 0, position.exposureId()))) {
+        return false;
+      }
+      key = run.region().toKey();
+    }
+    return true;
+  }
+
   byte[] encode(int shard) {
     byte[] header =
         ByteBuffer.allocate(HEADER_BYTES)

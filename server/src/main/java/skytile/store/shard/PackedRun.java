@@ -60,6 +60,14 @@ final class PackedRun extends Run {
     return new PackedInput(this);
   }
 
+  Block root() {
+    return top().root();
+  }
+
+  Leaf leaf(byte[] bytes) {
+    return new Leaf(bytes, 0, bytes.length, top().shares());
+  }
+
   TableCursor<Leaf> index(SeekHints wanted) {
     Top known = top();
     return new TableCursor<>(

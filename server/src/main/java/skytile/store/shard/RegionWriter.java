@@ -3,6 +3,7 @@ package skytile.store.shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import skytile.association.KnownObjects;
 import skytile.exposure.LightCurves;
@@ -60,9 +61,14 @@ final class RegionWriter implements AutoCloseable {
    * @param sums what to add to those of each of the page's objects
    */
   void addLightCurves(LightCurves page, KnownObjects sums) {
+    addLightCurves(page, sums, this::writerFor);
+  }
+
+  static void addLightCurves(LightCurves page, KnownObjects sums, LongFunction<RunWriter> writers) {
     for (int object = 0; object < page.objectIds().length; object++) {
       if (page.ends()[object] > page.start(object)) {
-        writerFor(page.objectIds()[object])
+        writers
+            .apply(page.objectIds()[object])
             .addCurve(page, object, sums.eastSums()[object], sums.northSums()[object]);
       }
     }
@@ -115,10 +121,20 @@ final class RegionWriter implements AutoCloseable {
    * @param through the last exposure that they turned out to cover
    */
   List<Run> finish(long through) {
-    endRun(region.toKey());
-    List<Run> runs = files.openNew(finished.stream().map(it -> it.through(through)).toList());
-    offered = true;
+    List<Run> runs = files.openNew(end(through));
+    offer();
     return runs;
+  }
+
+  /** Syncs the runs, whose names are not durable yet. */
+  List<Run.Label> end(long through) {
+    endRun(region.toKey());
+    return finished.stream().map(it -> it.through(through)).toList();
+  }
+
+  /** From now on a manifest may name the runs, so closing the writer leaves them. */
+  void offer() {
+    offered = true;
   }
 
   @Override

@@ -33,6 +33,11 @@ abstract sealed class Run implements Layer permits PlainRun, PackedRun {
       return new Label(number, format, bytes, footerBytes, footerChecksum, covered);
     }
 
+    /** The same run, as a file of its own. */
+    Label numbered(long other) {
+      return new Label(other, format, bytes, footerBytes, footerChecksum, region);
+    }
+
     Label asSectionAt(long position) {
       return new Label(number, format, bytes, footerBytes, footerChecksum, region, true, position);
     }

@@ -74,6 +74,11 @@ final class RunFile {
     }
   }
 
+  /** For a copy, whose taker judges the bytes. */
+  byte[] readOnce(long position, int length) {
+    return input.readOnce(position, length);
+  }
+
   byte[] readChecked(long position, int length, int checksum) {
     byte[] bytes = read(position, length);
     check(bytes, 0, length, checksum, position);

@@ -16,6 +16,10 @@ final class Scrub {
   private long lastOfRound;
 
   private long runNumber;
+
+  /** A copy puts several of a shard's sections in one file. */
+  private long runOffset;
+
   private CurvePosition nextCurve = CurvePosition.at(0);
   private long nextVisit;
 
@@ -24,7 +28,12 @@ final class Scrub {
    * {@code onEntry} first.
    */
   synchronized void advance(List<Run> runs, long bytes, Consumer<Run> onEntry) {
-    List<Run> sorted = runs.stream().sorted(Comparator.comparingLong(Run::number)).toList();
+    List<Run> sorted =
+        runs.stream()
+            .sorted(
+                Comparator.comparingLong(Run::number)
+                    .thenComparingLong(run -> run.label().offset()))
+            .toList();
     if (runNumber == 0 && !sorted.isEmpty()) {
       lastOfRound = sorted.getLast().number();
     }
@@ -33,10 +42,11 @@ final class Scrub {
       if (run.number() > lastOfRound) {
         break;
       }
-      if (run.number() > runNumber) {
-        moveTo(run.number());
+      long offset = run.label().offset();
+      if (run.number() > runNumber || (run.number() == runNumber && offset > runOffset)) {
+        moveTo(run.number(), offset);
       }
-      while (run.number() == runNumber) {
+      while (run.number() == runNumber && offset == runOffset) {
         if (left <= 0) {
           return;
         }
@@ -46,7 +56,7 @@ final class Scrub {
         left -= check(run, (int) Math.min(left, Layers.PAGE_BYTES));
       }
     }
-    moveTo(0);
+    moveTo(0, 0);
   }
 
   private long check(Run run, int bytes) {
@@ -60,14 +70,15 @@ final class Scrub {
     }
     List<Visit> visits = alone.visits(nextVisit, Long.MAX_VALUE, bytes / VISIT_BYTES_A_DETECTION);
     if (visits.isEmpty()) {
-      moveTo(runNumber + 1);
+      moveTo(runNumber, runOffset + 1);
       return 0;
     }
     nextVisit = visits.getLast().exposureId() + 1;
     return VISIT_BYTES_A_DETECTION * visits.stream().mapToLong(Visit::size).sum();
   }
 
-  private void moveTo(long number) {
+  private void moveTo(long number, long offset) {
+    runOffset = offset;
     runNumber = number;
     nextCurve = CurvePosition.at(0);
     nextVisit = 0;

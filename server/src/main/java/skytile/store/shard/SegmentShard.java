@@ -467,7 +467,7 @@ final class SegmentShard implements ShardStore {
     return synced;
   }
 
-  private Layers snapshot() {
+  Layers snapshot() {
     return snapshot(-1);
   }
 

@@ -14,6 +14,7 @@ import java.util.function.LongUnaryOperator;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
 import skytile.world.Disk;
+import skytile.world.Invariants;
 
 /** Shards as immutable, checksummed runs and a manifest each, in one folder. */
 public final class SegmentStore implements Store {
@@ -184,6 +185,53 @@ public final class SegmentStore implements Store {
   }
 
   @Override
+  public Consignment receive(Offer offer, Lineage through, Map<Integer, ShardStore> open) {
+    Invariants.check(offer.through() == through.exposureId(), "an offer ends where it is asked to");
+    List<ShardArrival> arrivals = new ArrayList<>();
+    List<ShardStore> unflushed = new ArrayList<>();
+    for (Offer.Lot lot : offer.lots()) {
+      Optional<SegmentShard> base = Optional.ofNullable((SegmentShard) open.get(lot.shard()));
+      base.filter(it -> it.unflushedBytes() > 0).ifPresent(unflushed::add);
+      arrivals.add(new ShardArrival(files(lot.shard()), base, lot, offer.after(), through));
+    }
+    flush(unflushed);
+    return new Consignment(disk, tuning, manifests, arrivals);
+  }
+
+  @Override
+  public long spareBytes() {
+    return room.spareBytes();
+  }
+
+  /**
+   * A shard that is only read, with the runs of all these stores, each of which has the exposures
+   * that follow those of the one before. It changes nothing on disk.
+   *
+   * @param ends where each store must have the shard, though perhaps unstamped. A shard whose files
+   *     are all gone would otherwise pass for an empty one
+   */
+  public static ShardStore openChain(List<SegmentStore> stores, List<Lineage> ends, int shard) {
+    List<Run> runs = new ArrayList<>();
+    Lineage position = Lineage.NONE;
+    try {
+      for (int at = 0; at < stores.size(); at++) {
+        ShardFiles files = stores.get(at).newFiles(shard);
+        Manifest manifest = files.readManifest().orElse(Manifest.EMPTY);
+        position = manifest.position();
+        if (!List.of(ends.get(at), Lineage.unstamped(ends.get(at).exposureId()))
+            .contains(position)) {
+          throw new CorruptData("shard " + shard + " is missing, or is another backup's");
+        }
+        runs.addAll(files.open(manifest.runs()));
+      }
+    } catch (RuntimeException e) {
+      runs.forEach(Run::release);
+      throw e;
+    }
+    return new SegmentShard(stores.getFirst().files(shard), runs, position, true);
+  }
+
+  @Override
   public void delete(int shard) {
     files(shard).deleteAll();
   }
@@ -211,7 +259,10 @@ public final class SegmentStore implements Store {
   }
 
   private ShardFiles files(int shard) {
-    return shards.computeIfAbsent(
-        shard, _ -> new ShardFiles(disk, shard, tuning, room, manifests, sections, caches));
+    return shards.computeIfAbsent(shard, this::newFiles);
+  }
+
+  private ShardFiles newFiles(int shard) {
+    return new ShardFiles(disk, shard, tuning, room, manifests, sections, caches);
   }
 }

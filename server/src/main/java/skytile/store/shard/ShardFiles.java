@@ -146,7 +146,10 @@ final class ShardFiles {
   /** The finished runs of a copy as of this position, if all open. They count as being written. */
   synchronized List<Run.Label> adopt(Lineage asOf) {
     List<Run.Label> labels =
-        progress.filter(it -> it.position().equals(asOf)).map(Manifest::runs).orElse(List.of());
+        progress
+            .filter(it -> it.position().equals(asOf) && it.isOneLevelFromItsStart())
+            .map(Manifest::runs)
+            .orElse(List.of());
     try {
       open(labels).forEach(Run::release);
     } catch (CorruptData | UncheckedIOException _) {
@@ -243,6 +246,14 @@ final class ShardFiles {
     sweep(found);
   }
 
+  /** The same for an open shard, whose last manifest may have failed and yet name those runs. */
+  void clearLeftovers(Manifest present) {
+    if (!unused(present).isEmpty()) {
+      commit(present);
+      sweep(present);
+    }
+  }
+
   /** Deletes the runs that this manifest, which is durable, has no use for. */
   void sweep(Manifest manifest) {
     dropOvertakenProgress(manifest.position());
@@ -282,8 +293,17 @@ final class ShardFiles {
     return number;
   }
 
+  /** No sweep deletes this run either, until {@link #doneWriting}. */
+  synchronized void keep(long number) {
+    writing.add(number);
+  }
+
   Disk.Output create(long number) {
     return disk.create(runName(number));
+  }
+
+  Optional<Disk.Input> read(long number) {
+    return disk.open(runName(number));
   }
 
   /** A run stays if it may have been offered to a manifest, or a copy has recorded it. */

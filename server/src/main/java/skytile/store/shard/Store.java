@@ -1,6 +1,7 @@
 package skytile.store.shard;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import skytile.exposure.LightCurves;
@@ -60,6 +61,19 @@ public interface Store {
   /** The position of a replacement that could be resumed. */
   Optional<Lineage> unfinished(int shard);
 
+  /**
+   * Starts to take what another store offers.
+   *
+   * @param through the position at the offer's end
+   * @param open the shards that it extends, by their numbers. They have applied just what comes
+   *     before it, and nothing is appended to them meanwhile. Any other of its shards is replaced
+   *     whole
+   */
+  Consignment receive(Offer offer, Lineage through, Map<Integer, ShardStore> open);
+
+  /** What is free of its disk, beyond the reserve. */
+  long spareBytes();
+
   /** Deletes a shard that is closed. */
   void delete(int shard);
 
@@ -72,11 +86,8 @@ public interface Store {
   /** Its folder, for passing files whose names are no shard's. */
   Disk scratch();
 
-  /**
-   * A shard's whole state or a region of it, written in pages and in bounded memory. After a
-   * failure it can only be closed.
-   */
-  interface Replacement extends AutoCloseable {
+  /** Takes a region of a shard in pages, in bounded memory. */
+  interface PageSink {
     /** What is to be added. */
     Region region();
 
@@ -85,6 +96,10 @@ public interface Store {
 
     /** Comes after all light curves, by rising exposure. */
     void addVisit(Visit visit);
+  }
+
+  /** A shard's whole state or a region of it. After a failure it can only be closed. */
+  interface Replacement extends PageSink, AutoCloseable {
 
     /**
      * Syncs the new state and atomically puts it in the old one's place. For a whole state, the

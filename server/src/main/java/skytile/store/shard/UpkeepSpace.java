@@ -3,6 +3,7 @@ package skytile.store.shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,10 +55,13 @@ final class UpkeepSpace {
       long own = promised;
       long inBegun = 0;
       long inOthers = 0;
+      Set<Long> counted = new HashSet<>();
       for (Run run : runs) {
         long file = run.label().number();
         if (!run.label().isSection()) {
           own += run.bytes();
+        } else if (!counted.add(file)) {
+          continue; // a copy puts several of a shard's sections in one file
         } else if (taken.containsKey(file)) {
           inBegun += inUse.getOrDefault(file, 0L);
         } else {
@@ -122,7 +126,7 @@ final class UpkeepSpace {
     return promisedBytes;
   }
 
-  private long spareBytes() {
+  long spareBytes() {
     return disk.freeBytes() - reserveBytes;
   }
 }

@@ -1,0 +1,151 @@
+package skytile.archive;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import skytile.save.ledger.Lineage;
+import skytile.serve.backup.RunRoutes;
+import skytile.serve.backup.SurveySnapshot;
+import skytile.store.replica.RunCopy;
+import skytile.store.replica.ShardCopy;
+import skytile.store.replica.ShardRuns;
+import skytile.store.shard.Consignment;
+import skytile.store.shard.CorruptData;
+import skytile.store.shard.Pace;
+import skytile.store.shard.ShardStore;
+import skytile.store.shard.Store;
+import skytile.world.Futures;
+import skytile.world.Unavailable;
+
+/**
+ * Copies a range of a survey's exposures into a store that nothing else uses. Shards that an
+ * earlier copy to the same position has committed are kept.
+ */
+public final class SnapshotCopy {
+  private static final int COPIES_AT_ONCE = 6;
+
+  /** How often in a row an offer may lapse, as its node dies or merges its runs away. */
+  private static final int MOST_LAPSES = 20;
+
+  private final ShardCopy.Source source;
+  private final long after;
+  private final Lineage end;
+  private final Store store;
+  private final Consumer<ShardStore> finish;
+  private final Map<Integer, ShardStore> open = new TreeMap<>();
+
+  /** Guarded by this. */
+  private final NavigableSet<Integer> waiting = new TreeSet<>();
+
+  private volatile boolean hasFailed;
+
+  private SnapshotCopy(
+      SurveySnapshot from, long after, Lineage end, Store store, Consumer<ShardStore> finish) {
+    this.source = from.shardsAsOf().apply(end);
+    this.after = after;
+    this.end = end;
+    this.store = store;
+    this.finish = finish;
+  }
+
+  /** Stores what all shards gained from one position to another. */
+  static void between(SurveySnapshot from, Lineage start, Lineage end, Store store) {
+    new SnapshotCopy(from, start.exposureId(), end, store, _ -> {}).run(from.allShards());
+  }
+
+  /**
+   * Stores these shards whole. Each increment is a level, so it merges as much as a node would at
+   * once.
+   */
+  public static void restore(SurveySnapshot from, List<Integer> shards, Store store) {
+    new SnapshotCopy(from, 0, from.contents().lineage(), store, SnapshotCopy::merge).run(shards);
+  }
+
+  private static void merge(ShardStore shard) {
+    for (boolean isDue = true; isDue; ) {
+      isDue = shard.merge(Pace.BACKLOG);
+    }
+  }
+
+  private void run(List<Integer> shards) {
+    try (var threads = Executors.newCachedThreadPool()) {
+      shards.forEach(this::open);
+      Futures.all(
+              Stream.generate(() -> CompletableFuture.runAsync(() -> work(threads), threads))
+                  .limit(COPIES_AT_ONCE)
+                  .toList())
+          .join();
+    } finally {
+      open.values().forEach(ShardStore::close);
+    }
+  }
+
+  private void open(int number) {
+    ShardStore shard = store.open(number);
+    open.put(number, shard);
+    if (!shard.syncedLineage().equals(end)) {
+      if (shard.applied() > 0) {
+        throw new CorruptData("the unfinished copy has shard " + number + " of another backup");
+      }
+      shard.append(List.of(), Lineage.unstamped(after)); // in memory alone
+      waiting.add(number);
+    }
+  }
+
+  private void work(Executor threads) {
+    int lapses = 0;
+    for (List<Integer> batch = take(); !batch.isEmpty() && !hasFailed; batch = take()) {
+      try {
+        copy(batch, threads);
+        lapses = 0;
+      } catch (RuntimeException e) {
+        boolean hasLapsed = Futures.cause(e) instanceof RunRoutes.OfferLapsed;
+        if (!hasLapsed || ++lapses == MOST_LAPSES) {
+          hasFailed = true;
+          throw hasLapsed ? new Unavailable(String.valueOf(Futures.cause(e).getMessage())) : e;
+        }
+        giveBack(batch);
+      }
+    }
+  }
+
+  /** Narrows the batch to the shards that are offered, and copies those. */
+  private void copy(List<Integer> batch, Executor threads) {
+    var wanted = new ShardRuns.OfferRuns(List.copyOf(batch), after, end.exposureId());
+    ShardRuns.Offered offered =
+        RunCopy.ask(source, wanted).join().orElseGet(() -> RunCopy.asPages(wanted));
+    Set<Integer> taken = Set.copyOf(offered.offer().shards());
+    giveBack(batch.stream().filter(shard -> !taken.contains(shard)).toList());
+    batch.retainAll(taken);
+    List<ShardStore> copied;
+    try (Consignment into = store.receive(offered.offer(), end, open)) {
+      RunCopy.run(source, threads, offered, into).join();
+      copied = into.commit();
+    }
+    source.release(batch);
+    copied.forEach(finish);
+  }
+
+  private synchronized List<Integer> take() {
+    List<Integer> batch = new ArrayList<>();
+    for (int left = Math.max(1, open.size() / COPIES_AT_ONCE);
+        left > 0 && !waiting.isEmpty();
+        left--) {
+      batch.add(waiting.removeFirst());
+    }
+    return batch;
+  }
+
+  private synchronized void giveBack(List<Integer> shards) {
+    waiting.addAll(shards);
+  }
+}

@@ -1,0 +1,281 @@
+package skytile.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.cluster.Charter;
+import skytile.exposure.Band;
+import skytile.exposure.ContentHash;
+import skytile.exposure.Exposure;
+import skytile.exposure.RandomColumns;
+import skytile.exposure.Rider;
+import skytile.exposure.Visit;
+import skytile.save.ledger.Loss;
+import skytile.save.ledger.Outlook;
+import skytile.save.register.RegisterStore;
+import skytile.serve.backup.BackupContents;
+import skytile.serve.backup.SurveySnapshot;
+import skytile.store.shard.SegmentStore;
+import skytile.store.shard.ShardStore;
+import skytile.store.shard.Store;
+import skytile.wire.Wire;
+import skytile.world.BadInput;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
+import skytile.world.SimulatedDisk;
+
+/**
+ * Backups into one folder. Each source is a loaded survey, whose one level lies across every cut.
+ */
+class BackupWriterTest {
+  private static final Charter CHARTER = new Charter(10, 2, 3, 1);
+  private static final List<Integer> SHARDS = List.of(0, 1, 2);
+  private static final long[] WHOLE_SKY = {0, Long.MAX_VALUE};
+
+  @TempDir Path root;
+  private final List<Backup> opened = new ArrayList<>();
+
+  @AfterEach
+  void close() {
+    opened.forEach(Backup::close);
+  }
+
+  @Test
+  void killedAtAnyStepAFolderRestoresToTheOldStateOrTheNewAndTheNextBackupGoesOn()
+      throws IOException {
+    SurveySnapshot old = survey(1, 3);
+    SurveySnapshot next = survey(1, 5);
+    SurveySnapshot last = survey(1, 6);
+    for (boolean isFirst : List.of(true, false)) {
+      for (int step = 0, kills = 0; kills == step; step++) {
+        Path folder = root.resolve(isFirst + "-" + step);
+        if (!isFirst) {
+          write(old, folder);
+        }
+        try {
+          BackupWriter.write(next, folder, dyingAfter(step));
+          assertThat(step).isGreaterThan(10);
+        } catch (UncheckedIOException | CompletionException _) {
+          kills++;
+        }
+        if (isFirst && !Files.exists(folder.resolve(BackupContents.FILE))) {
+          assertThatThrownBy(() -> restored(folder)).hasMessageContaining("never ended");
+        } else {
+          assertThat(restored(folder)).isIn(restored(isFirst ? next : old), restored(next));
+        }
+        write(last, folder);
+        assertThat(restored(folder)).isEqualTo(restored(last));
+      }
+    }
+  }
+
+  @Test
+  void aFolderThatHoldsWhatItsSourceLacksIsRefusedAndUnchanged() throws IOException {
+    SurveySnapshot plain = survey(1, 4);
+    Outlook none = Outlook.EARLIER;
+    Rider rider = new Rider.Withdrawal(2, new ContentHash(1, 2), List.of(), "clouds");
+    SurveySnapshot waiting =
+        with(
+            plain,
+            plain.contents().with(new Outlook(4, none.edition(), List.of(rider), List.of())));
+    SurveySnapshot afterLoss = with(plain, plain.contents().after(Loss.at(1, 0)));
+
+    assertRefused(plain, survey(2, 4), "another history");
+    assertRefused(plain, survey(2, 6), "another history");
+    assertRefused(plain, survey(1, 3), "only through 3");
+    assertRefused(waiting, survey(1, 5), "the withdrawal of exposure 2");
+    assertRefused(afterLoss, plain, "a restore or a loss");
+    assertRefused(
+        plain, with(plain, plain.contents().withCharter(new Charter(10, 2, 4, 1))), "other shards");
+
+    write(plain, root.resolve("riders"));
+    write(waiting, root.resolve("riders"));
+    assertThat(open(root.resolve("riders")).contents().outlook().orElseThrow().waiting())
+        .containsExactly(rider);
+  }
+
+  private void assertRefused(SurveySnapshot held, SurveySnapshot source, String reason)
+      throws IOException {
+    Path folder = Files.createTempDirectory(root, "held");
+    write(held, folder);
+    Map<Path, ByteBuffer> before = files(folder);
+    assertThatThrownBy(() -> write(source, folder))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining(reason);
+    assertThat(files(folder)).isEqualTo(before);
+  }
+
+  @Test
+  void anUnfinishedIncrementThatTheSourceLacksIsSetAside() throws IOException {
+    Path folder = root.resolve("backup");
+    write(survey(1, 3), folder);
+    assertThatThrownBy(() -> BackupWriter.write(survey(1, 6), folder, dyingAfter(8))).isNotNull();
+    SurveySnapshot shorter = survey(1, 4);
+    write(shorter, folder);
+    assertThat(restored(folder)).isEqualTo(restored(shorter));
+    assertThat(new FolderDisk(folder).list()).anyMatch(name -> name.contains(".unfinished-"));
+  }
+
+  @Test
+  void aFileThatIsDamagedCutOrLostFailsTheRestoreUnlessNothingNeedsIt() throws IOException {
+    Path folder = root.resolve("backup");
+    for (int last : List.of(2, 4, 5)) {
+      write(survey(1, last), folder);
+    }
+    List<Object> expected = restored(folder);
+    SplittableRandom random = new SplittableRandom(1);
+    for (Path file : files(folder).keySet()) {
+      byte[] sound = Files.readAllBytes(file);
+      for (int harm = 0; harm < 4 && sound.length > 0; harm++) {
+        byte[] bytes = harm == 0 ? Arrays.copyOf(sound, sound.length - 1) : sound.clone();
+        bytes[random.nextInt(bytes.length)] ^= (byte) harm;
+        Files.write(file, bytes);
+        if (harm == 3) {
+          Files.delete(file);
+        }
+        if (file.toString().endsWith(".list") || file.equals(folder.resolve(CopyGoal.FILE))) {
+          assertThat(restored(folder)).isEqualTo(expected);
+        } else {
+          assertThatThrownBy(() -> restored(folder), "%s", file)
+              .hasMessageMatching("(?s).*(damaged|missing|checksum|bytes, not|never ended).*");
+        }
+        Files.write(file, sound);
+      }
+    }
+  }
+
+  @Test
+  void manyIncrementsFromAnEmptySurveyOnRestoreAsOne() throws IOException {
+    Path folder = root.resolve("backup");
+    for (int last = 0; last <= 14; last++) {
+      write(survey(1, last), folder);
+    }
+    assertThat(restored(folder)).isEqualTo(restored(survey(1, 14)));
+  }
+
+  private static void write(SurveySnapshot from, Path folder) throws IOException {
+    BackupWriter.write(from, folder, dyingAfter(Integer.MAX_VALUE));
+  }
+
+  /**
+   * Folders that take so many changes in all. A killed process loses no write, so they skip syncs.
+   */
+  private static Function<Path, Disk> dyingAfter(int changes) {
+    AtomicInteger left = new AtomicInteger(changes);
+    return folder -> mortal(Disk.class, new FolderDisk(folder), left);
+  }
+
+  private static <T> T mortal(Class<T> type, T real, AtomicInteger left) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().matches("create|append|rename|delete")
+              && left.getAndDecrement() <= 0) {
+            throw new UncheckedIOException(new IOException("killed"));
+          }
+          try {
+            Object result =
+                method.getName().startsWith("sync") ? null : method.invoke(real, arguments);
+            return result instanceof Disk.Output file
+                ? mortal(Disk.Output.class, file, left)
+                : result;
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static Map<Path, ByteBuffer> files(Path folder) throws IOException {
+    Map<Path, ByteBuffer> all = new TreeMap<>();
+    for (Path file : FolderDisk.filesUnder(folder)) {
+      all.put(folder.resolve(file), ByteBuffer.wrap(Files.readAllBytes(folder.resolve(file))));
+    }
+    return all;
+  }
+
+  private List<Object> restored(Path folder) {
+    try (Backup backup = new Backup(folder)) {
+      return restored(backup.snapshot(root));
+    }
+  }
+
+  /** The register's digests, and a checksum of each restored shard's light curves and visits. */
+  private static List<Object> restored(SurveySnapshot from) {
+    List<Object> content = new ArrayList<>();
+    from.forEachRow(row -> content.add(row.head().digest()));
+    Store store = new SegmentStore(new SimulatedDisk(1));
+    SnapshotCopy.restore(from, SHARDS, store);
+    for (int number : SHARDS) {
+      try (ShardStore shard = store.open(number)) {
+        Visit[] visits = shard.visits(0, shard.applied(), Integer.MAX_VALUE).toArray(Visit[]::new);
+        for (Object part :
+            List.of(shard.lightCurves(shard.anchors(WHOLE_SKY, Integer.MAX_VALUE)), visits)) {
+          content.add(Arrays.hashCode(Wire.encode(part.getClass(), part)));
+        }
+      }
+    }
+    return content;
+  }
+
+  private static SurveySnapshot with(SurveySnapshot survey, BackupContents contents) {
+    return new SurveySnapshot(contents, survey.shardsAsOf(), survey.register());
+  }
+
+  private SurveySnapshot survey(long seed, int last) throws IOException {
+    Path folder = Files.createTempDirectory(root, "survey");
+    Function<Path, Disk> disks = dyingAfter(Integer.MAX_VALUE);
+    RandomColumns columns = new RandomColumns(2);
+    Store store = new SegmentStore(disks.apply(folder));
+    BackupContents contents =
+        new Loader(CHARTER, StarGrid.NONE, true, _ -> {})
+            .load(
+                LongStream.rangeClosed(1, last).mapToObj(id -> columns.next(exposure(seed, id))),
+                List.of(new Loader.Target(store, SHARDS)),
+                List.of(RegisterStore.open(disks.apply(folder.resolve(RegisterStore.FOLDER)))),
+                new SegmentStore(new SimulatedDisk(3)));
+    contents.write(disks.apply(folder));
+    List<ShardStore> shards = SHARDS.stream().map(store::open).toList();
+    shards.forEach(shard -> shard.append(List.of(), contents.lineage()));
+    store.flush(shards);
+    shards.forEach(ShardStore::close);
+    return open(folder);
+  }
+
+  private SurveySnapshot open(Path folder) {
+    opened.add(new Backup(folder));
+    return opened.getLast().snapshot(root);
+  }
+
+  private static Exposure exposure(long seed, long id) {
+    SplittableRandom sky = new SplittableRandom(seed);
+    Exposure exposure = Exposure.blank(id, 61_000.0 + id, Band.R, 60);
+    for (int row = 0; row < exposure.size(); row++) {
+      exposure.keys()[row] = row;
+      exposure.ra()[row] = sky.nextDouble(44, 46);
+      exposure.dec()[row] = sky.nextDouble(-1, 1);
+      exposure.flux()[row] = (float) (id + row);
+    }
+    return exposure;
+  }
+}
