@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -26,10 +27,13 @@ import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Loss;
+import skytile.save.register.RegisterStore;
+import skytile.save.register.SkyIndex;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.world.BadInput;
+import skytile.world.Futures;
 
 /** The commands that take a whole survey out of a cluster, or put one back. */
 abstract class BackupCommands extends Subcommand implements Callable<Integer> {
@@ -92,7 +96,14 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         try (Preload preload =
             contents.fits(charter) ? Preload.resume(nodes, contents) : Preload.begin(nodes)) {
           preload.requireNoOther(contents);
-          snapshot.copyRegister(preload.registers());
+          List<RegisterStore> registers = preload.registers();
+          snapshot.copyRegister(registers);
+          // That takes cores, while the shards take the disk.
+          var indexed =
+              Futures.all(
+                  registers.stream()
+                      .map(it -> CompletableFuture.runAsync(() -> SkyIndex.prepareOffline(it)))
+                      .toList());
           if (contents.fits(charter)) {
             preload
                 .targets()
@@ -107,6 +118,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
                     charter.tileOrder());
             Resharding.copy(snapshot, charter, preload.targets());
           }
+          indexed.join();
           Loss loss = Loss.at(System.currentTimeMillis(), lastLost.id());
           preload.commit(contents.withCharter(charter).after(loss));
         }

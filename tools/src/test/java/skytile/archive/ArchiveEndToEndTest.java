@@ -343,7 +343,7 @@ class ArchiveEndToEndTest {
     return new Client(Endpoints.ofDirectory(dir));
   }
 
-  private static void play(Client client, long first, long last) throws InterruptedException {
+  static void play(Client client, long first, long last) throws InterruptedException {
     for (long id = first; id <= last; id++) {
       assertThat(client.save(Uploads.avro(SURVEY.observe(id).exposure()), PATIENCE))
           .isInstanceOf(Outcome.Saved.class);

@@ -47,6 +47,12 @@ public final class SkyIndex {
             store::coverages, new GapFiles(store), MemoryShare.COVERAGE_CACHE.bytes());
   }
 
+  /** Stores what a node's first start would otherwise work out for each deep field. It blocks. */
+  public static void prepareOffline(RegisterStore store) {
+    long last = store.end().exposureId();
+    CoverageIndex _ = new SkyIndex(store, () -> last, Runnable::run, Runnable::run).upTo(last);
+  }
+
   /** Completes once it has the register's pages. Then {@link #upTo} has only the tail to add. */
   public synchronized CompletableFuture<Void> load() {
     List<PageRange> pages = store.ranges();

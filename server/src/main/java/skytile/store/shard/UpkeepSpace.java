@@ -60,12 +60,12 @@ final class UpkeepSpace {
         long file = run.label().number();
         if (!run.label().isSection()) {
           own += run.bytes();
-        } else if (!counted.add(file)) {
-          continue; // a copy puts several of a shard's sections in one file
-        } else if (taken.containsKey(file)) {
-          inBegun += inUse.getOrDefault(file, 0L);
-        } else {
-          inOthers += inUse.getOrDefault(file, 0L);
+        } else if (counted.add(file)) { // a copy puts several of a shard's sections in one file
+          if (taken.containsKey(file)) {
+            inBegun += inUse.getOrDefault(file, 0L);
+          } else {
+            inOthers += inUse.getOrDefault(file, 0L);
+          }
         }
       }
       return inOthers == 0

@@ -88,6 +88,14 @@ class GapFilesTest {
   }
 
   @Test
+  void theFirstStartAfterARestoreReadsFewVisits() {
+    fill(0);
+    SkyIndex.prepareOffline(RegisterStore.open(disk));
+    assertThat(limitAfterAStart()).isNull();
+    assertThat(reads).isLessThan(100);
+  }
+
+  @Test
   void theGapsOfAnotherHistoryAreNotUsed() {
     fill(0);
     assertThat(limitAfterAStart()).isNull();
