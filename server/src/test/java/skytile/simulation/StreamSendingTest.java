@@ -59,8 +59,25 @@ class StreamSendingTest {
   void aReaderWhoseBlocksAreDroppedGetsTheSameBytes(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     IntStream.range(0, 3).forEach(_ -> expose(random.nextInt(600, 1400), Duration.ofSeconds(5)));
-    List<Asked> asked = List.of(draw(seed, random), draw(0, random));
+    readThroughDrops(List.of(draw(seed, random), draw(0, random)), random);
+    assertThat(sender.rewinds()).isPositive();
+  }
+
+  @Test
+  void soDoesOneThatStopsInsideALongAlert() {
+    expose(17_000, 0, Duration.ofSeconds(20));
+    expose(2, 0, Duration.ofSeconds(5));
+    Optional<Filter> twoLong = Optional.of(Where.parse("nHistory > 16384"));
+    readThroughDrops(
+        List.of(
+            new Asked(twoLong, _ -> AvroContainer.PLAIN, ALONE),
+            new Asked(twoLong, schema -> new JsonLines(schema, false, false), ALONE)),
+        new SplittableRandom(1));
+  }
+
+  private void readThroughDrops(List<Asked> asked, SplittableRandom random) {
     List<byte[]> expected = asked.stream().map(it -> finish(open(it, last, () -> 0))).toList();
+    assertThat(expected).allMatch(bytes -> bytes.length > 10_000);
 
     sender = new StreamSender(machine.life.world(), BUDGET_BYTES, 1);
     List<SimulatedSocket> readers = asked.stream().map(it -> open(it, last, () -> NEVER)).toList();
@@ -81,7 +98,6 @@ class StreamSendingTest {
       reader.take();
       assertThat(finish(reader)).isEqualTo(expected.get(readers.indexOf(reader)));
     }
-    assertThat(sender.rewinds()).isPositive();
     assertThat(sender.unsentBytes()).isZero();
   }
 
@@ -196,10 +212,14 @@ class StreamSendingTest {
   }
 
   private void expose(int rows, Duration rest) {
+    expose(rows, 0.02, rest);
+  }
+
+  private void expose(int rows, double degreesApart, Duration rest) {
     Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, rows);
     for (int row = 0; row < rows; row++) {
       exposure.keys()[row] = row;
-      exposure.ra()[row] = 10 + row * 0.02;
+      exposure.ra()[row] = 10 + row * degreesApart;
     }
     site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
     site.timeline.rest(rest);

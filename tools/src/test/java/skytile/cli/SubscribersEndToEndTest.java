@@ -218,8 +218,15 @@ class SubscribersEndToEndTest {
 
   private List<Integer> openMany(int count, String from, String query) throws IOException {
     List<Integer> statuses = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      statuses.add(stream(from, query).answer().status());
+    // Thousands come in batches, and a few in order.
+    while (statuses.size() < count) {
+      List<RawClient> batch = new ArrayList<>();
+      for (int left = Math.min(count - statuses.size(), 1 + count / 30); left > 0; left--) {
+        batch.add(stream(from, query));
+      }
+      for (RawClient each : batch) {
+        statuses.add(each.answer().status());
+      }
     }
     return statuses;
   }
