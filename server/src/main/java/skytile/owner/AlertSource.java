@@ -40,6 +40,7 @@ public final class AlertSource {
    * Lists each shard's alerts in a range of exposures, once it has applied the last of them.
    *
    * @param empty shards that are known to have none, and need not be read
+   * @param unmeasured whether the lengths may be left 0, for a caller that gets the heads anyway
    */
   public record ListAlerts(
       List<Integer> shards,
@@ -48,7 +49,8 @@ public final class AlertSource {
       int recipe,
       ListScope scope,
       boolean live,
-      List<Integer> empty)
+      List<Integer> empty,
+      boolean unmeasured)
       implements Request<ByShard<AlertKeys>> {
     @Override
     public Lane lane() {
@@ -174,9 +176,11 @@ public final class AlertSource {
                 asked.last(),
                 askers,
                 on,
-                store -> Listings.list(store, asked.first(), asked.last(), asked.scope()));
+                store ->
+ asked.unmeasured() ? Listings.unmeasured(store, asked.first(), asked.last(), asked.scope())
+ : Listings.list(store, asked.first(), asked.last(), asked.scope()));
     // Stream servers that lack the shard ask for the same list, unless they serve only parts.
-    return asked.live() && asked.scope().equals(ListScope.ALL)
+    return asked.live() && !asked.unmeasured() && asked.scope().equals(ListScope.ALL)
         ? listings.get(new Listing(shard, asked.first(), asked.last()), asker, read)
         : read.apply(asker);
   }

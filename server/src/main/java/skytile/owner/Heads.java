@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
+import skytile.exposure.DetectionCodec;
 import skytile.buffer.AlertBytes;
 import skytile.store.shard.Histories;
 import skytile.store.shard.ShardStore;
@@ -32,6 +33,16 @@ public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
 
   public long heapBytes() {
     return 256 + bytes.length + (long) ROW_BYTES * size();
+  }
+
+  /** The same, with the lengths of their light curves worked out from their counts. */
+  public Heads measured() {
+    int[] curveBytes = new int[size()];
+    for (int row = 0; row < size(); row++) {
+      long most = (alert(row).historyLength() + 1L) * DetectionCodec.MAX_BYTES;
+      curveBytes[row] = Math.clamp(most, 0, Integer.MAX_VALUE);
+    }
+    return new Heads(new AlertKeys(keys.objectIds(), keys.alertIds(), curveBytes), recipe, bytes, ends);
   }
 
   /** Those of these rows, which rise. */

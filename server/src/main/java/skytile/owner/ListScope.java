@@ -84,6 +84,7 @@ public record ListScope(StreamPart part, List<Long> patch) {
     for (int at = 0; at < patch.size(); at += 2) {
       LongStream.rangeClosed(
               map.charter().tileOf(patch.get(at)), map.charter().tileOf(patch.get(at + 1) - 1))
+          .takeWhile(_ -> !without.isEmpty())
           .forEach(tile -> without.remove(map.charter().shardOf(Healpix.firstId(order, tile))));
     }
     return List.copyOf(without);

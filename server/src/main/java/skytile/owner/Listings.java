@@ -17,6 +17,12 @@ final class Listings {
 
   /** The alerts of a scope in a range of exposures. */
   static AlertKeys list(ShardStore store, long first, long last, ListScope scope) {
+    AlertKeys rows = unmeasured(store, first, last, scope);
+    return rows.size() == 0 ? rows : measured(store, rows.objectIds(), rows.alertIds(), last);
+  }
+
+  /** The same with lengths of 0, which takes no search of the index. */
+  static AlertKeys unmeasured(ShardStore store, long first, long last, ListScope scope) {
     LongArrayList objects = new LongArrayList();
     LongArrayList alerts = new LongArrayList();
     long fromId = scope.patch().isEmpty() ? 0 : scope.patch().getFirst();
@@ -37,9 +43,7 @@ final class Listings {
       }
       next = (rows < LISTED_AT_ONCE ? last : visits.getLast().exposureId()) + 1;
     }
-    return objects.isEmpty()
-        ? AlertKeys.NONE
-        : measured(store, objects.toLongArray(), alerts.toLongArray(), last);
+    return new AlertKeys(objects.toLongArray(), alerts.toLongArray(), new int[objects.size()]);
   }
 
   /** Gives some alerts the lengths of their light curves up to an exposure. */

@@ -59,7 +59,7 @@ public final class TileOwners {
 
   /** Each shard's alerts in some exposures. Success shows that the last is published. */
   public CompletableFuture<List<AlertKeys>> list(
-      long first, long last, int recipe, ListScope scope, boolean live) {
+      long first, long last, int recipe, ListScope scope, boolean live, boolean unmeasured) {
     return withMap(
             live,
             known -> {
@@ -67,7 +67,7 @@ public final class TileOwners {
               return replicas.ask(
                   known.allShards(),
                   patience(live),
-                  shards -> new ListAlerts(shards, first, last, recipe, scope, live, empty));
+                  shards -> new ListAlerts(shards, first, last, recipe, scope, live, empty, unmeasured));
             })
         .thenApply(ByShard::join);
   }

@@ -80,7 +80,7 @@ class OwnersSimulationTest {
         new TileOwners(world, server.services.replicas(), server.services.ledger()::map, waits);
     CompletableFuture<Heads> heads =
         owners
-            .list(id, id, RECIPE, ListScope.ALL, true)
+            .list(id, id, RECIPE, ListScope.ALL, true, false)
             .thenCompose(lists -> owners.heads(merged(lists), RECIPE, true));
     CompletableFuture<BuiltAlerts> whole = heads.thenCompose(it -> owners.whole(it, true));
     site.timeline.rest(LONGEST_WAIT);

@@ -42,7 +42,7 @@ class StuckReadsTest {
     CompletableFuture<?> listing =
         peers.call(
             peers.self(),
-            new ListAlerts(List.of(0), 1, 1, Recipe.NEWEST, ListScope.ALL, true, List.of()));
+            new ListAlerts(List.of(0), 1, 1, Recipe.NEWEST, ListScope.ALL, true, List.of(), false));
     site.timeline.rest(Duration.ofSeconds(5));
 
     assertThat(listing).isNotDone();

@@ -176,7 +176,7 @@ final class Convoy implements Requester {
   private boolean needsHeads(Party party, Outline known, int index) {
     return party.isFiltered()
         || (party.isLive()
-            && streams.scopes().paysForHeads(known)
+            && known.paysForHeads()
             && !sheets.wasLoadedLive(new Sheet.Key(known.span(), index)));
   }
 

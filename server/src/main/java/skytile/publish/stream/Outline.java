@@ -24,9 +24,9 @@ final class Outline {
   private final AlertKeys firsts;
   private final AlertKeys lasts;
   private final List<Cone> fields = new ArrayList<>();
-  private final boolean hasLongHistories;
+  private final boolean paysForHeads;
 
-  Outline(Span.Key span, AlertKeys listing, int sheetRows) {
+  Outline(Span.Key span, AlertKeys listing, int sheetRows, boolean paysForHeads) {
     this.span = span;
     int sheets = Math.ceilDiv(listing.size(), sheetRows);
     var firstKeys = new AlertKeys.Builder(sheets);
@@ -39,7 +39,7 @@ final class Outline {
     }
     firsts = firstKeys.take();
     lasts = lastKeys.take();
-    hasLongHistories = listing.hasLongHistories();
+    this.paysForHeads = paysForHeads;
   }
 
   /** Merges lists that are each in order. Tiles are ranges of ids, so whole runs move at once. */
@@ -70,8 +70,9 @@ final class Outline {
     return firsts.size();
   }
 
-  boolean hasLongHistories() {
-    return hasLongHistories;
+  /** Whether live streams with no filter should have the heads all the same. */
+  boolean paysForHeads() {
+    return paysForHeads;
   }
 
   /** The first sheet with an alert that is still to come, or else the number of sheets. */

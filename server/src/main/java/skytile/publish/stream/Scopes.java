@@ -54,8 +54,7 @@ final class Scopes {
         : new ListScope(party.part(), party.patch());
   }
 
-  /** Whether live streams with no filter should have a span's heads all the same. */
-  synchronized boolean paysForHeads(Outline outline) {
-    return liveFilters > 0 || outline.hasLongHistories();
+  synchronized boolean hasLiveFilters() {
+    return liveFilters > 0;
   }
 }

@@ -54,6 +54,7 @@ final class Sheets {
 
   private final TileOwners owners;
   private final FilterIndex filters;
+  private final Scopes scopes;
   private final Executor executor;
   private final LongSupplier nanoTime;
   private final int sheetRows;
@@ -62,7 +63,8 @@ final class Sheets {
   private final SequencedSet<Sheet.Key> loadedLive = new LinkedHashSet<>();
   private volatile long newestLive;
 
-  Sheets(World world, TileOwners owners, FilterIndex filters, StreamLimits limits) {
+  Sheets(World world, TileOwners owners, FilterIndex filters, Scopes scopes, StreamLimits limits) {
+ this.scopes = scopes;
     this.owners = owners;
     this.filters = filters;
     executor = world.senders().shareOf(this);
@@ -132,7 +134,7 @@ final class Sheets {
     }
   }
 
-  private record Listing(AlertKeys keys, Outline outline) {
+  private record Listing(AlertKeys keys, boolean isMeasured, Outline outline) {
     long heapBytes() {
       return 1024 + (long) Sheet.KEY_BYTES * keys.size();
     }
@@ -162,15 +164,20 @@ final class Sheets {
 
     CompletableFuture<Listing> listing(Span span, Asker asker) {
       Span.Key key = span.key();
+      // Finding the histories' lengths is most of a listing's cost, and heads tell them too.
+      boolean getsHeads = isLive && scopes.hasLiveFilters();
       Supplier<CompletableFuture<Listing>> job =
-          () -> list(key).thenApply(keys -> new Listing(keys, new Outline(key, keys, sheetRows)));
+          () -> list(key, getsHeads).thenApply(keys -> {
+            boolean paysForHeads = getsHeads || keys.hasLongHistories();
+            return new Listing(keys, !getsHeads, new Outline(key, keys, sheetRows, paysForHeads));
+          });
       return listings.get(
           key, asker.requester, all -> inTurn(key, 1 + span.rows() / rowsOfCall, asker, all, job));
     }
 
     CompletableFuture<Sheet> sheet(Outline outline, Kind kind, Asker asker) {
       Supplier<CompletableFuture<Sheet>> job =
-          () -> keys(outline, kind.sheet.index()).thenCompose(keys -> sheet(keys, kind));
+          () -> keys(outline, kind.sheet.index(), kind.hasHeads).thenCompose(keys -> sheet(keys, kind));
       return sheets.get(kind, asker.requester, all -> inTurn(outline.span(), 1, asker, all, job));
     }
 
@@ -178,7 +185,7 @@ final class Sheets {
       return kind.hasHeads
           ? owners
               .heads(keys, kind.sheet.span().recipe(), isLive)
-              .thenApplyAsync(heads -> sheet(heads, kind.sheet), executor)
+              .thenApplyAsync(heads -> sheet(heads.measured(), kind.sheet), executor)
           : CompletableFuture.completedFuture(new Sheet(keys, null));
     }
 
@@ -193,18 +200,19 @@ final class Sheets {
       return sheet;
     }
 
-    private CompletableFuture<AlertKeys> keys(Outline outline, int index) {
+    private CompletableFuture<AlertKeys> keys(Outline outline, int index, boolean getsHeads) {
       return behind
           .listings
           .peek(outline.span())
+          .filter(listing -> listing.isMeasured || getsHeads)
           .map(listing -> CompletableFuture.completedFuture(listing.keys))
-          .orElseGet(() -> list(outline.around(index)))
+          .orElseGet(() -> list(outline.around(index), getsHeads))
           .thenApply(keys -> outline.cut(index, keys));
     }
 
-    private CompletableFuture<AlertKeys> list(Span.Key span) {
+    private CompletableFuture<AlertKeys> list(Span.Key span, boolean unmeasured) {
       return owners
-          .list(span.first(), span.last(), span.recipe(), span.scope(), isLive)
+          .list(span.first(), span.last(), span.recipe(), span.scope(), isLive, unmeasured)
           .thenApplyAsync(Outline::merge, executor);
     }
 

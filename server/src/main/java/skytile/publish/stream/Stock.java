@@ -290,6 +290,15 @@ final class Stock {
     return order;
   }
 
+  /** Frees every chunk that no order pins. */
+  void clear() {
+    change(
+        () -> {
+          spare.forEach(this::discard);
+          spare.clear();
+        });
+  }
+
   private void change(Runnable step) {
     List<Runnable> tasks;
     synchronized (this) {

@@ -64,9 +64,9 @@ public final class Streams implements AutoCloseable {
             },
             world.loop()::nanoTime);
     FilterIndex filters = new FilterIndex();
-    Sheets sheets = new Sheets(world, owners, filters, limits);
-    starts = new StreamStarts(ledger, owners, sheets, world.loop());
     scopes = new Scopes(ledger);
+    Sheets sheets = new Sheets(world, owners, filters, scopes, limits);
+    starts = new StreamStarts(ledger, owners, sheets, world.loop());
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().keyBytes());
     live = newLane(true, limits.live(), sheets);
     replay = newLane(false, limits.replay(), sheets);
@@ -155,12 +155,12 @@ public final class Streams implements AutoCloseable {
     return slots.isUnderHalfFull();
   }
 
-  /**
-   * Frees its memory, whatever streams were open, for a process that outlives its stream server.
-   * The threads of its world must have ended.
-   */
+  /** Frees its cached alerts, for a process that outlives its stream server. */
   @Override
-  public void close() {}
+  public void close() {
+    live.stock().clear();
+    replay.stock().clear();
+  }
 
   Scheduler loop() {
     return world.loop();

@@ -42,7 +42,7 @@ import skytile.world.World;
 class AbandonedReadsTest {
   private static final long OBJECT = 77;
   private static final ListAlerts LIVE =
-      new ListAlerts(List.of(0), 1, 1, Recipe.NEWEST, ListScope.ALL, true, List.of());
+      new ListAlerts(List.of(0), 1, 1, Recipe.NEWEST, ListScope.ALL, true, List.of(), false);
   private static final List<Member> MEMBERS = List.of(new Member(0, "0", 7400, "", true));
 
   private final ManualClock clock = new ManualClock();
@@ -98,7 +98,7 @@ class AbandonedReadsTest {
             new TileLookups.ListObjects(List.of(0), 1, new long[] {0, 99}, 9),
             new ShardPages.CopyCurves(0, 1, 0, 9),
             new ShardPages.CopyVisits(0, 1, 1, 9),
-            new ListAlerts(List.of(0), 1, 1, Recipe.NEWEST, ListScope.ALL, false, List.of()),
+            new ListAlerts(List.of(0), 1, 1, Recipe.NEWEST, ListScope.ALL, false, List.of(), false),
             new BuildAlerts(orders, Recipe.NEWEST, true, true, List.of()),
             new BuildAlerts(orders, Recipe.NEWEST, false, true, List.of()))
         .flatMap(request -> Stream.of(true, false).map(isLocal -> Arguments.of(request, isLocal)));
