@@ -177,8 +177,9 @@ public final class AlertSource {
                 askers,
                 on,
                 store ->
- asked.unmeasured() ? Listings.unmeasured(store, asked.first(), asked.last(), asked.scope())
- : Listings.list(store, asked.first(), asked.last(), asked.scope()));
+                    asked.unmeasured()
+                        ? Listings.unmeasured(store, asked.first(), asked.last(), asked.scope())
+                        : Listings.list(store, asked.first(), asked.last(), asked.scope()));
     // Stream servers that lack the shard ask for the same list, unless they serve only parts.
     return asked.live() && !asked.unmeasured() && asked.scope().equals(ListScope.ALL)
         ? listings.get(new Listing(shard, asked.first(), asked.last()), asker, read)

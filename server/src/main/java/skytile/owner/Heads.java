@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
-import skytile.exposure.DetectionCodec;
 import skytile.buffer.AlertBytes;
+import skytile.exposure.DetectionCodec;
 import skytile.store.shard.Histories;
 import skytile.store.shard.ShardStore;
 import skytile.wire.ByteSink;
@@ -42,7 +42,8 @@ public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
       long most = (alert(row).historyLength() + 1L) * DetectionCodec.MAX_BYTES;
       curveBytes[row] = Math.clamp(most, 0, Integer.MAX_VALUE);
     }
-    return new Heads(new AlertKeys(keys.objectIds(), keys.alertIds(), curveBytes), recipe, bytes, ends);
+    return new Heads(
+        new AlertKeys(keys.objectIds(), keys.alertIds(), curveBytes), recipe, bytes, ends);
   }
 
   /** Those of these rows, which rise. */

@@ -67,7 +67,8 @@ public final class TileOwners {
               return replicas.ask(
                   known.allShards(),
                   patience(live),
-                  shards -> new ListAlerts(shards, first, last, recipe, scope, live, empty, unmeasured));
+                  shards ->
+                      new ListAlerts(shards, first, last, recipe, scope, live, empty, unmeasured));
             })
         .thenApply(ByShard::join);
   }

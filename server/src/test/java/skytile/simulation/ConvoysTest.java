@@ -115,7 +115,7 @@ class ConvoysTest {
 
     assertThat(stalled.alertIds).hasSize(12);
     assertThat(heads).hasSize(12 * 1100);
-    assertThat(histories).hasSize(12 * 40);
+    assertThat(histories).filteredOn(id -> Ids.exposureOf(id) > 1).hasSize(11 * 40);
   }
 
   @Test

@@ -170,7 +170,7 @@ class StreamCostTest {
 
   @Test
   void aCrowdThatWaitsForRowsOfOneChunkHasItBuiltOnce() {
-    expose(20, row -> 10 + row);
+    IntStream.range(0, 2).forEach(_ -> expose(20, row -> 10 + row)); // the second has histories
     take("flux > 1e9");
     site.timeline.rest(Duration.ofSeconds(1));
     CompletableFuture<Boolean> unstuck = new CompletableFuture<>();
@@ -184,27 +184,27 @@ class StreamCostTest {
     site.timeline.rest(Duration.ofSeconds(1));
 
     for (int row = 0; row < 20; row++) {
-      assertThat(crowd.get(row)).containsExactly(Ids.alertId(1, row));
+      assertThat(crowd.get(row)).containsExactly(Ids.alertId(2, row));
     }
     assertThat(builds).as("the whole, and those that found a turn free").isBetween(1, 5);
   }
 
   @Test
   void aPileUpIsReadOnceForItsScalarFieldsAndInPiecesWithItsHistories() {
-    expose(200, _ -> 10);
+    IntStream.range(0, 2).forEach(_ -> expose(200, _ -> 10)); // the second has histories
     site.timeline.rest(Duration.ofSeconds(1));
 
     take("flux > 1e9");
     site.timeline.rest(Duration.ofSeconds(5));
     assertThat(builds).isOne();
 
-    List<Long> most = take("alertId != " + Ids.alertId(1, 7));
+    List<Long> most = take("alertId != " + Ids.alertId(2, 7));
     site.timeline.rest(Duration.ofSeconds(30));
     assertThat(most)
         .containsExactlyElementsOf(
             IntStream.range(0, 200)
                 .filter(row -> row != 7)
-                .mapToObj(row -> Ids.alertId(1, row))
+                .mapToObj(row -> Ids.alertId(2, row))
                 .toList());
     assertThat(builds).isGreaterThan(100);
   }
@@ -242,11 +242,11 @@ class StreamCostTest {
     site.timeline.rest(Duration.ofSeconds(last == 1 ? 30 : 1));
   }
 
-  /** The ids of the first exposure's alerts that pass, as they come. */
+  /** The ids of the last exposure's alerts that pass, as they come. */
   private List<Long> take(String condition) {
     Selection selection =
         new Selection(
-            Selection.Bounds.between(1, 1),
+            Selection.Bounds.between(last, last),
             StreamPart.WHOLE,
             Optional.of(Where.parse(condition)),
             true);

@@ -64,7 +64,7 @@ final class Sheets {
   private volatile long newestLive;
 
   Sheets(World world, TileOwners owners, FilterIndex filters, Scopes scopes, StreamLimits limits) {
- this.scopes = scopes;
+    this.scopes = scopes;
     this.owners = owners;
     this.filters = filters;
     executor = world.senders().shareOf(this);
@@ -167,17 +167,23 @@ final class Sheets {
       // Finding the histories' lengths is most of a listing's cost, and heads tell them too.
       boolean getsHeads = isLive && scopes.hasLiveFilters();
       Supplier<CompletableFuture<Listing>> job =
-          () -> list(key, getsHeads).thenApply(keys -> {
-            boolean paysForHeads = getsHeads || keys.hasLongHistories();
-            return new Listing(keys, !getsHeads, new Outline(key, keys, sheetRows, paysForHeads));
-          });
+          () ->
+              list(key, getsHeads)
+                  .thenApply(
+                      keys -> {
+                        boolean paysForHeads = getsHeads || keys.hasLongHistories();
+                        return new Listing(
+                            keys, !getsHeads, new Outline(key, keys, sheetRows, paysForHeads));
+                      });
       return listings.get(
           key, asker.requester, all -> inTurn(key, 1 + span.rows() / rowsOfCall, asker, all, job));
     }
 
     CompletableFuture<Sheet> sheet(Outline outline, Kind kind, Asker asker) {
       Supplier<CompletableFuture<Sheet>> job =
-          () -> keys(outline, kind.sheet.index(), kind.hasHeads).thenCompose(keys -> sheet(keys, kind));
+          () ->
+              keys(outline, kind.sheet.index(), kind.hasHeads)
+                  .thenCompose(keys -> sheet(keys, kind));
       return sheets.get(kind, asker.requester, all -> inTurn(outline.span(), 1, asker, all, job));
     }
 
