@@ -50,7 +50,7 @@ Those stars are steady. On the simulated sky, with its variables and outbursts, 
 | 100 a night for 30 nights | 1,499 | 0.2% | 0.8 | 0 |
 | 20 a night for 150 nights | 1,441 | 2.9% | 40 | 26 |
 
-So kept pasts could save about 1 µs at most. A field in which every star rises, or in which exposures share their times under recipe 3, is walked for every alert, and rising stars at twice the old cost, since each walk makes a state.
+So kept pasts could save about 1 µs at most. A field in which every star rises, or in which exposures share their times under recipe 3, is walked for every alert. A walk that finds a score makes no state, which would double its cost.
 
 ## What went wrong
 

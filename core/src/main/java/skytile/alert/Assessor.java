@@ -215,11 +215,9 @@ final class Assessor {
             limits.before(
                 objectId, anchor, twins.exposureId[own], mjd, detectedIn, known, withdrawals),
             leftOut);
-    if (keeper != null
-        && detections >= ObjectState.LEAST_HISTORY
-        && keeper.wants(objectId, detections)) {
-      state = ObjectState.after(recipe, objectId, history, walked, twins, own);
-    }
+    // A star in outburst will most likely be walked for its next alert too.
+    boolean isKept = keeper != null && detections >= ObjectState.LEAST_HISTORY && walked.outburst() == 0 && keeper.wants(objectId, detections);
+    state = isKept ? ObjectState.after(recipe, objectId, history, walked, twins, own) : null;
     return walked;
   }
 

@@ -99,6 +99,12 @@ final class Owner {
       long[] objects,
       @Nullable ObjectState[] states,
       RecentHeads.Draft draft) {
+    for (int row = 0; row < rows.size(); row++) {
+      int object = Arrays.binarySearch(objects, rows.objectIds()[row]);
+      ObjectState old = states[object];
+      // One that could not give this alert will never get past it.
+      states[object] = old != null && old.through() < rows.exposureId(row) ? null : old;
+    }
     var keeper =
         new ObjectState.Keeper() {
           @Override
