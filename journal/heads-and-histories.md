@@ -34,4 +34,4 @@ finding their tails 6, heads 5, lists 2, planning and sending 7, compiling and c
   twelve parts cost that pool 4.9 core-µs an alert with cells of order 12, and 2.5 with order 10, since every part read every leaf.
 - **The first two exposures of a stare cost about twelve usual ones each,** much of it in code that is not yet compiled. Piles of twins in the rehearsal give it long histories in 24 exposures.
   In one pair of runs, compiling during the first three exposures fell from 7.7 core-seconds to 4.6.
-- A list still asks every shard, in one call for each node. A shard that the exposure missed costs one look at its visits.
+- A list still asks every shard, in one call for each node. A shard that the exposure missed costs one look at its visits. With eight parts and 256 shards, an exposure of 1,000 rows costs about 60 core-ms in the pools of delivery, most of it by the shard and not by the row.

@@ -216,7 +216,11 @@ final class Assessor {
                 objectId, anchor, twins.exposureId[own], mjd, detectedIn, known, withdrawals),
             leftOut);
     // A star in outburst will most likely be walked for its next alert too.
-    boolean isKept = keeper != null && detections >= ObjectState.LEAST_HISTORY && walked.outburst() == 0 && keeper.wants(objectId, detections);
+    boolean isKept =
+        keeper != null
+            && detections >= ObjectState.LEAST_HISTORY
+            && walked.outburst() == 0
+            && keeper.wants(objectId, detections);
     state = isKept ? ObjectState.after(recipe, objectId, history, walked, twins, own) : null;
     return walked;
   }
