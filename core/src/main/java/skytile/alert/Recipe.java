@@ -1,6 +1,5 @@
 package skytile.alert;
 
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
