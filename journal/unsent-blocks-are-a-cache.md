@@ -38,6 +38,7 @@ So the same bytes cost a flood's blocks a second building. None of the four read
 ## The other limits on the way to 10,000
 
 - An idle stream with a condition takes 10 kB of heap. So the limit is three streams for each MiB of `memory-mib`, and connections and requests follow it.
-- 1,700 streams opened in 0.3 to 0.9 s.
+- 1,700 streams opened in 0.3 to 0.9 s. One after another they took 50 ms each, which was the fixed gap between shared quorum reads. That gap now grows with the crowd.
+- At a full limit of 12,288, choosing who gives way takes 2 to 6 ms for each newcomer. Skipping the grouping where all claims are one client's helped only that case, and was not kept.
 - The benchmark's 10,000 subscribers never all got in. Their watchlists have about 2.5 million rows, which did not fit in 256 MiB, so they evicted each other in turn. They fit in 384.
 - [A slow reader's first pause](bugs/slow-reader-evicted-in-its-first-pause.md) no longer matters for memory. It still does at the limit on streams, where somebody must go.

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -148,11 +149,12 @@ final class SendBenchmark {
     }
     Invariants.check(bytes >= (long) readers * plainBytes.capacity(), "all bytes arrive");
     double coreNanos = (double) (sendersNanos() - startCoreNanos);
-    return "%.1f GB/s, %.3f core-ns a byte, %.1f core-us a block"
-        .formatted(
-            (double) bytes / (System.nanoTime() - startNanos),
-            coreNanos / bytes,
-            coreNanos / 1e3 / readers / blocks);
+    return String.format(
+        Locale.ROOT,
+        "%.1f GB/s, %.3f core-ns a byte, %.1f core-us a block",
+        (double) bytes / (System.nanoTime() - startNanos),
+        coreNanos / bytes,
+        coreNanos / 1e3 / readers / blocks);
   }
 
   private int send(List<Sending> some) throws Exception {
