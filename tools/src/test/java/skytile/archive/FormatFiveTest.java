@@ -6,9 +6,9 @@ class FormatFiveTest extends StoredSurveyChecks {
     super(
         new Fixture(
             "format-5.zip",
-            "51e2ed98-a6c2-435d-a864-48aadbbb1d26",
-            1048,
-            "3a3b51071f761ec501c0c5d03c3cfa34b7642b0008511f70cb5f7ef0a304639e",
+            "acf2e995-fe13-4ab4-b726-63dea8778fbb",
+            1051,
+            "500f2c5e93078b05379b26992c8a5b3d3fd1b4496687cbc43eba3a5e06770356",
             true));
   }
 }
