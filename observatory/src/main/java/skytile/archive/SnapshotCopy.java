@@ -31,7 +31,8 @@ import skytile.world.Unavailable;
  * earlier copy to the same position has committed are kept.
  */
 public final class SnapshotCopy {
-  private static final int COPIES_AT_ONCE = 6;
+  /** Each spends most of its time waiting for a read or a sync. */
+  private static final int COPIES_AT_ONCE = 12;
 
   /** How often in a row an offer may lapse, as its node dies or merges its runs away. */
   private static final int MOST_LAPSES = 20;
@@ -43,8 +44,9 @@ public final class SnapshotCopy {
   private final Consumer<ShardStore> finish;
   private final Map<Integer, ShardStore> open = new TreeMap<>();
 
-  /** Guarded by this. */
+  // Guarded by this.
   private final NavigableSet<Integer> waiting = new TreeSet<>();
+  private int asking;
 
   private volatile boolean hasFailed;
 
@@ -79,8 +81,16 @@ public final class SnapshotCopy {
   private void run(List<Integer> shards) {
     try (var threads = Executors.newCachedThreadPool()) {
       shards.forEach(this::open);
+      if (after > 0) {
+        // Each commit writes the whole list anew, which would outweigh a small increment.
+        work(threads, shards.size(), 1);
+      }
+      int share = Math.ceilDiv(shards.size(), COPIES_AT_ONCE);
       Futures.all(
-              Stream.generate(() -> CompletableFuture.runAsync(() -> work(threads), threads))
+              Stream.generate(
+                      () ->
+                          CompletableFuture.runAsync(
+                              () -> work(threads, share, Integer.MAX_VALUE), threads))
                   .limit(COPIES_AT_ONCE)
                   .toList())
           .join();
@@ -101,9 +111,13 @@ public final class SnapshotCopy {
     }
   }
 
-  private void work(Executor threads) {
+  private void work(Executor threads, int shards, int rounds) {
     int lapses = 0;
-    for (List<Integer> batch = take(); !batch.isEmpty() && !hasFailed; batch = take()) {
+    for (int round = 0; round < rounds; round++) {
+      List<Integer> batch = take(shards);
+      if (batch.isEmpty()) {
+        return;
+      }
       try {
         copy(batch, threads);
         lapses = 0;
@@ -121,11 +135,15 @@ public final class SnapshotCopy {
   /** Narrows the batch to the shards that are offered, and copies those. */
   private void copy(List<Integer> batch, Executor threads) {
     var wanted = new ShardRuns.OfferRuns(List.copyOf(batch), after, end.exposureId());
-    ShardRuns.Offered offered =
-        RunCopy.ask(source, wanted).join().orElseGet(() -> RunCopy.asPages(wanted));
-    Set<Integer> taken = Set.copyOf(offered.offer().shards());
-    giveBack(batch.stream().filter(shard -> !taken.contains(shard)).toList());
-    batch.retainAll(taken);
+    ShardRuns.Offered offered;
+    try {
+      offered = RunCopy.ask(source, wanted).join().orElseGet(() -> RunCopy.asPages(wanted));
+      Set<Integer> taken = Set.copyOf(offered.offer().shards());
+      giveBack(batch.stream().filter(shard -> !taken.contains(shard)).toList());
+      batch.retainAll(taken);
+    } finally {
+      endAsking();
+    }
     List<ShardStore> copied;
     try (Consignment into = store.receive(offered.offer(), end, open)) {
       RunCopy.run(source, threads, offered, into).join();
@@ -135,14 +153,27 @@ public final class SnapshotCopy {
     copied.forEach(finish);
   }
 
-  private synchronized List<Integer> take() {
+  /** It waits while others have taken all, since they give back what they are not offered. */
+  private synchronized List<Integer> take(int most) {
+    while (waiting.isEmpty() && asking > 0) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new Unavailable("interrupted");
+      }
+    }
     List<Integer> batch = new ArrayList<>();
-    for (int left = Math.max(1, open.size() / COPIES_AT_ONCE);
-        left > 0 && !waiting.isEmpty();
-        left--) {
+    while (batch.size() < most && !waiting.isEmpty() && !hasFailed) {
       batch.add(waiting.removeFirst());
     }
+    asking += batch.isEmpty() ? 0 : 1;
     return batch;
+  }
+
+  private synchronized void endAsking() {
+    asking--;
+    notifyAll();
   }
 
   private synchronized void giveBack(List<Integer> shards) {

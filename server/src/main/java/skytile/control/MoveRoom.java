@@ -47,7 +47,7 @@ final class MoveRoom {
                     .sum());
   }
 
-  private long size(int shard) {
+  long size(int shard) {
     return map.replicas().get(shard).stream().mapToLong(node -> size(shard, node)).max().orElse(0);
   }
 

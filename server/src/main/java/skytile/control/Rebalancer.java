@@ -36,6 +36,12 @@ final class Rebalancer {
   private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
   private static final int MOVES_A_NODE = 4;
 
+  /**
+   * A round of moves takes a second or so however little it copies, so small shards go in greater
+   * numbers.
+   */
+  private static final long MOVING_BYTES_A_NODE = 256 << 20;
+
   private final Executor background;
   private final NodeReports reports;
   private final Duration deadAfter;
@@ -126,18 +132,22 @@ final class Rebalancer {
   private Optional<ClusterMap> step(ClusterMap map, Plan target, long lastDecided) {
     List<List<Integer>> replicas = new ArrayList<>();
     MoveRoom room = new MoveRoom(map, reports);
+    long meanBytes =
+        target.replicas().equals(map.replicas())
+            ? 0
+            : map.allShards().stream().mapToLong(room::size).sum() / map.charter().shards();
+    int maxMoves =
+        map.members().size()
+            * Math.clamp(
+                MOVING_BYTES_A_NODE / (meanBytes + 1),
+                MOVES_A_NODE,
+                Math.max(MOVES_A_NODE, map.charter().shards() / 8));
     for (int shard : map.allShards()) {
       List<Integer> now = map.replicas().get(shard);
       List<Integer> sources = reports.holdersOutsideTheMap(map, shard);
       replicas.add(
           sources.isEmpty()
-              ? step(
-                  shard,
-                  now,
-                  target.replicas().get(shard),
-                  lastDecided,
-                  MOVES_A_NODE * map.members().size(),
-                  room)
+              ? step(shard, now, target.replicas().get(shard), lastDecided, maxMoves, room)
               : Stream.concat(now.stream(), sources.stream()).toList());
     }
     return replicas.equals(map.replicas())

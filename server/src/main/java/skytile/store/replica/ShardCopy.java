@@ -54,7 +54,7 @@ public final class ShardCopy {
 
     /** A copy has a few megabytes under way, so it takes several copies to fill a link. */
     default int copiesAtOnce() {
-      return 3;
+      return 6;
     }
   }
 
