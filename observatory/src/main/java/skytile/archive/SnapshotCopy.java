@@ -34,8 +34,10 @@ public final class SnapshotCopy {
   /** Each spends most of its time waiting for a read or a sync. */
   private static final int COPIES_AT_ONCE = 12;
 
-  /** How often in a row an offer may lapse, as its node dies or merges its runs away. */
-  private static final int MOST_LAPSES = 20;
+  /**
+   * After so many offers in a row have lapsed, a shard comes as pages, which any replica can give.
+   */
+  private static final int MOST_LAPSES = 3;
 
   private final ShardCopy.Source source;
   private final long after;
@@ -119,13 +121,12 @@ public final class SnapshotCopy {
         return;
       }
       try {
-        copy(batch, threads);
-        lapses = 0;
+        copy(batch, lapses == MOST_LAPSES, threads);
+        lapses = Math.max(0, lapses - 1);
       } catch (RuntimeException e) {
-        boolean hasLapsed = Futures.cause(e) instanceof RunRoutes.OfferLapsed;
-        if (!hasLapsed || ++lapses == MOST_LAPSES) {
+        if (!(Futures.cause(e) instanceof RunRoutes.OfferLapsed) || lapses++ == MOST_LAPSES) {
           hasFailed = true;
-          throw hasLapsed ? new Unavailable(String.valueOf(Futures.cause(e).getMessage())) : e;
+          throw e;
         }
         giveBack(batch);
       }
@@ -133,11 +134,14 @@ public final class SnapshotCopy {
   }
 
   /** Narrows the batch to the shards that are offered, and copies those. */
-  private void copy(List<Integer> batch, Executor threads) {
+  private void copy(List<Integer> batch, boolean byPages, Executor threads) {
     var wanted = new ShardRuns.OfferRuns(List.copyOf(batch), after, end.exposureId());
     ShardRuns.Offered offered;
     try {
-      offered = RunCopy.ask(source, wanted).join().orElseGet(() -> RunCopy.asPages(wanted));
+      offered =
+          byPages
+              ? RunCopy.asPages(wanted)
+              : RunCopy.ask(source, wanted).join().orElseGet(() -> RunCopy.asPages(wanted));
       Set<Integer> taken = Set.copyOf(offered.offer().shards());
       giveBack(batch.stream().filter(shard -> !taken.contains(shard)).toList());
       batch.retainAll(taken);

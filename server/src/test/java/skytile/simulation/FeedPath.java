@@ -57,6 +57,9 @@ final class FeedPath {
   /** The shards of all requests for offers. */
   int shardsAsked;
 
+  /** Every offer comes too late, as on a very narrow link. */
+  boolean losesOffers;
+
   /** The upstream offers no runs, as one of release 3. */
   boolean hasOnlyPages;
 

@@ -339,11 +339,13 @@ class MirrorSimulationTest {
     assertThat(mirror.pagesCopied() - before).isLessThan(site.first.charter().shards());
   }
 
-  @Test
-  void anUpstreamThatOffersNoRunsFillsAGapByPages() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUpstreamWhoseOffersNeverComeFillsAGapByPages(boolean isOld) {
     Site site = Site.where(each -> each.machines.size() == 1 && each.first.charter().shards() > 4);
     SimulatedMirror mirror = killedWithoutTheThird(site, new Telescope(site, 9), 9);
-    mirror.path.hasOnlyPages = true;
+    mirror.path.hasOnlyPages = isOld;
+    mirror.path.losesOffers = !isOld;
     int before = mirror.pagesCopied();
     mirror.restart();
 

@@ -88,6 +88,9 @@ final class SimulatedUpstream implements Upstream {
         if (path.hasOnlyPages) {
           return ShardCopy.Source.super.offer(wanted);
         }
+        if (path.losesOffers) {
+          return Futures.unavailable("the offer did not come in time");
+        }
         if (path.heldOffers.isPresent()) {
           path.heldOffers.get().add(wanted);
           return new CompletableFuture<>();

@@ -53,6 +53,12 @@ public final class HttpUpstream implements Upstream {
   /** A page that is refused this often may be damaged upstream, and is asked for in parts. */
   private static final int PAGE_REFUSALS = 10;
 
+  static {
+    // A copy has dozens of reads under way, and Java would keep only five of their connections
+    // open.
+    System.setProperty("http.maxConnections", "64");
+  }
+
   private final List<URI> given;
   private final SSLContext tls;
   private final SSLSocketFactory sockets;

@@ -25,6 +25,7 @@ import skytile.store.shard.Region;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
 import skytile.world.Futures;
+import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
@@ -43,6 +44,13 @@ final class Repairs {
 
   private static final Duration WAIT_FOR_APPEND = Duration.ofMinutes(1);
 
+  /**
+   * Once so many more copies have failed than have ended well, shards come as pages for a while.
+   * Those shrink to fit a link on which an offer or a read always comes too late, and need no one
+   * node.
+   */
+  private static final int FAILURES_BEFORE_PAGES = 12;
+
   private final World world;
   private final LedgerClient ledger;
   private final ShardCopy.Source peers;
@@ -51,6 +59,7 @@ final class Repairs {
   private final Set<Replica> copying = new HashSet<>();
 
   private int copies;
+  private int failures;
 
   private int lastShard;
 
@@ -123,6 +132,7 @@ final class Repairs {
             .persist(now.exposureId())
             .thenComposeAsync(_ -> isGap ? fillGap(batch, now) : mend(replica, now), world.loop()),
         _ -> {
+          failures = Math.max(0, failures - 1);
           diskFailure = Optional.empty();
           finish(batch);
         },
@@ -131,6 +141,9 @@ final class Repairs {
               "copying shard {} failed, and will be tried again: {}",
               replica.shard,
               failure.toString());
+          if (failure instanceof Unavailable) {
+            failures = Math.min(failures + 1, FAILURES_BEFORE_PAGES + 2);
+          }
           keepOnly(batch, List.of(replica.shard));
           world.loop().schedule(pauseAfter(failure), () -> finish(batch));
         });
@@ -171,7 +184,7 @@ final class Repairs {
     var wanted =
         new ShardRuns.OfferRuns(
             batch.stream().map(it -> it.shard).toList(), after, end.exposureId());
-    return RunCopy.ask(peers, wanted)
+    return ask(wanted)
         .thenComposeAsync(
             answer -> {
               ShardRuns.Offered offered = answer.orElseGet(() -> RunCopy.asPages(wanted));
@@ -202,6 +215,12 @@ final class Repairs {
               batch.forEach(replica -> replica.patched(Condition.STRANDED));
             },
             world.loop());
+  }
+
+  private CompletableFuture<Optional<ShardRuns.Offered>> ask(ShardRuns.OfferRuns wanted) {
+    return failures < FAILURES_BEFORE_PAGES
+        ? RunCopy.ask(peers, wanted)
+        : CompletableFuture.completedFuture(Optional.empty());
   }
 
   private CompletableFuture<Void> deliver(
@@ -241,7 +260,7 @@ final class Repairs {
   }
 
   private CompletableFuture<Void> replace(Replica replica, Lineage now) {
-    return RunCopy.ask(peers, new ShardRuns.OfferRuns(List.of(replica.shard), 0, now.exposureId()))
+    return ask(new ShardRuns.OfferRuns(List.of(replica.shard), 0, now.exposureId()))
         .thenCompose(
             answer ->
                 answer
@@ -255,7 +274,7 @@ final class Repairs {
                     .orElseGet(() -> replaceByPages(replica, now)));
   }
 
-  /** For peers of an earlier release. It resumes only as of the position at which it began. */
+  /** It resumes only as of the position at which it began. */
   private CompletableFuture<Void> replaceByPages(Replica replica, Lineage now) {
     return CompletableFuture.supplyAsync(() -> store.unfinished(replica.shard), world.background())
         .thenComposeAsync(

@@ -21,7 +21,8 @@ import skytile.sky.Vector;
 import skytile.world.SimulatedDisk;
 
 class GapFilesTest {
-  private static final int VISITS = 2100;
+  /** Enough for a deep field. */
+  private static final int VISITS = 4148;
 
   /** It lies in the place of the middle one of three chips. */
   private static final Vector STAR = Vector.of(12, 1.5);
