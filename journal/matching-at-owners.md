@@ -91,8 +91,9 @@ The busiest of twelve nodes fell from 3.0 times the mean to 1.44. But twelve nod
 
 ## What saturates next
 
-On three nodes, the processor, and no longer on one node. With exposures of 40,000, after 16 million rows, a row took 12 core-µs: 3.1 to flush and merge, 1.3 to read indexes, 1.6 in the compiler, and 2.5 for
-matching, slicing and appending together. After its warm-up every node still compiles for about 11 s, so a short run on many small nodes mostly measures the compiler.
+On three nodes the work is even, but it kept only 16 to 19 of 24 cores busy. We have not shown whether the chain or the bound on rows under way holds the rest back. With exposures of 40,000, after 16 million rows, a row took 12 core-µs: 3.1 to flush and merge, 1.3 to read indexes, 1.6 in the compiler, and 2.5 for
+matching, slicing and appending together. On twelve nodes the busiest one was still full. Why a detection costs twice as much there is only partly known: after its warm-up every node compiles for about 7 core-seconds,
+slices cross links, and five voters store each file. A run of twice the length gave 1.14 million a second at 13.2 core-µs, so the compiler is not most of it.
 
 Beyond that these are estimates.
 
