@@ -63,3 +63,8 @@ So an entry that crosses costs 40 core-ns, four times its delivery. Only not cro
 
 A stream's lag alone blames the node for slow readers. Leaving out every reader whose socket was ever full would leave out all whole streams. So the time for which a socket was full is subtracted, and that credit never exceeds the lag, or hours of it would hide an overload.
 Of rendered streams only the median counts, since one stranger who asks for everything as JSON is late on any node. If such a stream is the only rendered one, it does raise the figure.
+
+## Beside floods
+
+`bench-floods` ran with the node and its clients on the same busy cores, so these ratios are rough. Beside 300 live JSON streams, a plain reader took 2.7 and 3.0 times its usual time in two runs, against 8.1 in one of release 3.1.
+But publishing took 1.8 and 2.1 times as long, against 1.4, which misses the target of 1.5. Both builds missed it beside replays. We have not found why it rose.
