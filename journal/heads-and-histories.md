@@ -23,6 +23,11 @@ live streams had the same bytes on old and new nodes. Conditions are no longer p
 
 Hence the line at a mean of 4 KB. Below it, a stream with no filter asks for no heads.
 
+## A wrong guess: streams that are behind
+
+At first all that was not live took the plain walk. With 5,000 subscribers, a slow first exposure put streams a few seconds behind. There an alert cost six times as much, so they never came back:
+waits stayed at 19 s, and the pool of queries, nearly all in walks, took more time than any other. Now such a stream asks the owners too, who give the heads that they still have and change no state for it, and its histories are joined in the same way.
+
 ## What is left
 
 With 20,000 detections five times a second and a mean history of 1,000, three nodes of eight cores on a crowded machine took 64 core-ns an entry: sockets 13, saving and matching about 14, the copy of histories 4.5,

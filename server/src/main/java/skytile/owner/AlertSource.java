@@ -266,8 +266,13 @@ public final class AlertSource {
     }
 
     private Optional<Built> walk(Order order, Reading reading) {
-      return reading
-          .walk(order.rows(), request.history(), onlyIfCached.contains(order.shard()))
+      Optional<Alerts> ready =
+          request.history() ? Optional.empty() : owner.ready(order.shard(), reading, order.rows());
+      return ready
+          .or(
+              () ->
+                  reading.walk(
+                      order.rows(), request.history(), onlyIfCached.contains(order.shard())))
           .map(alerts -> new Built(order.shard(), alerts));
     }
 

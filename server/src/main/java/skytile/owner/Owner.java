@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
@@ -37,9 +38,7 @@ final class Owner {
 
   /** Some light alerts of one shard. It blocks. */
   Alerts heads(int shard, Reading reading, AlertKeys rows) {
-    ShardStore store = reading.store();
-    StoreTag tag =
-        tags.compute(shard, (_, it) -> it != null && it.isOf(store) ? it : new StoreTag(store));
+    StoreTag tag = tagOf(shard, reading.store());
     try (var draft = recent.new Draft(tag, reading.recipe().version(), rows)) {
       AlertKeys lacking = draft.lacking();
       if (lacking.size() > 0) {
@@ -55,6 +54,15 @@ final class Owner {
       }
       return draft.finish();
     }
+  }
+
+  /** The same if all were lately worked out. It changes nothing that live streams depend on. */
+  Optional<Alerts> ready(int shard, Reading reading, AlertKeys rows) {
+    return recent.find(tagOf(shard, reading.store()), reading.recipe().version(), rows);
+  }
+
+  private StoreTag tagOf(int shard, ShardStore store) {
+    return tags.compute(shard, (_, it) -> it != null && it.isOf(store) ? it : new StoreTag(store));
   }
 
   /** Brings the states up to the last of the rows, and gives the rows that they did not yield. */

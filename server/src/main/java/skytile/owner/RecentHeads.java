@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
@@ -139,6 +140,25 @@ final class RecentHeads {
       }
       return page;
     }
+  }
+
+  /** Some alerts of a shard, if it has them all. */
+  Optional<Alerts> find(StoreTag tag, int recipe, AlertKeys rows) {
+    try (Draft draft = new Draft(tag, recipe, rows)) {
+      for (int row = 0; row < rows.size(); row += rows.countOf(rows.exposureId(row))) {
+        Key key = new Key(tag, recipe, rows.exposureId(row));
+        Page page = kept(key);
+        if (page == null) {
+          return Optional.empty();
+        }
+        draft.pages.put(key, page);
+      }
+      return draft.lacking().size() == 0 ? Optional.of(draft.finish()) : Optional.empty();
+    }
+  }
+
+  private synchronized @Nullable Page kept(Key key) {
+    return contents.get().pages.get(key);
   }
 
   private synchronized Page page(Key key, int expectedRows) {

@@ -73,13 +73,17 @@ public final class TileOwners {
         .thenApply(ByShard::join);
   }
 
-  /** The scalar fields of some alerts. Live ones come from their owners. */
+  /**
+   * The scalar fields of some alerts, from their owners, who may still have them ready for a stream
+   * that is a little behind.
+   */
   public CompletableFuture<Heads> heads(AlertKeys keys, int recipe, boolean live) {
     return withMap(
         live,
         known -> {
           Fetch fetch = new Fetch(known, keys, null, recipe, false, live);
-          return (live ? fetch.fromOwners(fetch.orders.shards()) : fetch.fromNearest())
+          return fetch
+              .fromOwners(fetch.orders.shards())
               .thenApplyAsync(built -> fetch.orders.heads(keys, recipe, built), finisher);
         });
   }
@@ -91,8 +95,9 @@ public final class TileOwners {
 
   /** Alerts with their histories, for a caller that needs no heads. */
   public CompletableFuture<BuiltAlerts> whole(AlertKeys keys, int recipe, boolean live) {
-    return live && keys.hasLongHistories()
-        ? heads(keys, recipe, true).thenCompose(heads -> whole(heads, true))
+    // A walk decodes an object once for all its alerts, which suits a replay of a few objects.
+    return keys.hasLongHistories() && (live || 2 * keys.objects().length > keys.size())
+        ? heads(keys, recipe, live).thenCompose(heads -> whole(heads, live))
         : whole(keys, null, recipe, live);
   }
 

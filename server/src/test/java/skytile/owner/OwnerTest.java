@@ -99,6 +99,11 @@ class OwnerTest {
     for (long exposure : new long[] {196, 198, 197, 198, 200, 196, 199}) {
       owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure));
     }
+    AlertKeys passed = shard.alerts(197, 199);
+    assertWalked(
+        owner.ready(0, reading(shard, 3), passed).orElseThrow(), reading(shard, 3), passed);
+    assertThat(owner.ready(0, reading(shard, 3), shard.alerts(195, 196))).isEmpty();
+    assertThat(owner.ready(0, reading(aged(100, 200), 3), passed)).as("of another store").isEmpty();
     assertThat(heads("walk")).isEqualTo(100);
     assertThat(heads("state")).isEqualTo(400);
   }

@@ -30,7 +30,7 @@ import skytile.owner.TileOwners;
 import skytile.save.ledger.Admission;
 import skytile.sky.Position;
 
-/** A stare with coverage, whose live alerts are held against a replay's while owners die. */
+/** A stare with coverage, whose live alerts are held against walked look-ups while owners die. */
 class OwnersSimulationTest {
   private static final int STARS = 24;
   private static final int RECIPE = Recipe.NEWEST;
@@ -46,7 +46,7 @@ class OwnersSimulationTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
-  void liveAlertsAreThoseOfAReplayAndComeSoonWhileOwnersDie(int nth) {
+  void liveAlertsAreThoseOfAWalkAndComeSoonWhileOwnersDie(int nth) {
     site =
         Site.allWhere(it -> it.first.members().size() >= 3 && it.deadAfter.toMinutes() > 1)
             .skip(nth)
@@ -87,11 +87,16 @@ class OwnersSimulationTest {
     assertThat(whole).as("exposure %s", id).isCompleted();
 
     AlertKeys keys = heads.join().keys();
-    CompletableFuture<Heads> walkedHeads = owners.heads(keys, RECIPE, false);
-    CompletableFuture<BuiltAlerts> walked = owners.whole(keys, RECIPE, false);
+    CompletableFuture<BuiltAlerts> behind =
+        owners.heads(keys, RECIPE, false).thenCompose(it -> owners.whole(it, false));
+    var walked =
+        IntStream.range(0, keys.size())
+            .mapToObj(row -> owners.build(keys.objectIds()[row], keys.alertIds()[row], RECIPE))
+            .toList();
     site.timeline.rest(LONGEST_WAIT);
-    assertThat(bytes(whole.join())).hasSize(keys.size()).isEqualTo(bytes(walked.resultNow()));
-    assertThat(bytes(heads.join().light())).isEqualTo(bytes(walkedHeads.resultNow().light()));
+    var expected = walked.stream().map(it -> ByteBuffer.wrap(it.resultNow().bytes(0))).toList();
+    assertThat(bytes(whole.join())).isNotEmpty().isEqualTo(expected);
+    assertThat(bytes(behind.resultNow())).isEqualTo(expected);
     var columns =
         AlertColumns.decode(Recipe.of(RECIPE).schema(), heads.join().bytes(), keys.size());
     assertThat(Arrays.stream(columns.longs(AlertField.N_HISTORY)))
