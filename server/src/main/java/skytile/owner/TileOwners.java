@@ -51,7 +51,7 @@ public final class TileOwners {
 
   public TileOwners(
       World world, ReplicaCalls replicas, Supplier<Optional<ClusterMap>> map, LiveWaits waits) {
-    finisher = world.senders().shareOf(this);
+    finisher = world.senders().forMany();
     this.waits = waits;
     this.replicas = replicas;
     this.map = map;

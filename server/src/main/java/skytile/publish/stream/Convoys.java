@@ -149,7 +149,7 @@ final class Convoys {
       long waitNanos = Math.max(0, nextRousingNanos - loop.nanoTime());
       loop.schedule(
           Duration.ofNanos(waitNanos),
-          () -> streams.senders(true).shareOf(this).execute(this::rouse));
+          () -> streams.senders(true).forMany().execute(this::rouse));
     }
   }
 

@@ -58,7 +58,7 @@ final class Deal {
   StreamPoint to(List<Seat> seats) {
     List<Seat> drowsy = new ArrayList<>();
     List<Runnable> departures = new ArrayList<>();
-    boolean isMixed = hasSeveralFilters(seats);
+    boolean isMixed = party.hasSeveralFilters();
     for (Seat seat : seats) {
       PickQueue member = seat.queue;
       if (member == null) {
@@ -74,17 +74,6 @@ final class Deal {
     departures.forEach(Runnable::run);
     convoys.wakeSoon(drowsy);
     return nothing.end();
-  }
-
-  private static boolean hasSeveralFilters(List<Seat> seats) {
-    return seats.stream()
-            .map(seat -> seat.queue)
-            .filter(Objects::nonNull)
-            .map(member -> Optional.ofNullable(member.indexed()))
-            .distinct()
-            .limit(2)
-            .count()
-        > 1;
   }
 
   private Pick pickOf(PickQueue member, Sheet of) {

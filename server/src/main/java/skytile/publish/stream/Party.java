@@ -1,6 +1,9 @@
 package skytile.publish.stream;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import skytile.world.SharedPool;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Requester;
@@ -68,9 +71,26 @@ record Party(
             isReplay);
   }
 
-  /** Convoys of several have a share of their own, which no member's client can use up. */
+  /**
+   * No member's client can use up the share of a convoy of several. One filter may be broad, so
+   * convoys with just one have a limited share.
+   */
   Executor senders(Streams streams) {
-    return streams.senders(isLive && !isCostly).shareOf(seats.size() > 1 ? Convoy.class : origin);
+    SharedPool pool = streams.senders(isLive && !isCostly);
+    if (seats.size() == 1) {
+      return pool.shareOf(origin);
+    }
+    return isFiltered && !hasSeveralFilters() ? pool.shareOf(Convoy.class) : pool.forMany();
+  }
+
+  boolean hasSeveralFilters() {
+    return seats.stream()
+        .map(seat -> seat.queue)
+        .filter(Objects::nonNull)
+        .map(member -> Optional.ofNullable(member.indexed()))
+        .distinct()
+        .limit(2)
+        .count() > 1;
   }
 
   Sheets.Asker asker(Requester convoy) {

@@ -67,7 +67,7 @@ final class Sheets {
     this.scopes = scopes;
     this.owners = owners;
     this.filters = filters;
-    executor = world.senders().shareOf(this);
+    executor = world.senders().forMany();
     nanoTime = world.loop()::nanoTime;
     long sheetBytes = limits.replay().sheetCacheBytes() / LEAST_SHEETS;
     int leastRows = Math.min(LEAST_ROWS, limits.chunkBytes() / Sheet.KEY_BYTES);

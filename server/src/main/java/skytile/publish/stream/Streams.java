@@ -74,7 +74,7 @@ public final class Streams implements AutoCloseable {
 
   private Lane newLane(boolean isLive, StreamLimits.Budget budget, Sheets sheets) {
     ChunkMaker maker = new ChunkMaker(owners, sheets, isLive);
-    Executor executor = world.senders().shareOf(maker);
+    Executor executor = world.senders().forMany();
     // Connections hold the last quarter of the live lane's memory.
     long bytes = isLive ? budget.alertCacheBytes() / 4 * 3 : budget.alertCacheBytes();
     return new Lane(
