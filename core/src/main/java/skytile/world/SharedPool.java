@@ -14,8 +14,8 @@ public interface SharedPool extends Executor {
   }
 
   /**
-   * Runs each task in a share of its own. It is for work that many clients wait for, which one share
-   * among theirs would starve, and which is bounded in another way.
+   * Runs each task in a share of its own. It is for work that many clients wait for, which one
+   * share among theirs would starve, and which is bounded in another way.
    */
   default Executor forMany() {
     return task -> shareOf(new Object()).execute(task);

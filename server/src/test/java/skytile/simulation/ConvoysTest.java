@@ -41,6 +41,7 @@ class ConvoysTest {
   private final Site.Machine machine = site.machines.getFirst();
   private final List<Long> heads = new ArrayList<>();
   private final List<Long> histories = new ArrayList<>();
+  private int walks;
   private long last;
 
   /** Takes one alert at a time, and then pauses. */
@@ -92,6 +93,7 @@ class ConvoysTest {
         request -> {
           List<Long> built = request.history() ? histories : heads;
           request.orders().forEach(it -> LongStream.of(it.rows().alertIds()).forEach(built::add));
+          walks += request.history() && request.orders().getFirst().headEnds().length == 0 ? 1 : 0;
           return owner.call(owner.self(), request);
         });
   }
@@ -116,6 +118,20 @@ class ConvoysTest {
     assertThat(stalled.alertIds).hasSize(12);
     assertThat(heads).hasSize(12 * 1100);
     assertThat(histories).filteredOn(id -> Ids.exposureOf(id) > 1).hasSize(11 * 40);
+  }
+
+  @Test
+  void aReaderThatLagsHasNoLongHistoryWalkedForItsHeadAgain() {
+    IntStream.range(0, 110).forEach(_ -> expose(1, Duration.ofSeconds(1)));
+    Reader stalled = open(Bounds.between(last + 1, Long.MAX_VALUE), "flux = 0");
+    stalled.room = new CompletableFuture<>();
+    IntStream.range(0, 20).forEach(_ -> expose(1100, Duration.ofSeconds(2)));
+    stalled.room.complete(null);
+    site.timeline.rest(Duration.ofSeconds(10));
+
+    assertThat(stalled.alertIds).hasSize(20);
+    assertThat(heads).hasSize(20 * 1100);
+    assertThat(walks).isZero();
   }
 
   @Test

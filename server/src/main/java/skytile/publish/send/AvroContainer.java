@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -55,6 +56,13 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   private static final int PADDING_BYTES = 8192;
 
   private static final ByteBuffer PADDING = ByteBuffer.allocateDirect(PADDING_BYTES);
+
+  static {
+    // A proxy that compresses cannot shrink it, and so does not hold it back.
+    byte[] noise = new byte[PADDING_BYTES];
+    new Random(1).nextBytes(noise);
+    PADDING.put(0, noise);
+  }
 
   private record Headed(AvroContainer format, AlertSchema schema) {}
 

@@ -2,6 +2,9 @@ package skytile.publish.stream;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.alert.Recipe;
@@ -10,7 +13,7 @@ import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
 import skytile.owner.TileOwners;
 
-/** Has the tile owners build one lane's chunks, from their sheets' heads while those are cached. */
+/** Has the tile owners build one lane's chunks, from their heads if the node still has those. */
 final class ChunkMaker implements Stock.Maker {
   private final TileOwners owners;
   private final Sheets sheets;
@@ -32,9 +35,14 @@ final class ChunkMaker implements Stock.Maker {
   }
 
   @Override
-  public CompletableFuture<ChunkBytes> make(Stock.Kind kind, int[] rows, AlertKeys keys) {
+  public CompletableFuture<ChunkBytes> make(
+      Stock.Kind kind, int[] rows, AlertKeys keys, List<Pick> picks) {
     int recipe = kind.sheet().span().recipe();
-    Optional<Heads> heads = sheets.find(kind.sheet(), true).map(it -> it.heads().select(rows));
+    Optional<Heads> heads =
+        sheets
+            .find(kind.sheet(), true)
+            .map(it -> it.heads().select(rows))
+            .or(() -> kept(rows, keys, recipe, picks));
     CompletableFuture<BuiltAlerts> built =
         kind.history()
             ? heads
@@ -49,5 +57,30 @@ final class ChunkMaker implements Stock.Maker {
           builtBytes.increment((double) alerts.bytes().length(0, keys.size()));
           return new ChunkBytes(keys, Recipe.of(recipe).schema(), alerts);
         });
+  }
+
+  /** The heads of some rows, if the picks have kept them all. */
+  private static Optional<Heads> kept(int[] rows, AlertKeys keys, int recipe, List<Pick> picks) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    int[] ends = new int[rows.length];
+    for (int at = 0; at < rows.length; at++) {
+      if (!addHead(rows[at], picks, bytes)) {
+        return Optional.empty();
+      }
+      ends[at] = bytes.size();
+    }
+    return Optional.of(new Heads(keys, recipe, bytes.toByteArray(), ends));
+  }
+
+  private static boolean addHead(int row, List<Pick> picks, ByteArrayOutputStream out) {
+    for (Pick pick : picks) {
+      Heads heads = pick.heads();
+      int index = Arrays.binarySearch(pick.rows(), row);
+      if (heads != null && index >= 0) {
+        out.write(heads.bytes(), heads.start(index), heads.end(index) - heads.start(index));
+        return true;
+      }
+    }
+    return false;
   }
 }

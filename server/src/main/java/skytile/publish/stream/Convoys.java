@@ -54,11 +54,11 @@ final class Convoys {
   }
 
   /**
-   * What one queue may hold: a little, and a quarter of what is free. So a few slow readers may
-   * fall far behind, and a crowd gets equal shares, without any account of who holds what.
+   * What one queue may hold: a little, and half of what is free. So a few slow readers may fall far
+   * behind, and a crowd gets equal shares, without any account of who holds what.
    */
   long allowanceBytes() {
-    return LEAST_ALLOWANCE_BYTES + Math.max(0, budgetBytes - heldBytes.get()) / 4;
+    return LEAST_ALLOWANCE_BYTES + Math.max(0, budgetBytes - heldBytes.get()) / 2;
   }
 
   void hold(long moreBytes) {
@@ -148,8 +148,7 @@ final class Convoys {
     if (drowsy.addAll(seats) && drowsy.size() == seats.size()) {
       long waitNanos = Math.max(0, nextRousingNanos - loop.nanoTime());
       loop.schedule(
-          Duration.ofNanos(waitNanos),
-          () -> streams.senders(true).forMany().execute(this::rouse));
+          Duration.ofNanos(waitNanos), () -> streams.senders(true).forMany().execute(this::rouse));
     }
   }
 

@@ -319,7 +319,11 @@ final class Cursor {
     subscriber.ended();
   }
 
+  /** If memory is short, others need not wait for its orders to be revoked. */
   private void awaitRoom() {
+    if (!orders.isEmpty() && orders.getLast().stock().aheadBytes() <= 0) {
+      dropOrders();
+    }
     long sinceNanos = stream.nanoTime();
     await(
         subscriber.room(),

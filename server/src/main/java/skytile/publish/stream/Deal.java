@@ -4,13 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
 import skytile.owner.AlertKeys;
+import skytile.owner.Heads;
 import skytile.publish.stream.Convoy.Seat;
 
 /** Gives each member of a convoy its pick of one sheet. */
@@ -80,7 +79,7 @@ final class Deal {
     FilterIndex.Entry indexed = member.indexed();
     Pick pick = picks.get(indexed);
     if (pick == null) {
-      pick = pickOf(rowsOf(member, of), of.keys());
+      pick = pickOf(rowsOf(member, of), of);
       if (pick.size() > 0) {
         picks.put(indexed, pick);
       }
@@ -88,7 +87,8 @@ final class Deal {
     return pick;
   }
 
-  private Pick pickOf(int[] passing, AlertKeys keys) {
+  private Pick pickOf(int[] passing, Sheet of) {
+    AlertKeys keys = of.keys();
     boolean isInScope = party.part().equals(span.scope().part());
     int[] rows =
         passing.length == 0 || (isInScope && passing[0] >= from)
@@ -100,13 +100,17 @@ final class Deal {
       return nothing;
     }
     AlertKeys some = rows.length == keys.size() ? keys : keys.select(rows);
+    boolean areLong = some.hasLongHistories();
+    Heads kept = areLong && of.hasHeads() ? of.heads().select(rows) : null;
+    boolean isDense = isInScope && !party.isFiltered();
     return new Pick(
         span,
         index,
-        some,
+        kept == null ? some : kept.keys(),
         rows,
-        isInScope && !party.isFiltered(),
-        some.hasLongHistories(),
+        isDense,
+        areLong,
+        kept,
         nothing.end());
   }
 

@@ -242,6 +242,7 @@ public final class OpenStream {
     return streams.stock(
         isLive()
             && !(pick.hasLongHistories()
+                && pick.heads() == null
                 && streams.convoys().sheets().find(pick.sheetKey(), true).isEmpty()));
   }
 

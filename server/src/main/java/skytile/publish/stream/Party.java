@@ -3,7 +3,6 @@ package skytile.publish.stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import skytile.world.SharedPool;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Requester;
@@ -13,6 +12,7 @@ import skytile.limit.Origin;
 import skytile.owner.StreamPart;
 import skytile.publish.stream.Convoy.Seat;
 import skytile.sky.Cone;
+import skytile.world.SharedPool;
 
 /**
  * What the members of a convoy want together, at one step. It reaches their filters only through
@@ -85,12 +85,13 @@ record Party(
 
   boolean hasSeveralFilters() {
     return seats.stream()
-        .map(seat -> seat.queue)
-        .filter(Objects::nonNull)
-        .map(member -> Optional.ofNullable(member.indexed()))
-        .distinct()
-        .limit(2)
-        .count() > 1;
+            .map(seat -> seat.queue)
+            .filter(Objects::nonNull)
+            .map(member -> Optional.ofNullable(member.indexed()))
+            .distinct()
+            .limit(2)
+            .count()
+        > 1;
   }
 
   Sheets.Asker asker(Requester convoy) {

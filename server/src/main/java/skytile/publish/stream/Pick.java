@@ -2,7 +2,9 @@ package skytile.publish.stream;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import skytile.owner.AlertKeys;
+import skytile.owner.Heads;
 
 /**
  * What a stream takes of a sheet, which may be nothing. It has its own keys, and so outlasts the
@@ -10,6 +12,8 @@ import skytile.owner.AlertKeys;
  *
  * @param rows where its alerts lie in the sheet, rising
  * @param isDense whether they lie side by side, as those of a stream that takes all of the sheet
+ * @param heads kept if the histories are long. Working them out again costs several times as much
+ *     as sending the alerts, so a reader that had lost them would only fall further behind
  * @param end where the stream is once it has sent them
  */
 record Pick(
@@ -19,12 +23,13 @@ record Pick(
     int[] rows,
     boolean isDense,
     boolean hasLongHistories,
+    @Nullable Heads heads,
     StreamPoint end) {
   static final int ROW_BYTES = Sheet.KEY_BYTES + Integer.BYTES;
   private static final int FIXED_BYTES = 256;
 
   static Pick nothing(Span span, StreamPoint end) {
-    return new Pick(span, 0, AlertKeys.NONE, new int[0], false, false, end);
+    return new Pick(span, 0, AlertKeys.NONE, new int[0], false, false, null, end);
   }
 
   int size() {
@@ -40,13 +45,17 @@ record Pick(
   }
 
   long heapBytes() {
-    return FIXED_BYTES + (long) ROW_BYTES * size();
+    return FIXED_BYTES
+        + (long) ROW_BYTES * size()
+        + (heads == null ? 0 : heads.bytes().length + (long) Integer.BYTES * size());
   }
 
   /** Its first alerts. */
   Pick first(int count, StreamPoint newEnd) {
-    AlertKeys some = keys.select(IntStream.range(0, count).toArray());
+    int[] first = IntStream.range(0, count).toArray();
+    Heads kept = heads == null ? null : heads.select(first);
+    AlertKeys some = kept == null ? keys.select(first) : kept.keys();
     return new Pick(
-        span, sheet, some, Arrays.copyOf(rows, count), isDense, hasLongHistories, newEnd);
+        span, sheet, some, Arrays.copyOf(rows, count), isDense, hasLongHistories, kept, newEnd);
   }
 }

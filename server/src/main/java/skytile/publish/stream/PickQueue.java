@@ -182,11 +182,10 @@ final class PickQueue {
    * others, since they would cost far more later.
    */
   synchronized boolean isHungry() {
-    boolean isShort =
-        picks.size() < PICKS_AHEAD
-            && heldBytes < 2L * convoys.sheets().sheetRows() * Pick.ROW_BYTES;
+    long sheetBytes = (long) convoys.sheets().sheetRows() * Pick.ROW_BYTES;
+    boolean isShort = picks.size() < (heldBytes < sheetBytes ? PICKS_AHEAD : 2);
     boolean isFree = next.exposureId() <= convoys.sheets().newestLive() && stream.isLive();
-    wasSated = !(isShort || isFree) || heldBytes > convoys.allowanceBytes() / 2;
+    wasSated = !(isShort || isFree) || heldBytes > convoys.allowanceBytes() / 4 * 3;
     return !wasSated;
   }
 
@@ -268,7 +267,8 @@ final class PickQueue {
   }
 
   private Pick withinAllowance(Pick pick) {
-    long rows = Math.max(0, convoys.allowanceBytes() - heldBytes) / Pick.ROW_BYTES;
+    long room = Math.max(0, convoys.allowanceBytes() - heldBytes);
+    long rows = Math.max(1, room * pick.size() / pick.heapBytes());
     return pick.size() <= rows
         ? pick
         : pick.first((int) rows, StreamPoint.at(pick.keys(), (int) rows));

@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import java.lang.ref.WeakReference;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
@@ -25,9 +26,6 @@ final class Sheet {
 
   static final int KEY_BYTES = 20;
 
-  /** What usual filters' columns and results take for each row. */
-  private static final int SIFTED_ROW_BYTES = 192;
-
   /** Running all filters through their index costs about as much as running so many alone. */
   private static final int SIFT_COST = 16;
 
@@ -37,7 +35,11 @@ final class Sheet {
   private final AlertKeys keys;
   private final @Nullable Heads heads;
   private final Set<AlertField> decoded = EnumSet.noneOf(AlertField.class);
-  private @Nullable AlertColumns columns;
+
+  /** They are as large as the heads, quick to decode, and seldom needed after the first moment. */
+  private WeakReference<AlertColumns> columns = new WeakReference<>(null);
+
+  private volatile long heapBytes;
   private volatile @Nullable Sifted sifted;
   private int runAlone;
 
@@ -50,15 +52,24 @@ final class Sheet {
     return keys;
   }
 
+  boolean hasHeads() {
+    return heads != null;
+  }
+
   Heads heads() {
     return Objects.requireNonNull(heads);
   }
 
+  /** As of the first call, since a cache needs a weight that stays. */
   long heapBytes() {
-    return 1024
-        + (heads == null
-            ? (long) KEY_BYTES * keys.size()
-            : heads.heapBytes() + (long) SIFTED_ROW_BYTES * keys.size());
+    if (heapBytes == 0) {
+      Sifted known = sifted;
+      heapBytes =
+          1024
+              + (known == null ? 0 : known.heapBytes())
+              + (heads == null ? (long) KEY_BYTES * keys.size() : heads.heapBytes());
+    }
+    return heapBytes;
   }
 
   /** Runs all of the node's filters. */
@@ -104,12 +115,14 @@ final class Sheet {
   }
 
   private synchronized AlertColumns columns(Set<AlertField> fields) {
-    if (decoded.addAll(fields) || columns == null) {
+    AlertColumns known = decoded.addAll(fields) ? null : columns.get();
+    if (known == null) {
       // If decoding fails, no columns are left that lack a field.
-      columns = null;
-      columns = decode(heads(), decoded);
+      columns.clear();
+      known = decode(heads(), decoded);
+      columns = new WeakReference<>(known);
     }
-    return columns;
+    return known;
   }
 
   private static AlertColumns decode(Heads some, Set<AlertField> fields) {

@@ -19,6 +19,7 @@ import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Recipe;
 import skytile.owner.AlertKeys;
@@ -59,8 +60,8 @@ final class Stock {
 
   /** Has a chunk built. */
   interface Maker {
-    /** The rows say where the keys lie in the sheet. */
-    CompletableFuture<ChunkBytes> make(Kind kind, int[] rows, AlertKeys keys);
+    /** The rows say where the keys lie in the sheet. Each is in one of the picks. */
+    CompletableFuture<ChunkBytes> make(Kind kind, int[] rows, AlertKeys keys, List<Pick> picks);
   }
 
   private final Maker maker;
@@ -373,6 +374,7 @@ final class Stock {
     long[] sorted = places.toLongArray();
     Arrays.sort(sorted);
     AlertKeys keys = gathered.take();
+    List<Pick> picks = batch.stream().map(order -> order.pick).toList();
     for (int from = 0, to = 0; from < sorted.length; from = to) {
       long bytes = 0;
       while (to < sorted.length && to - from < MOST_ROWS && bytes < chunkBytes) {
@@ -385,11 +387,13 @@ final class Stock {
         chosen[at - from] = (int) sorted[at];
       }
       Chunk chunk = new Chunk(shelf, rows, batch.getFirst().pick.isDense());
-      fetch(chunk, keys, chosen, bytes, isBatched);
+      fetch(
+          chunk, () -> maker.make(shelf.kind, rows, keys.select(chosen), picks), bytes, isBatched);
     }
   }
 
-  private void fetch(Chunk chunk, AlertKeys keys, int[] chosen, long bytes, boolean isBatched) {
+  private void fetch(
+      Chunk chunk, Supplier<CompletableFuture<ChunkBytes>> make, long bytes, boolean isBatched) {
     Shelf shelf = chunk.shelf;
     shelf.uses++;
     shelf.batched += isBatched ? 1 : 0;
@@ -402,12 +406,7 @@ final class Stock {
     due.add(
         () ->
             Futures.listen(
-                Futures.attempt(
-                    () ->
-                        CompletableFuture.completedFuture(chosen)
-                            .thenComposeAsync(
-                                some -> maker.make(shelf.kind, chunk.rows, keys.select(some)),
-                                executor)),
+                CompletableFuture.completedFuture(true).thenComposeAsync(_ -> make.get(), executor),
                 made -> change(() -> arrive(chunk, made, isBatched)),
                 why -> change(() -> lose(chunk, why, isBatched))));
   }

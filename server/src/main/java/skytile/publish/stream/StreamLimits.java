@@ -42,8 +42,8 @@ public record StreamLimits(
    * One lane's resources. At a cache's bound the oldest entry goes; at the others, work waits.
    *
    * @param alertCacheBytes outside the heap; the live lane's also covers what connections queue
-   * @param sheetCacheBytes on the heap, for heads and the columns that filters run on
-   * @param keyBytes on the heap, for listings. Streams' queues may take the live lane's again
+   * @param sheetCacheBytes on the heap, for heads. Streams' picks may take the live lane's again
+   * @param keyBytes on the heap, for listings
    * @param fetches chunks on their way at once
    * @param renders blocks being rendered at once
    */

@@ -67,7 +67,7 @@ public final class Streams implements AutoCloseable {
     scopes = new Scopes(ledger);
     Sheets sheets = new Sheets(world, owners, filters, scopes, limits);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
-    convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().keyBytes());
+    convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
     live = newLane(true, limits.live(), sheets);
     replay = newLane(false, limits.replay(), sheets);
   }

@@ -193,7 +193,7 @@ class StockTest {
 
   private Stock stock(int chunks, int fetches) {
     Stock.Maker maker =
-        (_, rows, keys) -> {
+        (_, rows, keys, _) -> {
           built.add(IntStream.of(rows).boxed().toList());
           pending.add(new Fetch(keys, new CompletableFuture<>()));
           return pending.getLast().chunk;
@@ -220,7 +220,7 @@ class StockTest {
     Arrays.fill(curveBytes, ALERT_BYTES - Recipe.MAX_HEAD_BYTES);
     long[] ids = IntStream.of(rows).mapToLong(row -> Ids.alertId(1, row)).toArray();
     AlertKeys keys = new AlertKeys(ids, ids, curveBytes);
-    return new Pick(SPAN, 0, keys, rows, rows.length == ROWS, true, StreamPoint.startOf(2));
+    return new Pick(SPAN, 0, keys, rows, rows.length == ROWS, true, null, StreamPoint.startOf(2));
   }
 
   private static List<Integer> range(int from, int to) {
