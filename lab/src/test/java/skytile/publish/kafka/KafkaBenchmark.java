@@ -1,93 +1,120 @@
 package skytile.publish.kafka;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.zip.CRC32C;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import java.util.UUID;
 import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import skytile.bench.Bench;
 import skytile.bench.BenchOptions;
 import skytile.bench.Case;
-import skytile.client.AlertStream;
+import skytile.bench.Rig;
 import skytile.client.Client;
-import skytile.client.Endpoints;
-import skytile.client.Outcome;
-import skytile.client.StreamEvent;
-import skytile.client.Subscription;
-import skytile.exposure.Exposure;
-import skytile.telescope.Uploads;
+import skytile.deployment.LocalCluster;
 
 /**
- * Times exposures from their acknowledgment until a consumer has 99% of the alerts, and holds what
- * it got against the stream. docs/reference/kafka.md has the commands.
+ * Times the topic {@code alerts} beside a bare producer, on three new nodes and three new brokers.
+ * docs/internals/kafka-publisher.md has the command.
  */
 final class KafkaBenchmark {
-  private static final int EXPOSURES = 6;
+  /** A round of each is about a gigabyte. */
+  enum Load {
+    SHORT(Case.RATE, 40_000, 1, 60, 2.5),
+    SMALL_EXPOSURES(Case.RATE, 5000, 1, 400, 20),
+    CROWDED(Case.PACED, 100_000, 35, 5, 1),
+    LONG(Case.PACED, 5000, 1000, 5, 1);
 
-  private KafkaBenchmark() {}
+    final Case sky;
+    final int detections;
+    final int meanHistory;
+    final int exposuresARound;
+    final double perSecond;
 
-  /** The arguments are a cluster's folder, its brokers, and the case and options of its load. */
+    Load(Case sky, int detections, int meanHistory, int exposuresARound, double perSecond) {
+      this.sky = sky;
+      this.detections = detections;
+      this.meanHistory = meanHistory;
+      this.exposuresARound = exposuresARound;
+      this.perSecond = perSecond;
+    }
+  }
+
+  @Parameters List<Load> loads = List.of(Load.values());
+
+  /** Multiplies the exposures of a round. */
+  @Option(names = "--length")
+  double length = 1;
+
+  /** Multiplies the detections of an exposure. */
+  @Option(names = "--scale")
+  double scale = 1;
+
+  @Option(names = "--seed")
+  long seed = 1;
+
+  @Option(names = "--rounds")
+  int rounds = 3;
+
+  @Option(names = "--scratch")
+  Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+  /** The launcher of another build. */
+  @Option(names = "--build")
+  Optional<Path> build = Optional.empty();
+
+  @Option(names = "--set")
+  Map<String, String> settings = Map.of();
+
   public static void main(String[] args) throws Exception {
+    KafkaBenchmark benchmark = new KafkaBenchmark();
+    new CommandLine(benchmark).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(args);
+    for (Load load : benchmark.loads) {
+      benchmark.run(load);
+    }
+  }
+
+  private void run(Load load) throws Exception {
+    try (StockBrokers brokers = new StockBrokers(scratch);
+        Rig rig = new Rig(scratch, build, 3, 0)) {
+      Bench.Past past = past(load);
+      KafkaSettings kafka =
+          new KafkaSettings(UUID.randomUUID(), brokers.addresses(), Map.of(), List.of(), 1, 1);
+      Map<String, String> all = new HashMap<>(settings);
+      all.put("kafka", brokers.addresses());
+      all.put("kafka-from", String.valueOf(past.last() + 1));
+      LocalCluster cluster = rig.found(all);
+      List<ProcessHandle> nodes = new ArrayList<>();
+      for (var node : cluster.nodes()) {
+        nodes.add(node.process().orElseThrow());
+      }
+      try (Client client = rig.client();
+          KafkaRounds timed = new KafkaRounds(load, past, client, nodes, kafka)) {
+        timed.run(rounds, exposuresARound(load));
+      }
+    }
+  }
+
+  private int exposuresARound(Load load) {
+    return (int) Math.ceil(length * load.exposuresARound);
+  }
+
+  private Bench.Past past(Load load) {
+    // Short histories stay short only if the exposures are spread over many fields.
+    int fields = load.sky == Case.RATE ? Math.clamp(2L * exposuresARound(load) / 5, 1, 200) : 1;
     BenchOptions options =
-        CommandLine.populateCommand(new BenchOptions(), Arrays.copyOfRange(args, 3, args.length));
-    Bench.Past past = Bench.past(Case.named(args[2]), options, 0, 0);
-    try (Client client = new Client(Endpoints.ofDirectory(Path.of(args[0])));
-        var consumer = TopicReader.consumer(Map.of("bootstrap.servers", args[1]), "alerts")) {
-      consumer.endOffsets(consumer.assignment()).forEach(consumer::seek);
-      long first = client.status().lastSaved() + 1;
-      for (long id = first; id < first + EXPOSURES; id++) {
-        Exposure exposure = past.exposure().apply(id);
-        assertThat(client.save(Uploads.avro(exposure), KafkaCluster.PATIENCE))
-            .isInstanceOf(Outcome.Saved.class);
-        assertThat(consume(consumer, exposure)).isEqualTo(streamed(client, id));
-      }
-    }
-  }
-
-  private static long consume(KafkaConsumer<Long, byte[]> consumer, Exposure exposure) {
-    long savedNanos = System.nanoTime();
-    long heldNanos = savedNanos;
-    long sum = 0;
-    long bytes = 0;
-    Map<Integer, Long> lastObjects = new HashMap<>();
-    int due = exposure.keys().length;
-    for (int got = 0; got < due; ) {
-      for (ConsumerRecord<Long, byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
-        if (record.key() < lastObjects.getOrDefault(record.partition(), 0L)) {
-          throw new AssertionError("out of the stream's order: " + record);
-        }
-        lastObjects.put(record.partition(), record.key());
-        sum += checksum(record.value(), 5);
-        bytes += record.value().length;
-        heldNanos = ++got == Math.ceilDiv(99 * due, 100) ? System.nanoTime() : heldNanos;
-      }
-    }
-    System.out.printf(
-        "exposure %d: %,d alerts, %,d MB, wait %.3f s%n",
-        exposure.id(), due, bytes / 1_000_000, (heldNanos - savedNanos) / 1e9);
-    return sum;
-  }
-
-  private static long streamed(Client client, long id) throws InterruptedException {
-    long sum = 0;
-    try (AlertStream stream = client.alerts(Subscription.range(id, id))) {
-      for (Optional<StreamEvent> next = stream.next(); next.isPresent(); next = stream.next()) {
-        sum += next.get() instanceof StreamEvent.Alert alert ? checksum(alert.bytes(), 0) : 0;
-      }
-    }
-    return sum;
-  }
-
-  private static long checksum(byte[] bytes, int from) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, from, bytes.length - from);
-    return crc.getValue();
+        CommandLine.populateCommand(
+            new BenchOptions(),
+            "--history=HIT",
+            "--seed=" + seed,
+            "--scale=" + scale,
+            "--fields=" + fields,
+            "--detections=" + load.detections,
+            "--mean-history=" + load.meanHistory);
+    return Bench.past(load.sky, options, 0, 0);
   }
 }
