@@ -41,6 +41,7 @@ class ConvoysTest {
   private final Site.Machine machine = site.machines.getFirst();
   private final List<Long> heads = new ArrayList<>();
   private final List<Long> histories = new ArrayList<>();
+  private CompletableFuture<?> listingGate = CompletableFuture.completedFuture(true);
   private int walks;
   private long last;
 
@@ -89,6 +90,9 @@ class ConvoysTest {
     Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
     new AlertSource(machine.life.world(), owner, machine.services.shards());
     peers.handle(
+        AlertSource.ListAlerts.class,
+        request -> listingGate.thenCompose(_ -> owner.call(owner.self(), request)));
+    peers.handle(
         BuildAlerts.class,
         request -> {
           List<Long> built = request.history() ? histories : heads;
@@ -132,6 +136,29 @@ class ConvoysTest {
     assertThat(stalled.alertIds).hasSize(20);
     assertThat(heads).hasSize(20 * 1100);
     assertThat(walks).isZero();
+  }
+
+  @Test
+  void whoeverJoinsAStreamThatHasFallenBehindIsNotLimitedToItsPatch() {
+    IntStream.range(0, 5).forEach(_ -> expose(1100, Duration.ofSeconds(10)));
+    Reader cone = open(ALL, "cone(10, 0, 5)");
+    expose(1100, Duration.ofSeconds(10));
+    cone.room = new CompletableFuture<>();
+    IntStream.range(0, 16).forEach(_ -> expose(1100, Duration.ofSeconds(10)));
+    listingGate = new CompletableFuture<>();
+    cone.room.complete(null);
+    site.timeline.rest(Duration.ofSeconds(2));
+
+    List<Reader> others =
+        LongStream.rangeClosed(1, last)
+            .mapToObj(id -> open(Bounds.between(id, last), "flux = 500"))
+            .toList();
+    listingGate.complete(null);
+    site.timeline.rest(Duration.ofMinutes(2));
+
+    for (int skipped = 0; skipped < last; skipped++) {
+      assertThat(others.get(skipped).alertIds).hasSize((int) last - skipped);
+    }
   }
 
   @Test

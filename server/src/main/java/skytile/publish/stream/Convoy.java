@@ -104,7 +104,9 @@ final class Convoy implements Requester {
 
   private void seatNewcomers() {
     // They may want what the others did not.
-    if (seats.addAll(convoys.newcomers(this)) && span != null && span.isBlank()) {
+    if (seats.addAll(convoys.newcomers(this))
+        && span != null
+        && (span.isBlank() || !span.scope().patch().isEmpty())) {
       span = null;
       outline = null;
     }
