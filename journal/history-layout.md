@@ -20,7 +20,7 @@ The vector variant needs an incubating module that the build lacks, so it was a 
 
 The vector decoder is five times as fast where it works, and useless elsewhere, so it would need a second decoder beside it. It also makes every
 disk, backup and cold read 28% larger. Plain byte rows buy a fifth of the time with a fifth more bytes. We did not put either into the store, so what they cost cold is arithmetic.
-Splitting the one pass into five tighter loops gained about 6%, and was left out.
+Splitting the one pass into five tighter loops gained about 6%, and was left out. Writing small flags without a loop later gained 7% or more, in each of three pairs of runs.
 
 What settled it was a profile of the whole read. We had guessed that decoding was the cost. In a stare, it was 22 of 62 ns. The rest was two system calls in each of a dozen
 levels for each object. No layout mends that, and [keeping hot histories](hot-histories.md) removes both. So the smallest layout stays.
@@ -57,6 +57,12 @@ Listing and building read the same leaves. Keeping the pieces from one to the ot
 
 It used to find every piece of a field before it asked whether they were cached. Now it asks the kernel about a whole run of up to 8 MiB, or else about the stretches that its leaves name.
 In a cached backlog of crowded fields it fell from 3.5 core-µs a detection to about 0.15.
+
+## A cold field gains little
+
+`bench year-ten --shape 3x2 --history hit --full 0 --parts 8 --cold` has 40,000 alerts, with histories of 327. In one run of each, 3.1.0 read 308 MB an exposure and this code 229.
+But the median wait went only from 1.08 to 1.02 s, and the processor time from 5.1 to 4.6 s, which is within the noise and ten times the plain sockets' wait. Decoding was a twentieth of the profile.
+A fifth was TLS between nodes, since a cold shard is built by its owner, and an eighth was reading files. A cold history is also read twice, for its head and for its records. The crowded case was not run.
 
 ## What gained nothing
 

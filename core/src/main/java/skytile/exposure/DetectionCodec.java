@@ -66,13 +66,11 @@ public final class DetectionCodec {
 
   /** Writes a record's last field, and returns the offset after it. */
   public static int writeFlags(int flags, byte[] out, int offset) {
-    int at = offset;
-    int zigzag = flags << 1 ^ flags >> 31;
-    for (; zigzag >>> 7 != 0; zigzag >>>= 7) {
-      out[at++] = (byte) (zigzag | 0x80);
+    if (flags >>> 6 != 0) {
+      return offset + BinaryData.encodeInt(flags, out, offset);
     }
-    out[at] = (byte) zigzag;
-    return at + 1;
+    out[offset] = (byte) (flags << 1);
+    return offset + 1;
   }
 
   /** An id of up to eight bytes is written as one word, whose excess the next field overwrites. */
