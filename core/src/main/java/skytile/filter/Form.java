@@ -53,6 +53,10 @@ final class Form {
     return 1L << AlertField.ALL.indexOf(field);
   }
 
+  Object operator() {
+    return operator;
+  }
+
   boolean isConstant() {
     return fields == 0;
   }

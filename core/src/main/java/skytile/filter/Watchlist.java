@@ -33,6 +33,8 @@ public final class Watchlist extends Filter {
   /** With no more cones than this, a tree of the alerts costs more than it saves. */
   private static final int FEW = 8;
 
+  private record Search(BallTree cones, boolean hasKeys) {}
+
   private final BallTree cones;
   private final Optional<ConeNames> names;
 
@@ -45,18 +47,19 @@ public final class Watchlist extends Filter {
             row -> Vector.chordOf(radius[row]));
     Optional<Keys> keys =
         ra.length <= INDEXED_PART * maxRows ? Cubes.around(tree) : Optional.empty();
-    super(
+    Condition inside =
         Condition.known(
-            Form.ofPlace(SEARCH_STEPS, tree),
+            Form.ofPlace(SEARCH_STEPS, new Search(tree, keys.isPresent())),
             batch -> holding(tree, batch),
             field -> tree.touches(field.centre(), field.chord()),
-            keys.isPresent() ? keys.get() : new Shape.Opaque()),
+            keys.isPresent() ? keys.get() : new Shape.Opaque());
+    super(inside,
         keys.isEmpty(),
         (long) Double.BYTES * tree.nodes().length
             + keys.map(Keys::memoryBytes).orElse(0L)
             + names.map(ConeNames::memoryBytes).orElse(0L));
     this.names = names;
-    cones = tree;
+    cones = ((Search) inside.form().operator()).cones; // It may be an equal list's.
   }
 
   private static BitSet holding(BallTree cones, TestedRows batch) {

@@ -230,6 +230,14 @@ class FilterIndexTest {
     assertThat(Where.parse("snr > 5 OR score > 0").needsHistory()).isTrue();
   }
 
+  /** The index keeps the first of them, whose memory nobody counts once its stream has closed. */
+  @Test
+  void equalListsShareTheirMemory() {
+    byte[] table = "ra,dec,radius\n1,2,3\n4,5,6\n".getBytes(UTF_8);
+    Watchlist first = Watchlist.read(table);
+    assertThat(Watchlist.read(table).condition).isSameAs(first.condition);
+  }
+
   @Test
   void hasNoRoomForWhatWouldDelayTheOthers() {
     FilterIndex index = new FilterIndex();
