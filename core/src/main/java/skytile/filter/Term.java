@@ -128,8 +128,12 @@ sealed interface Term {
     /** True in some rows, which all lie in these fields, and false in the others. */
     static Condition known(
         Form form, Function<TestedRows, BitSet> yes, Predicate<Cone> fields, Shape shape) {
-      return SharedConditions.share(new Condition(
-          form, batch -> Truth.known(yes.apply(batch), batch.size()), Scope.within(fields), shape));
+      return SharedConditions.share(
+          new Condition(
+              form,
+              batch -> Truth.known(yes.apply(batch), batch.size()),
+              Scope.within(fields),
+              shape));
     }
 
     static Condition isIn(Whole whole, LongSet set, Scope scope) {

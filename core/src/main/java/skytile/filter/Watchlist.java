@@ -53,7 +53,8 @@ public final class Watchlist extends Filter {
             batch -> holding(tree, batch),
             field -> tree.touches(field.centre(), field.chord()),
             keys.isPresent() ? keys.get() : new Shape.Opaque());
-    super(inside,
+    super(
+        inside,
         keys.isEmpty(),
         (long) Double.BYTES * tree.nodes().length
             + keys.map(Keys::memoryBytes).orElse(0L)

@@ -121,6 +121,9 @@ final class BlockWriter implements Subscriber {
     if (refill != null && !refill.isDone()) {
       return refill.take(chunk, from, to);
     }
+    if (!takesNews()) {
+      return to;
+    }
     beginAlert(chunk.schema(), chunk.alertId(from));
     if (count == 0) {
       firstObjectId = chunk.objectId(from);
@@ -187,6 +190,9 @@ final class BlockWriter implements Subscriber {
       refill.pass(alert.alertId());
       return;
     }
+    if (!takesNews()) {
+      return;
+    }
     beginAlert(alert.schema(), alert.alertId());
     finishBlock();
     progress.beforeBlock();
@@ -202,6 +208,14 @@ final class BlockWriter implements Subscriber {
     outbox.flush();
   }
 
+  /**
+   * A rewound stream repeats its alerts, but not all else: it may name other empty exposures, and a
+   * range of time that had ended may meanwhile have gained a late one.
+   */
+  private boolean takesNews() {
+    return !awaitsRewind && (refill == null || refill.isDone()) && !hasEnded;
+  }
+
   private void beginAlert(AlertSchema schema, long alertId) {
     if (!progress.beginAlert(schema, Ids.exposureOf(alertId))) {
       isAtOtherSchema = true;
@@ -211,7 +225,7 @@ final class BlockWriter implements Subscriber {
 
   @Override
   public void completed(long exposureId) {
-    if (!awaitsRewind && progress.isNews(exposureId)) {
+    if (takesNews() && progress.isNews(exposureId)) {
       finishBlock();
       progress.complete(exposureId);
       outbox.flush();
@@ -230,7 +244,7 @@ final class BlockWriter implements Subscriber {
 
   @Override
   public void ended() {
-    if (!awaitsRewind && !hasEnded) {
+    if (takesNews()) {
       hasEnded = true;
       progress.end();
       outbox.finish(socket::end);
