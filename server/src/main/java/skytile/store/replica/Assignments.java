@@ -37,6 +37,7 @@ final class Assignments {
   private List<Integer> assigned = List.of();
   private Optional<ClusterMap> followed = Optional.empty();
   private boolean sweeping;
+  private boolean isAnnouncing;
 
   Assignments(
       Peers peers, World world, LedgerClient ledger, Store store, Shards shards, Repairs repairs) {
@@ -99,13 +100,30 @@ final class Assignments {
         opened -> {
           failingSinceNanos.remove(replica);
           replica.opened(opened);
-          shards.changed();
+          announceOpened();
         },
         failure -> {
           replica.move(Activity.CLOSED);
           failedToOpen(replica, failure);
           shards.changed();
         });
+  }
+
+  /**
+   * Each announcement has all shards looked over, so one stands for all that have opened by its
+   * turn.
+   */
+  private void announceOpened() {
+    if (!isAnnouncing) {
+      isAnnouncing = true;
+      world
+          .loop()
+          .execute(
+              () -> {
+                isAnnouncing = false;
+                shards.changed();
+              });
+    }
   }
 
   /** Anything but damage or a lasting disk error, such as a newer format, never leads to a copy. */
