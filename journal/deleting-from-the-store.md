@@ -20,7 +20,9 @@ rule: an error is no evidence of damage or absence, damage is no licence to dele
 | `Preload.begin` | `loading`, `loading-anchors` | They were never committed, and no node starts beside `loading`. |
 | `Preload.commit` | an earlier load | It still has `contents`, so no node has used it, and its replacement is synced. |
 | `Refounding.run` | the folder's label and the cluster id | No node's log folder holds a file, by a walk that throws on any error. |
-| `Backup.write`, `ParquetExport.write` | nothing | Each refuses a folder that is taken. |
+| `ShardFiles.clearLeftovers` | runs that earlier copies left, and this one does not keep | The present manifest is written anew and synced first, on a full disk too. |
+| `BackupWriter` | `contents` | The new one is of the same history and no shorter, and all that it names is synced. |
+| `ParquetExport.write` | nothing | It refuses a folder that is taken. |
 
 ## What reads a failure
 

@@ -1,6 +1,7 @@
 # Far mirrors in a chain fell minutes behind
 
-**Still open,** though a gap is now filled two to three times as fast.
+**Fixed** at the third attempt, by [one request and one commit for many shards](../copying-runs.md). In one run of the same chain, on eight very busy cores
+and with proxies that delayed each request, the longest wait was 39 s. So a gap can still miss one of the short times in which both mirrors are up.
 
 **Found by** an independent test of mirrors: two in a chain, 150 ms apart, each away for 10 s in every 40, with 256 shards and a cluster that keeps no files.
 
@@ -9,14 +10,14 @@
 **Cause.** Both mirrors ran together for about 4 s at a time, and a gap of any size took 13 s or more to fill. It costs two small pages of each shard, and three things held those back.
 The upstream rested after each, twelve shards went at a time, and each asked for everything up to the present, which the first mirror lacked after its own absence.
 
-**Fix.** A mirror asks only for its first gap. If that is small, up to 64 shards go at once. The first 10 ms of a page earn no rest.
+**The first attempt.** A mirror asks only for its first gap. If that is small, up to 64 shards go at once. The first 10 ms of a page earn no rest.
 
 | on four shared cores | shards a second | longest wait, in each run |
 | --- | --- | --- |
 | before | about 19 | 134 s, 135 s |
 | the first gap alone, and no rest for small pages | 36 | 114 s |
 | with 64 at once | 30 to 70 | 38 s, 78 s |
-| with the gap cut at its last missing exposure, as it stands | 35 to 60 | 118 s |
+| with the gap cut at its last missing exposure | 35 to 60 | 118 s |
 | with no rest after any page of up to 64 KiB, which was not kept | 40 to 60 | 81 s |
 
 The first run with 64 at once passed, and we wrongly took the bug for fixed. A gap takes about as long as both mirrors are up together, and each miss costs another 40 s.
@@ -47,4 +48,4 @@ A fix must fill a gap in about 2 s between two processes that have just started.
 Several gaps with files between them are filled one by one. A chain whose mirrors are never up together for as long as a gap takes still waits.
 
 **Test.** `MirrorSimulationTest.aShortGapIsAskedForAloneAndForAllShardsAtOnce` and `CopyTurnsTest.onlyALargePageEarnsARest`.
-`MirrorSimulationTest.aGapOfAFewDetectionsDoesNotCostARequestForEachShard` pins what is left, and is expected to fail.
+`MirrorSimulationTest.aGapOfAFewDetectionsDoesNotCostARequestForEachShard` counts the requests.

@@ -1,0 +1,55 @@
+# Copying runs as they are
+
+**The problem.** On 100 million detections a plain copy of a node's files, through one socket to a synced file, ran at 777 MiB/s. A mirror's first copy reached 190, a backup 154, a restore 94 and a refill 81.
+All four went by pages: the giver unpacked every row, and the taker packed it again. Each shard also cost at least two requests and its own commit, so 4,096 nearly empty shards took minutes.
+
+**What we chose** is in [Copies](../docs/internals/copies.md): an offer of labels, the runs' own bytes, a check of every byte, and one commit for many shards.
+
+## Figures
+
+The aim is 60% of a plain copy, and it is **not yet shown**. These are single runs with 1.2 GiB a node, on eight cores that the whole cluster shared with other work, at a load average near 40.
+Each time includes the start of a Java process, and a subscriber's usual wait was 0.17 s.
+
+| | seconds | MiB/s | of a plain copy | the subscriber's median wait |
+| --- | --- | --- | --- | --- |
+| a plain copy | 1.7 | 683 | | |
+| a backup | 5.4 | 220 | 32% | 0.21 s |
+| a refill, where a mere restart took 5.4 s | 9.8 | 126 | 18% | 0.26 s |
+| the same, from its first commit to its last | 5.1 | 240 | 35% | |
+
+At a load average near 90, with a plain copy at 540 MiB/s, a restore reached 122, and a mirror 66 from its start until it was ready.
+
+With 4,096 shards and six exposures of 20,000 rows, on eight cores of a machine with a load average near 95:
+
+| an emptied node | commits | first to last commit | until the cluster was whole |
+| --- | --- | --- | --- |
+| 3.1.0 | 2,859 of 4,096 when we stopped | 61 s | over 70 s |
+| offers | 13 | 0.6 s | 9.9 s, with the start of the process |
+
+On the same busy cores, with 1.2 GiB a node, a refill cost the taker 5 core-seconds in its network and background threads, and the two givers about 3.5. A restore took 13 core-seconds of user time, and 5 without the optimizing compiler.
+So at this size a new process spends more on compiling than on copying. Wall times there varied twofold between equal runs, so the gains of more copies at once (6 for 3 between peers, 12 for 6 in a command) were not measured alone.
+
+## Choices
+
+None of the rejected designs was built, so these are reasons and not timings.
+
+- **Who checks.** A checksum that the giver computes as it sends proves only the link: it would bless a rotten run. The run's own tree proves disk, link and identity at once.
+  Its top is at the file's end, so the taker writes first and checks from its page cache. The check adds up what the checksums cover, so a new part of the format cannot pass unchecked.
+- **Where a copy ends.** Ending at the giver's last flush would need no packing, but a backup needs all shards at one exposure, and a taker's register must reach it.
+  So the taker names the end. The price is that a large level which was merged across that end comes as pages, at the old speed.
+- **What a pin belongs to.** A ticket for each reader is state that strangers can multiply, or use to evict each other. A read names a run by its shard and top checksum, which needs no state while the run lives.
+- **Pages as the fallback for one run.** A shard still survives damage on all its replicas, and only the damaged run is slow. A dead node is not damage: it gets a new offer.
+- **The page cache.** Java gives out no descriptor for `posix_fadvise`, and a run that is merged away has no name to open again for direct I/O. The mapping that already carries read-ahead advice can page out too.
+  `PageCacheTest` shows cold pages staying cold and cached ones cached. A live subscriber's wait on a store larger than memory was not timed.
+
+## What failed, and wrong guesses
+
+- A small young generation and 256 KiB buffers in the JDK's HTTP client did nothing for a backup: 5.7, 6.1 and 6.3 s.
+- Adding a node still took 22 s for 0.9 GiB. The leader allowed four moves a node, and each round took over a second for the map, a flush and a report. It now allows up to 256 MiB a node.
+- Offers and reads have fixed sizes, where pages shrink. On a link too narrow for their time limits a copy would never have ended. Repeated failures now lead to pages.
+- The scrub and the estimate of a merge's room both took a shard to have one section in a flush file. A copy gives it several, and the scrub would have skipped all but the first.
+
+## Coverage after a restore
+
+A node is not ready until it has the gaps of its deep fields, which cost about 220 µs a visit. Carrying those derived files in a backup would rewrite megabytes for each small increment.
+The restore works them out instead, on other threads, while the shards are copied. That hides the work only where the shards take longer, as they do for real exposures.
