@@ -26,7 +26,7 @@ Hence the line at a mean of 4 KB. Below it, a stream with no filter asks for no 
 ## A wrong guess: streams that are behind
 
 At first all that was not live took the plain walk. With 5,000 subscribers, a slow first exposure put streams a few seconds behind. There an alert cost six times as much, so they never came back:
-waits stayed at 19 s, and the pool of queries, nearly all in walks, took more time than any other. Now such a stream asks the owners too, who give the heads that they still have and change no state for it, and its histories are joined in the same way.
+waits stayed at 19 s, and the pool of queries, nearly all in walks, took more time than any other. Now such a stream asks the owners too, who give the heads that they still have and change no state for it, and its histories are joined in the same way. That is not yet timed at this size.
 
 ## What is left
 
