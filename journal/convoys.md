@@ -58,3 +58,6 @@ their reads, the alert is looked for in the cached listing first, and only a str
 ## Not tried
 
 Freeing a chunk as soon as its only taker has sent it, so that its memory is used again while the processor still caches it. On a shared machine the gain could not have been seen.
+
+Timing the pushdown against sending every node the heads. The pushdown served only 128 conditions and no watchlists, and we removed it for that. The run on ten nodes failed because the machine had no threads left.
+So it is not known what nodes without tiles now cost. They get about 200 bytes for each detection, whatever their filters take.
