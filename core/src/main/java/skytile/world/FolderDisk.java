@@ -69,6 +69,13 @@ public final class FolderDisk implements Disk {
     }
   }
 
+  /** Renames a file or a folder within its file system, atomically and durably. */
+  public static void move(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    sync(to.resolveSibling("."));
+    sync(from.resolveSibling("."));
+  }
+
   /** Makes the names in a folder, or the bytes of a file, durable. */
   public static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {

@@ -182,6 +182,14 @@ public final class Preload implements AutoCloseable {
     }
   }
 
+  /**
+   * In place of a commit, gives the only node a folder that has shards, a register and their
+   * contents.
+   */
+  void adopt(Path shards) throws IOException {
+    FolderDisk.move(shards, folders.getFirst().shards());
+  }
+
   /** A node that an earlier load had filled is left as it was. */
   @Override
   public void close() throws IOException {

@@ -375,7 +375,7 @@ public record ClusterFolder(Path dir) {
         .toList();
   }
 
-  Path kafka() {
+  public Path kafka() {
     return dir.resolve("kafka");
   }
 

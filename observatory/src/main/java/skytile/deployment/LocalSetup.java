@@ -68,10 +68,7 @@ public final class LocalSetup {
     if (nodes < 1 || nodes > Setting.MAX_NODES) {
       throw new BadInput("a cluster has 1 to %s nodes, not %s".formatted(Setting.MAX_NODES, nodes));
     }
-    int maxBasePort = (1 << 16) - nodes * Address.PORTS_APART;
-    if (basePort < 1 || basePort > maxBasePort) {
-      throw new BadInput("the base port must be 1 to %s, not %s".formatted(maxBasePort, basePort));
-    }
+    requirePorts(nodes, basePort);
     ClusterFolder folder = new ClusterFolder(dir);
     List<Address> addresses =
         IntStream.range(0, nodes)
@@ -79,6 +76,20 @@ public final class LocalSetup {
             .toList();
     List<Settings> draft = folder.draft(addresses, settings);
     draft.forEach(Ports::requireFree);
+    write(folder, draft, awaitsLoad);
+  }
+
+  /** Refuses a base port that leaves too few for so many nodes. */
+  public static void requirePorts(int nodes, int basePort) {
+    int maxBasePort = (1 << 16) - nodes * Address.PORTS_APART;
+    if (basePort < 1 || basePort > maxBasePort) {
+      throw new BadInput("the base port must be 1 to %s, not %s".formatted(maxBasePort, basePort));
+    }
+  }
+
+  /** Writes a draft, and its nodes' empty logs. */
+  public static void write(ClusterFolder folder, List<Settings> draft, boolean awaitsLoad)
+      throws IOException {
     folder.create(draft);
     for (Settings node : draft) {
       if (awaitsLoad) {

@@ -106,9 +106,18 @@ public final class DiskFaults {
    *     node-?/data/shards*}. A star also matches slashes
    */
   public void fail(String files, Errno error, int oneIn, Call... calls) {
+    arm(files, error.number, oneIn, calls);
+  }
+
+  /** Kills the process that makes the nth of these calls from now, just before it. */
+  public void killAt(String files, int nth, Call... calls) {
+    arm(files, 0, nth, calls);
+  }
+
+  private void arm(String files, int error, int oneIn, Call... calls) {
     heal();
     control.put(PATTERN_AT, (cluster + "/" + files + "\0").getBytes(UTF_8));
-    control.putInt(ERROR_AT, error.number).putInt(ONE_IN_AT, oneIn);
+    control.putInt(ERROR_AT, error).putInt(ONE_IN_AT, oneIn);
     control.putInt(CALLS_AT, Arrays.stream(calls).mapToInt(call -> call.bit).distinct().sum());
   }
 

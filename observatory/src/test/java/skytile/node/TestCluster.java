@@ -43,6 +43,11 @@ public final class TestCluster implements AutoCloseable {
         new HashMap<>(Map.of(Setting.WARM_UP.key(), "false", Setting.MARKS_DIR.key(), "marks"));
     all.putAll(settings);
     LocalSetup.create(dir, nodes, Ports.freeBase(nodes), all);
+    return open(dir);
+  }
+
+  /** The cluster that a folder holds. It starts nothing. */
+  public static TestCluster open(Path dir) throws IOException {
     return new TestCluster(LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS));
   }
 

@@ -7,6 +7,7 @@
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <limits.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -21,7 +22,7 @@ enum call { READ, OPEN, SYNC, STAT, WRITE, RENAME, DELETE, MISREAD };
 
 static struct control {
   volatile int calls; // a bit for each call that fails
-  int error;
+  int error; // 0 kills the process instead, just before call number one_in
   int one_in;
   int dealt;
   char pattern[PATH_MAX];
@@ -48,7 +49,12 @@ static int is_armed(enum call call) { return control && control->calls & 1 << ca
 
 // Gives the fault's number, from 1, or 0 if this call is to succeed.
 static int fails(enum call call, const char *path) {
-  if (!is_armed(call) || fnmatch(control->pattern, path, 0) || random() % control->one_in) return 0;
+  if (!is_armed(call) || fnmatch(control->pattern, path, 0)) return 0;
+  if (!control->error) {
+    if (!__atomic_sub_fetch(&control->one_in, 1, __ATOMIC_RELAXED)) raise(SIGKILL);
+    return 0;
+  }
+  if (random() % control->one_in) return 0;
   errno = control->error;
   return __atomic_add_fetch(&control->dealt, 1, __ATOMIC_RELAXED);
 }

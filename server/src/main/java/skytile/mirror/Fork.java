@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.StoredHistory;
 import skytile.save.register.RegisterStore;
 import skytile.world.Unavailable;
 
@@ -38,6 +39,15 @@ record Fork(Lineage common, boolean differs, boolean isExact) {
       }
     }
     return new Fork(common, differs, isExact);
+  }
+
+  /** Whether the register passes through the position of every shard that is stamped. */
+  static boolean hasAll(RegisterStore store, StoredHistory stored) {
+    return stored.shards().stream().filter(Lineage::isStamped).allMatch(at -> has(store, at));
+  }
+
+  static boolean has(RegisterStore store, Lineage position) {
+    return lastUpTo(store, position.exposureId()).equals(Optional.of(position));
   }
 
   /** The register's position as of an id. Empty if its page twice fails to be read whole. */

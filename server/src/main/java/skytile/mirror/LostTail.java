@@ -3,6 +3,8 @@ package skytile.mirror;
 import java.util.List;
 import java.util.Optional;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.StoredHistory;
+import skytile.save.register.RegisterStore;
 import skytile.wire.Envelope;
 import skytile.world.Disk;
 
@@ -15,7 +17,10 @@ final class LostTail {
   private static final String FILE = "before-lost-tail";
 
   private final Disk disk;
+
+  /** Empty if the note cannot be read. */
   private final Optional<Lineage> before;
+
   private final DecisionNames decisions;
   private volatile boolean isPending;
   private boolean isOnDisk;
@@ -46,9 +51,12 @@ final class LostTail {
     return decisions;
   }
 
-  /** Empty if the note cannot be read. */
-  Optional<Lineage> before() {
-    return before;
+  /** How far the register is known to be of the shards' history. */
+  Lineage vouchedThrough(RegisterStore register, StoredHistory stored) {
+    if (isPending) {
+      return before.filter(it -> Fork.has(register, it)).orElse(Lineage.NONE);
+    }
+    return Fork.hasAll(register, stored) ? register.end() : Lineage.NONE;
   }
 
   /** Blocks, and comes before any row is added. */

@@ -28,10 +28,12 @@ import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
+import skytile.exposure.Slice;
 import skytile.limit.MemoryShare;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
 import skytile.save.access.HeldExposures;
+import skytile.save.access.HeldExposures.Held;
 import skytile.save.access.Slicer;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.RowQuery;
@@ -156,6 +158,30 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
   private CompletableFuture<Decision> readDecision(DecidedExposure entry, Exposure rows) {
     return Futures.on(world.loop(), () -> decision(entry, () -> rows))
         .thenApplyAsync(file -> ExposureFile.decodeDecision(bytes(file)), world.workers());
+  }
+
+  /**
+   * Blocks, and gives each shard's slice, unless a file is absent. Damage is {@link
+   * Wire.Malformed}.
+   */
+  static Optional<List<Optional<Slice>>> slices(Disk disk, Charter charter, DecidedExposure entry) {
+    ExposureRecord exposure = entry.exposure();
+    return disk.read(name(exposure))
+        .map(file -> checked(exposure, ExposureFile.decodeRows(file)))
+        .flatMap(
+            rows ->
+                disk.read(name(entry))
+                    .map(file -> checked(exposure, rows, ExposureFile.decodeDecision(file)))
+                    .map(decision -> Slicer.cut(charter, rows, decision)));
+  }
+
+  /** Blocks. The last exposure that any file is of, or 0. */
+  static long lastIn(Disk disk) {
+    return disk.list().stream()
+        .filter(NAME.asMatchPredicate())
+        .mapToLong(MirrorFiles::idOf)
+        .max()
+        .orElse(0);
   }
 
   /** Throws {@link Wire.Malformed} unless they are the rows that the record names. */

@@ -30,7 +30,11 @@ final class MirrorOutlook {
   MirrorOutlook(Disk disk, DiskWrites writes) {
     this.disk = disk;
     this.writes = writes;
-    outlook = Notes.read(disk, FILE, Outlook.class).orElse(Outlook.EARLIER);
+    outlook = read(disk);
+  }
+
+  static Outlook read(Disk disk) {
+    return Notes.read(disk, FILE, Outlook.class).orElse(Outlook.EARLIER);
   }
 
   /** As of this mirror's last exposure. */

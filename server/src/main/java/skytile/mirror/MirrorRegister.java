@@ -38,7 +38,7 @@ import skytile.world.World;
 final class MirrorRegister {
   static final Member SELF = new Member(0, "", 0, "", true);
 
-  private static final String CHARTER = "charter";
+  static final String CHARTER = "charter";
 
   private final Disk disk;
   private final DiskWrites writes;

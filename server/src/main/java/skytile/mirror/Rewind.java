@@ -3,16 +3,12 @@ package skytile.mirror;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
-import skytile.store.replica.ShardCopy;
-import skytile.store.replica.ShardPages;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
@@ -69,7 +65,7 @@ public final class Rewind {
         !fork.differs() || !fork.isExact() || common.exposureId() > 0,
         "this mirror has no exposure in common with its upstream, so nothing was rewound. Check"
             + " --url, or give another --dir.");
-    Lineage vouched = vouchedThrough(register, stored);
+    Lineage vouched = register.lostTail().vouchedThrough(register.store(), stored);
     Lineage ofShards = vouched.exposureId() < common.exposureId() ? vouched : common;
     if (ofShards.exposureId() == 0) {
       LOG.warn("nothing shows what the shards share with the upstream, so they are set aside");
@@ -93,18 +89,6 @@ public final class Rewind {
         && theirs.apply(own.exposureId()).filter(it -> !it.equals(own.digest().get())).isPresent();
   }
 
-  /** How far the register is known to be of the shards' history. */
-  private static Lineage vouchedThrough(MirrorRegister register, StoredHistory stored) {
-    Predicate<Lineage> isInRegister =
-        at -> Fork.lastUpTo(register.store(), at.exposureId()).equals(Optional.of(at));
-    if (register.lostTail().isPending()) {
-      return register.lostTail().before().filter(isInRegister).orElse(Lineage.NONE);
-    }
-    return stored.shards().stream().filter(Lineage::isStamped).allMatch(isInRegister)
-        ? register.end()
-        : Lineage.NONE;
-  }
-
   /** The upstream has all that is to stay, so a shard that twice proves damaged is fetched anew. */
   private static void rewindOrDrop(World world, Store store, int shard, Lineage common) {
     for (int tries = 1; ; tries++) {
@@ -126,29 +110,11 @@ public final class Rewind {
   }
 
   private static void rewind(World world, Store store, int shard, Lineage common) {
-    ShardStore old = store.open(shard);
-    if (old.applied() <= common.exposureId()) {
-      old.close();
-      return;
-    }
-    try (Store.Replacement into = store.replace(shard)) {
-      try (old) {
-        ShardCopy.run(new OwnPages(old), world.background(), shard, common.exposureId(), into)
-            .join();
+    try (ShardStore old = store.open(shard)) {
+      if (old.applied() <= common.exposureId()) {
+        return;
       }
-      into.commit(common).close();
     }
-  }
-
-  private record OwnPages(ShardStore store) implements ShardCopy.Source {
-    @Override
-    public CompletableFuture<ShardPages.CurvePage> curves(ShardPages.CopyCurves page) {
-      return CompletableFuture.supplyAsync(() -> ShardPages.curves(store, page), Runnable::run);
-    }
-
-    @Override
-    public CompletableFuture<ShardPages.VisitPage> visits(ShardPages.CopyVisits page) {
-      return CompletableFuture.supplyAsync(() -> ShardPages.visits(store, page), Runnable::run);
-    }
+    ShardCut.run(store, shard, common, world.background());
   }
 }

@@ -31,11 +31,14 @@ public final class DataFolder implements AutoCloseable {
 
   private static final String LOG = "log";
   private static final String SHARDS = "shards";
+  private static final String LOADING = "loading";
   private static final Pattern LABEL =
       Pattern.compile("skytile-format-(\\d{1,9})-cluster-([0-9a-f-]+)-node-(\\d+)");
 
   private static final Pattern MIRROR_LABEL =
       Pattern.compile("skytile-mirror-format-(\\d{1,9})-([0-9a-f-]{36})");
+  private static final Pattern RETIRED_LABEL =
+      Pattern.compile("skytile-promoted-format-(\\d{1,9})-([0-9a-f-]{36})");
   private static final String MIRROR_PID = "pid";
 
   private final Path root;
@@ -76,22 +79,71 @@ public final class DataFolder implements AutoCloseable {
   public static DataFolder ofMirror(Path root) throws IOException {
     Disk disk = new FolderDisk(root);
     BadInput.require(
-        !labels(root, MIRROR_LABEL).isEmpty()
-            || Set.of(MIRROR_PID, "lost+found").containsAll(disk.list()),
+        mirrorLabel(root).isPresent() || Set.of(MIRROR_PID, "lost+found").containsAll(disk.list()),
         root + " holds something other than a mirror. Give --dir an empty folder.");
-    FileChannel lock =
-        LockedFile.holdPid(root.resolve(MIRROR_PID), "a mirror is already running in " + root);
-    Optional<Matcher> label = labels(root, MIRROR_LABEL).stream().findAny();
+    DataFolder folder =
+        ofLockedMirror(
+            root,
+            LockedFile.holdPid(root.resolve(MIRROR_PID), "a mirror is already running in " + root));
+    if (folder.isRetired()) {
+      folder.close();
+      throw new BadInput(
+          root
+              + " has been promoted, and is a mirror no more. If 'skytile promote' did not finish,"
+              + " run it again. For a new mirror, give --dir an empty folder.");
+    }
+    folder.labelAsMirror();
+    return folder;
+  }
+
+  /** The folder of a mirror, or of one that is retired, with its label as it was. */
+  static DataFolder ofStoppedMirror(Path root) throws IOException {
+    BadInput.require(
+        Files.isDirectory(root) && mirrorLabel(root).isPresent(),
+        root + " is not a mirror's folder");
+    return ofLockedMirror(
+        root,
+        LockedFile.hold(
+            root.resolve(MIRROR_PID),
+            "a mirror, or another promotion, is running in " + root + ". Stop it first."));
+  }
+
+  private static DataFolder ofLockedMirror(Path root, FileChannel lock) throws IOException {
+    UUID id =
+        mirrorLabel(root).map(found -> UUID.fromString(found.group(2))).orElseGet(UUID::randomUUID);
+    return new DataFolder(root, root.resolve(RegisterStore.FOLDER), id, lock);
+  }
+
+  private static Optional<Matcher> mirrorLabel(Path root) throws IOException {
+    Optional<Matcher> label =
+        Stream.concat(labels(root, RETIRED_LABEL).stream(), labels(root, MIRROR_LABEL).stream())
+            .findFirst();
     label.ifPresent(found -> requireKnownFormat(root, found));
-    UUID id = label.map(found -> UUID.fromString(found.group(2))).orElseGet(UUID::randomUUID);
-    String own = "skytile-mirror-format-%s-%s".formatted(FORMAT, id);
+    return label;
+  }
+
+  void labelAsMirror() throws IOException {
+    relabel("skytile-mirror-format-%s-%s".formatted(FORMAT, owner));
+  }
+
+  /** From now on, no release takes it for a mirror's folder. */
+  void retire() throws IOException {
+    relabel("skytile-promoted-format-%s-%s".formatted(FORMAT, owner));
+  }
+
+  boolean isRetired() throws IOException {
+    return !labels(root, RETIRED_LABEL).isEmpty();
+  }
+
+  private void relabel(String name) throws IOException {
+    Disk disk = new FolderDisk(root);
+    Optional<Matcher> label = mirrorLabel(root);
     if (label.isEmpty()) {
-      FolderDisk.sync(Files.createFile(root.resolve(own)));
+      FolderDisk.sync(Files.createFile(root.resolve(name)));
     } else {
-      disk.rename(label.get().group(), own);
+      disk.rename(label.get().group(), name);
     }
     disk.syncFolder();
-    return new DataFolder(root, root.resolve(RegisterStore.FOLDER), id, lock);
   }
 
   /**
@@ -134,6 +186,10 @@ public final class DataFolder implements AutoCloseable {
     return settings.path(Setting.DATA_DIR).resolve(SHARDS);
   }
 
+  public static Path loadingOf(Settings settings) {
+    return settings.path(Setting.DATA_DIR).resolve(LOADING);
+  }
+
   /** The cluster's id, or the mirror's. Kafka knows the publisher by it. */
   public UUID owner() {
     return owner;
@@ -161,7 +217,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Where a load or a restore writes, before that folder is renamed to {@link #shards}. */
   public Path loading() {
-    return root.resolve("loading");
+    return root.resolve(LOADING);
   }
 
   /** Keeps a stopped node from starting, until a load or a restore has filled it. */
@@ -174,7 +230,8 @@ public final class DataFolder implements AutoCloseable {
   void requireNoLoadUnderWay() throws IOException {
     if (FolderDisk.exists(loading())) {
       throw new BadInput(
-          "a load or a restore did not finish. Run it again, or to start without it, delete "
+          "a promotion, a load or a restore did not finish. Run it again, or to start without it,"
+              + " delete "
               + loading());
     }
   }

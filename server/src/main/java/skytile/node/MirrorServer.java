@@ -127,7 +127,7 @@ public final class MirrorServer {
         : route;
   }
 
-  private static Mirror.Storage storage(DataFolder folder) {
+  static Mirror.Storage storage(DataFolder folder) {
     Disk register = new FolderDisk(folder.register());
     return new Mirror.Storage(
         register,

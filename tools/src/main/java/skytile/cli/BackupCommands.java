@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +12,6 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skytile.alert.Recipe;
 import skytile.archive.AdminPost;
 import skytile.archive.Backup;
 import skytile.archive.BackupWriter;
@@ -81,7 +79,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
       try (Backup backup = new Backup(folder)) {
         SurveySnapshot snapshot = backup.snapshot(options.place());
         BackupContents contents = snapshot.contents();
-        List<Settings> nodes = options.get(settingsOf(contents.charter()));
+        List<Settings> nodes = options.get(Settings.valuesOf(contents.charter()));
         Charter charter = nodes.getFirst().charter();
         double radiusArcsec = contents.charter().matchRadiusArcsec();
         if (charter.matchRadiusArcsec() != radiusArcsec) {
@@ -89,10 +87,9 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
               "this backup needs a new cluster with %s=%s, since its objects were decided so"
                   .formatted(Setting.MATCH_RADIUS_ARCSEC.key(), radiusArcsec));
         }
-        contents
-            .base()
-            .filter(it -> EarlierRelease.decided(it.last().exposure(), Recipe.NEWEST))
-            .ifPresent(_ -> err().println(EarlierRelease.WARNING));
+        if (contents.endsInEarlierRelease()) {
+          err().println(EarlierRelease.WARNING);
+        }
         try (Preload preload =
             contents.fits(charter) ? Preload.resume(nodes, contents) : Preload.begin(nodes)) {
           preload.requireNoOther(contents);
@@ -124,13 +121,6 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         }
         return "Restored " + contents.describe() + ". " + options.nextStep();
       }
-    }
-
-    private static Map<String, String> settingsOf(Charter charter) {
-      return Map.of(
-          Setting.TILE_ORDER.key(), String.valueOf(charter.tileOrder()),
-          Setting.MATCH_RADIUS_ARCSEC.key(), String.valueOf(charter.matchRadiusArcsec()),
-          Setting.SHARDS.key(), String.valueOf(charter.shards()));
     }
   }
 

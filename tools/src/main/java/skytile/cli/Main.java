@@ -45,6 +45,7 @@ public final class Main {
           ClusterCommand.class,
           NodeCommand.class,
           MirrorCommand.class,
+          PromoteCommand.class,
           IngestCommand.class,
           SealCommand.class,
           PointCommand.class,

@@ -63,12 +63,8 @@ class BackupGuideEndToEndTest {
 
   /** The guide's first such command, with this test's folders and ports. */
   private Object[] command(String name) throws IOException {
-    Matcher line =
-        Pattern.compile("(?m)^\\./skytile (" + name + " [^#\\n]*)")
-            .matcher(Files.readString(Path.of("docs/operators/backup.md")));
-    assertThat(line.find()).isTrue();
     String ports = String.valueOf(Ports.freeBase(3));
-    return Stream.of(line.group(1).strip().split(" +"))
+    return words("docs/operators/backup.md", name)
         .map(
             word ->
                 word.matches("/backups/.*|condor|trial")
@@ -77,7 +73,16 @@ class BackupGuideEndToEndTest {
         .toArray();
   }
 
-  private static Map<Path, FileTime> times(Path folder) throws IOException {
+  /** The words of a page's first such command. */
+  static Stream<String> words(String page, String name) throws IOException {
+    Matcher line =
+        Pattern.compile("(?m)^ *\\./skytile (" + name + " [^#\\n]*)")
+            .matcher(Files.readString(Path.of(page)));
+    assertThat(line.find()).isTrue();
+    return Stream.of(line.group(1).strip().split(" +"));
+  }
+
+  static Map<Path, FileTime> times(Path folder) throws IOException {
     Map<Path, FileTime> times = new HashMap<>();
     for (Path file : FolderDisk.filesUnder(folder)) {
       times.put(folder.resolve(file), Files.getLastModifiedTime(folder.resolve(file)));

@@ -24,10 +24,11 @@ class FormatTwoTest extends StoredSurveyChecks {
   @Test
   void aMirrorThatCopiedPagesOpensWhole() throws Exception {
     Folders.unzip(FormatTwoTest.class.getResourceAsStream("../node/mirror-2.0.zip"), dir);
+    String expected = "f20a95ca0c4ae9b7476ba4f07115b6ec057bb4c4010caef38fd1d441bf545982";
     try (TestMirror mirror = new TestMirror(dir.resolve("copied"))) {
       mirror.start(List.of());
-      assertThat(stream(mirror.client(), 10))
-          .isEqualTo("f20a95ca0c4ae9b7476ba4f07115b6ec057bb4c4010caef38fd1d441bf545982");
+      assertThat(stream(mirror.client(), 10)).isEqualTo(expected);
     }
+    assertThat(alertsPromotedFrom(dir.resolve("copied"), 10)).isEqualTo(expected);
   }
 }

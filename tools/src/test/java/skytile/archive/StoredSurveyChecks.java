@@ -114,6 +114,21 @@ abstract class StoredSurveyChecks {
     assertThat(alertsRestoredFrom(backup)).isEqualTo(fixture.sha256OfAlerts());
   }
 
+  @Test
+  void aPromotedMirrorGivesTheSameAlerts() throws Exception {
+    assertThat(alertsPromotedFrom(dir.resolve("mirror"), last)).isEqualTo(fixture.sha256OfAlerts());
+  }
+
+  String alertsPromotedFrom(Path mirror, long through) throws Exception {
+    Path home = dir.resolve("promoted");
+    assertThat(succeeds(PromotionStepsTest.promote(mirror, home, Ports.freeBase(1))))
+        .contains("through exposure " + through);
+    try (LocalCluster _ = start(home);
+        Client client = clientOf(home)) {
+      return stream(client, through);
+    }
+  }
+
   private static void create(Path home) throws IOException {
     LocalSetup.create(
         home,

@@ -156,6 +156,14 @@ public final class Settings {
         replication().atFounding());
   }
 
+  /** The settings under which a cluster can use this charter's shards. */
+  public static Map<String, String> valuesOf(Charter charter) {
+    return Map.of(
+        Setting.TILE_ORDER.key(), String.valueOf(charter.tileOrder()),
+        Setting.MATCH_RADIUS_ARCSEC.key(), String.valueOf(charter.matchRadiusArcsec()),
+        Setting.SHARDS.key(), String.valueOf(charter.shards()));
+  }
+
   public Replication replication() {
     int wanted = find(Setting.REPLICAS).orElse(USUAL_REPLICAS);
     return new Replication(

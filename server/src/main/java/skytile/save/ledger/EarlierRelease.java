@@ -24,7 +24,7 @@ public final class EarlierRelease {
 
   /** For whoever restores such a history. */
   public static final String WARNING =
-      "An earlier release decided this backup's exposures, and their alerts keep their bytes."
+      "An earlier release decided these exposures, and their alerts keep their bytes."
           + " A later exposure that gets other alert bytes from this release is refused. "
           + REMEDY;
 

@@ -326,6 +326,15 @@ public final class RegisterStore {
     }
   }
 
+  /** Makes it end with this exposure, with all rows published, as a new cluster's base must. */
+  public void closeAt(long id) {
+    if (end().exposureId() > id) {
+      cutAfter(id);
+    }
+    publish(Map.of(), id);
+    appendSynced(List.of());
+  }
+
   /** Checks about this many bytes, going on from the last call, round and round. */
   public void scrub(long bytes) {
     synchronized (writing) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
+import skytile.alert.Recipe;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
@@ -11,6 +12,7 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Premises;
 import skytile.exposure.Rider;
 import skytile.save.ledger.AlertCounts;
+import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
@@ -126,6 +128,20 @@ public record BackupContents(
   /** What a restore of this leaves. */
   public BackupContents after(Loss loss) {
     return with(outlook.orElse(Outlook.EARLIER).after(loss));
+  }
+
+  /** That of its last loss, or 0. */
+  public long lastLostId() {
+    return outlook.stream()
+        .flatMap(it -> it.losses().stream())
+        .mapToLong(Loss::lastLostId)
+        .reduce(0, (_, later) -> later);
+  }
+
+  /** Whether the release that decided its last exposure would give later ones other alerts. */
+  public boolean endsInEarlierRelease() {
+    return base.filter(it -> EarlierRelease.decided(it.last().exposure(), Recipe.NEWEST))
+        .isPresent();
   }
 
   public String describe() {

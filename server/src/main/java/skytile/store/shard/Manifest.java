@@ -54,6 +54,17 @@ record Manifest(Lineage position, List<Run.Label> runs, long sequence) {
     return true;
   }
 
+  /** The last exposure, up to this one, that no run lies across. */
+  long lastSeamUpTo(long id) {
+    long earliest =
+        runs.stream()
+            .map(Run.Label::region)
+            .filter(it -> it.through() > id)
+            .mapToLong(Region::after)
+            .reduce(id, Math::min);
+    return earliest == id ? id : lastSeamUpTo(earliest);
+  }
+
   byte[] encode(int shard) {
     byte[] header =
         ByteBuffer.allocate(HEADER_BYTES)

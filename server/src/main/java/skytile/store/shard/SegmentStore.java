@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
@@ -160,6 +161,24 @@ public final class SegmentStore implements Store {
   }
 
   @Override
+  public void cut(int shard, Lineage to, Consumer<PageSink> refill) {
+    ShardFiles files = files(shard);
+    Manifest old = files.recover();
+    long seam = old.lastSeamUpTo(to.exposureId());
+    List<Run.Label> kept = old.runs().stream().filter(it -> it.region().through() <= seam).toList();
+    if (seam == to.exposureId()) {
+      install(files, kept, List.of(), to).close();
+      return;
+    }
+    RegionWriter writer = new RegionWriter(files, Region.ofExposures(seam, to.exposureId()));
+    try (Replacement rest =
+        new CopyWriter(writer, room, true, (runs, _) -> install(files, kept, runs, to))) {
+      refill.accept(rest);
+      rest.commit(to).close();
+    }
+  }
+
+  @Override
   public Optional<Lineage> unfinished(int shard) {
     ShardFiles files = files(shard);
     files.survey();
@@ -171,17 +190,26 @@ public final class SegmentStore implements Store {
         writer,
         files.room(),
         files.isHeld(),
-        (runs, through) -> {
-          Manifest manifest = Manifest.of(through, runs);
-          try {
-            files.commit(manifest);
-          } catch (RuntimeException e) {
-            runs.forEach(Run::release);
-            throw e;
-          }
-          files.sweep(manifest);
-          return new SegmentShard(files, runs, through, true);
-        });
+        (runs, through) -> install(files, List.of(), runs, through));
+  }
+
+  /**
+   * Makes these a closed shard's only runs. It takes over those that are open, even if it fails.
+   */
+  private static ShardStore install(
+      ShardFiles files, List<Run.Label> kept, List<Run> written, Lineage through) {
+    List<Run> runs = new ArrayList<>(written);
+    Manifest manifest;
+    try {
+      runs.addAll(0, files.open(kept));
+      manifest = Manifest.of(through, runs);
+      files.commit(manifest);
+    } catch (RuntimeException e) {
+      runs.forEach(Run::release);
+      throw e;
+    }
+    files.sweep(manifest);
+    return new SegmentShard(files, List.copyOf(runs), through, true);
   }
 
   @Override

@@ -3,6 +3,7 @@ package skytile.store.shard;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
@@ -57,6 +58,14 @@ public interface Store {
    * this one keeps its finished runs.
    */
   Replacement resume(int shard, Lineage asOf);
+
+  /**
+   * Takes a closed shard back to an earlier position, atomically. Runs that end by then stay.
+   *
+   * @param refill copies what is to stay of the runs that lie across that position, if any do. It
+   *     may open the shard for as long
+   */
+  void cut(int shard, Lineage to, Consumer<PageSink> refill);
 
   /** The position of a replacement that could be resumed. */
   Optional<Lineage> unfinished(int shard);

@@ -1,0 +1,157 @@
+package skytile.archive;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import skytile.cluster.Charter;
+import skytile.cluster.security.PrivateFiles;
+import skytile.deployment.ClusterFolder;
+import skytile.deployment.FolderLock;
+import skytile.deployment.LocalSetup;
+import skytile.node.DataFolder;
+import skytile.node.Ports;
+import skytile.node.StoppedMirror;
+import skytile.node.settings.Address;
+import skytile.node.settings.Setting;
+import skytile.node.settings.Settings;
+import skytile.serve.backup.BackupContents;
+import skytile.world.BadInput;
+import skytile.world.FolderDisk;
+
+/**
+ * Makes a stopped mirror a new cluster of one node, by moving its folder of shards. Run again after
+ * a kill, it goes on.
+ *
+ * <ol>
+ *   <li>The cluster's folder is written, and names the mirror. Its node does not start yet.
+ *   <li>The mirror is {@linkplain StoppedMirror retired}.
+ *   <li>One rename takes the shards, the register and their contents to the node, so the survey is
+ *       always whole in just one place.
+ *   <li>The node may start.
+ * </ol>
+ *
+ * @param address the node's
+ * @param lastLostId as the operator states it, or 0
+ */
+public record Promotion(
+    Path mirrorDir,
+    ClusterFolder cluster,
+    Address address,
+    Map<String, String> settings,
+    long lastLostId) {
+  /** In the cluster's folder, with the mirror's id. */
+  private static final String ORIGIN = "promoted-from";
+
+  /** Says what the cluster was founded on. */
+  public BackupContents run() throws IOException {
+    try (StoppedMirror mirror = new StoppedMirror(mirrorDir)) {
+      requireOutsideData();
+      try (var _ = new FolderLock(cluster.dir())) {
+        boolean isOwn =
+            cluster.exists()
+                && FolderDisk.exists(origin())
+                && Files.readString(origin()).equals(mirror.id().toString());
+        if (mirror.isHandedOver()) {
+          BadInput.require(
+              isOwn && hasShards(),
+              "%s has been promoted already, and not to %s. Its tiles are in that cluster's folder."
+                  .formatted(mirrorDir, cluster.dir()));
+          requireSameOptions(mirror);
+        } else {
+          BadInput.require(
+              !cluster.exists() || (isOwn && awaitsLoad() && !hasShards()),
+              cluster.dir()
+                  + " already holds a cluster. A promotion makes a new one, so give --dir a new"
+                  + " folder.");
+          setUp(mirror);
+        }
+        if (awaitsLoad()) {
+          handOver(mirror);
+        }
+        return mirror.contents();
+      }
+    }
+  }
+
+  private void requireOutsideData() throws IOException {
+    Path own = mirrorDir.toRealPath();
+    Path target = cluster.dir().toFile().getCanonicalFile().toPath();
+    BadInput.require(
+        !target.equals(own)
+            && Stream.of("shards", "register", "exposures", "secrets", "kafka")
+                .map(own::resolve)
+                .noneMatch(target::startsWith),
+        cluster.dir()
+            + " is one of the mirror's own folders, or is in one. Give --dir a new folder.");
+  }
+
+  private void setUp(StoppedMirror mirror) throws IOException {
+    Charter charter = mirror.inspect();
+    Map<String, String> values = new HashMap<>(Settings.valuesOf(charter));
+    values.putAll(settings);
+    List<Settings> draft = cluster.draft(List.of(address), values);
+    BadInput.require(
+        BackupContents.empty(charter).fits(draft.getFirst().charter()),
+        "a promotion keeps the mirror's %s. Leave those out of --set."
+            .formatted(new TreeMap<>(Settings.valuesOf(charter))));
+    BadInput.require(
+        !settings.containsKey(Setting.DATA_DIR.key()),
+        "a promotion puts the data under --dir, so leave out data-dir");
+    mirror.requireMovableTo(cluster.dir());
+    if (cluster.exists()) {
+      requireSameOptions(mirror);
+    } else {
+      Ports.requireFree(draft.getFirst());
+      PrivateFiles.write(origin(), mirror.id().toString());
+      LocalSetup.write(cluster, draft, true);
+    }
+  }
+
+  /** What an earlier run has fixed is never changed, or ignored, in silence. */
+  private void requireSameOptions(StoppedMirror mirror) throws IOException {
+    Address first = node().get(Setting.NODES).getFirst();
+    BadInput.require(
+        first.equals(address),
+        "this promotion began with the address %s, not %s. Give the same again."
+            .formatted(first, address));
+    BadInput.require(
+        mirror.lastLostId().orElse(lastLostId) >= lastLostId,
+        "this promotion began without --last-lost %s. Leave it out, and once the cluster runs, POST to /v1/admin/last-lost/%s"
+            .formatted(lastLostId, lastLostId));
+    LocalSetup.change(cluster.dir(), settings);
+  }
+
+  private void handOver(StoppedMirror mirror) throws IOException {
+    try (Preload preload = Preload.begin(List.of(node()))) {
+      if (!mirror.isHandedOver()) {
+        Path shards = mirror.retire(lastLostId);
+        // Embedded brokers keep their topics, and their consumers' offsets.
+        if (FolderDisk.exists(mirrorDir.resolve("kafka"))) {
+          FolderDisk.move(mirrorDir.resolve("kafka"), cluster.kafka());
+        }
+        preload.adopt(shards);
+      }
+    }
+  }
+
+  private boolean hasShards() throws IOException {
+    return FolderDisk.exists(DataFolder.shardsOf(node()));
+  }
+
+  private boolean awaitsLoad() throws IOException {
+    return FolderDisk.exists(DataFolder.loadingOf(node()));
+  }
+
+  private Settings node() throws IOException {
+    return cluster.nodes().getFirst();
+  }
+
+  private Path origin() {
+    return cluster.dir().resolve(ORIGIN);
+  }
+}

@@ -1,0 +1,147 @@
+package skytile.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import skytile.cluster.Charter;
+import skytile.mirror.Mirror;
+import skytile.mirror.Settlement;
+import skytile.save.ledger.Loss;
+import skytile.save.register.RegisterStore;
+import skytile.serve.backup.BackupContents;
+import skytile.serve.backup.PromotedContents;
+import skytile.store.shard.CorruptData;
+import skytile.world.BadInput;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
+
+/**
+ * The locked folder of a mirror that is being promoted. It is a mirror until its label is renamed,
+ * which no release then runs on. By then the file {@code contents} says what the cluster begins
+ * with, and the steps that remain need nothing else.
+ */
+public final class StoppedMirror implements AutoCloseable {
+  private final Path root;
+  private final DataFolder folder;
+
+  /** Changes nothing, so the release that wrote the folder can still run on it. */
+  public StoppedMirror(Path root) throws IOException {
+    this.root = root;
+    folder = DataFolder.ofStoppedMirror(root);
+  }
+
+  public UUID id() {
+    return folder.owner();
+  }
+
+  /** Whether its shards have left for a cluster's folder. */
+  public boolean isHandedOver() throws IOException {
+    return folder.isRetired() && !FolderDisk.exists(folder.shards());
+  }
+
+  /** The survey's charter. It refuses a mirror that cannot be promoted, and changes nothing. */
+  public Charter inspect() throws IOException {
+    return folder.isRetired()
+        ? contents().charter()
+        : new Settlement(MirrorServer.storage(folder)).charter();
+  }
+
+  /** What a mirror that is retired has left to its cluster. */
+  public BackupContents contents() {
+    return BackupContents.read(new FolderDisk(root))
+        .orElseThrow(() -> new CorruptData(root.resolve(BackupContents.FILE) + " is missing"));
+  }
+
+  /** The last exposure that is known to be lost, once that is fixed. */
+  public OptionalLong lastLostId() throws IOException {
+    return folder.isRetired() ? OptionalLong.of(contents().lastLostId()) : OptionalLong.empty();
+  }
+
+  /**
+   * Refuses a folder that its data could reach only as a copy. Two mounts of one disk are as far
+   * apart as two disks, and only trying tells.
+   */
+  public void requireMovableTo(Path target) throws IOException {
+    Path probe = target.resolve("probe");
+    for (Path source : List.of(folder.shards(), folder.register())) {
+      if (!FolderDisk.exists(source)) {
+        continue; // an earlier run has put the register among the shards
+      }
+      BadInput.require(
+          !Files.isSymbolicLink(source),
+          source
+              + " is a link. Put the folder itself there, with the rest of the mirror beside it.");
+      try {
+        Files.delete(
+            Files.move(
+                Files.write(probe, new byte[0]),
+                source.resolve("probe"),
+                StandardCopyOption.ATOMIC_MOVE));
+      } catch (AtomicMoveNotSupportedException _) {
+        throw new BadInput(
+            ("%s is on another file system than %s, and a promotion copies no tiles. Nothing was"
+                    + " changed. Give a --dir on the mirror's file system, such as %s")
+                .formatted(target, source, root.resolve("cluster")));
+      } finally {
+        Files.deleteIfExists(probe);
+      }
+    }
+  }
+
+  /**
+   * Ends its life as a mirror, and gives the folder of its shards, as a restore would have left it.
+   *
+   * @param lastLostId as the operator states it, or 0
+   */
+  public Path retire(long lastLostId) throws IOException {
+    if (!folder.isRetired()) {
+      folder.labelAsMirror(); // what follows writes in this release's format
+      settle(lastLostId).write(new FolderDisk(root));
+      folder.retire();
+    }
+    BackupContents contents = contents();
+    if (FolderDisk.exists(folder.register())) {
+      RegisterStore.open(new FolderDisk(folder.register())).closeAt(contents.through());
+      FolderDisk.move(folder.register(), folder.shards().resolve(RegisterStore.FOLDER));
+    }
+    contents.write(new FolderDisk(folder.shards()));
+    return folder.shards();
+  }
+
+  private BackupContents settle(long lastLostId) {
+    Mirror.Storage storage = MirrorServer.storage(folder);
+    Settlement settlement = new Settlement(storage);
+    Settlement.Outcome outcome = settlement.run(this::keepShards);
+    return PromotedContents.of(
+        settlement.charter(),
+        storage.register(),
+        outcome,
+        Loss.at(System.currentTimeMillis(), lastLostId));
+  }
+
+  /** No file of a store is ever changed in place, so links keep them as they are. */
+  private void keepShards() {
+    Path aside = root.resolve("shards.aside-" + Instant.now().toEpochMilli());
+    Disk kept = new FolderDisk(aside);
+    try {
+      for (String name : new FolderDisk(folder.shards()).list()) {
+        Files.createLink(aside.resolve(name), folder.shards().resolve(name));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    kept.syncFolder();
+  }
+
+  @Override
+  public void close() throws IOException {
+    folder.close();
+  }
+}

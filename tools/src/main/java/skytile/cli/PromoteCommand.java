@@ -1,0 +1,84 @@
+package skytile.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import skytile.archive.Promotion;
+import skytile.cluster.security.Tokens;
+import skytile.deployment.ClusterFolder;
+import skytile.deployment.LocalSetup;
+import skytile.node.settings.Address;
+import skytile.node.settings.Settings;
+import skytile.save.ledger.EarlierRelease;
+import skytile.serve.backup.BackupContents;
+
+@Command(
+    name = "promote",
+    description = "Make a stopped mirror a new cluster of one node, without copying its tiles.")
+final class PromoteCommand extends Subcommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "MIRROR_DIR",
+      showDefaultValue = Visibility.NEVER,
+      description = "The mirror's folder, which never runs as a mirror again.")
+  private Path mirror = Path.of("");
+
+  @Option(
+      names = "--dir",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      paramLabel = "DIR",
+      description = "A new folder for the cluster, on the mirror's file system.")
+  private Path dir = Path.of("");
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The node takes 10 ports from here up.")
+  private int basePort = LocalSetup.USUAL_PORT;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "This machine's name, if others are to reach the cluster or to join it.")
+  private String host = Address.LOOPBACK;
+
+  @Mixin private SetOption settings = new SetOption();
+  @Mixin private LastLostOption lastLost = new LastLostOption();
+
+  @Override
+  public Integer call() throws IOException {
+    LocalSetup.requirePorts(1, basePort);
+    ClusterFolder cluster = new ClusterFolder(dir);
+    Address address = ClusterCommand.address(host + ":" + basePort);
+    BackupContents contents =
+        new Promotion(mirror, cluster, address, settings.values, lastLost.id()).run();
+    if (contents.endsInEarlierRelease()) {
+      err().println(EarlierRelease.WARNING);
+    }
+    out().println("Promoted " + contents.describe() + ".");
+    if (contents.lastLostId() > contents.through()) {
+      out()
+          .printf(
+              "The old cluster had at least exposure %s. Keep %s, which may have parts of those,"
+                  + " until they are back.%n",
+              contents.lastLostId(), mirror);
+    }
+    out()
+        .printf(
+            "The telescope must send all after exposure %s again, with the new token in %s%n",
+            contents.through(), cluster.tokens().file(Tokens.Role.INGEST));
+    Settings node = cluster.nodes().getFirst();
+    out()
+        .println(
+            "Start it with: skytile "
+                + (node.isOnThisMachine()
+                    ? "cluster up --dir " + dir
+                    : "node --settings " + node.file()));
+    return 0;
+  }
+}
