@@ -20,4 +20,6 @@
 So the aim of twice the stored bytes is missed for very small increments. Each touched shard costs a run's footer and index, about 700 bytes, as it does in a node's flush, and each shard an entry in both lists.
 That was 0.3 MB with 256 shards and 1.5 MB with 4,096. One run for all shards would end it, but a restore would then have to split every increment by pages.
 
+**Many increments.** With 200 of one exposure of 10,000 rows each, the last took 0.5 s, and the folder had 102 MiB against a whole backup's 70. On busy cores it restored in 8.2 s against 3.6 s.
+
 **An unfinished increment** may be of exposures that the cluster has since lost. Refusing the folder would stop the backups just after a restore from it, and deleting might take the last trace of them. It is renamed.
