@@ -392,6 +392,45 @@ class TopicWatchTest {
     }
   }
 
+  @Test
+  void aCheckpointThatAlertsOvertakeKeepsItsOwnEndsAndTheLaterDigest() throws Exception {
+    TestWriter first = new TestWriter(settings("overtaken")).begin();
+    try (first) {
+      first.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
+      first.beginCheckpoint();
+      first.send(2, Ids.alertId(2, 0), TestWriter.SMALL);
+      while (TopicReader.read(broker.access(), "overtaken").size() < 2) {
+        Thread.sleep(10);
+      }
+      first.writer.checkpointIfDue(true);
+    }
+    try (TestWriter second = first.next().begin()) {
+      assertThat(second.position().lastAlert()).isEqualTo(Ids.alertId(1, 0));
+      assertThat(second.position().ends()).containsExactly(new PartitionEnd(1, Ids.alertId(1, 0)));
+      assertThat(first.position().digestAsOf()).isEqualTo(2);
+      second.send(2, Ids.alertId(2, 0), TestWriter.SMALL);
+      second.complete(2);
+      second.publishNext();
+    }
+    assertHasOnce("overtaken", 1L, 2L, 3L);
+  }
+
+  @Test
+  void aCheckpointThatHasBegunHoldsUpNoAlertAndCoversNoneThatIsUnacknowledged() throws Exception {
+    try (TestWriter writer = new TestWriter(settings("begun")).begin()) {
+      writer.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
+      broker.holdWrites(true);
+      writer.send(2, Ids.alertId(1, 1), TestWriter.SMALL);
+      writer.beginCheckpoint();
+      writer.send(3, Ids.alertId(1, 2), TestWriter.SMALL);
+      writer.writer.checkpointIfDue(true);
+      assertThat(writer.position().lastAlert()).isZero();
+      broker.holdWrites(false);
+      writer.checkpoint();
+      assertThat(writer.position().ends()).containsExactly(new PartitionEnd(3, Ids.alertId(1, 2)));
+    }
+  }
+
   private static KafkaSettings impatient(KafkaSettings usual) {
     Map<String, String> client = Map.of("request.timeout.ms", "6000");
     return new KafkaSettings(usual.cluster(), usual.brokers(), client, usual.topics(), 1, 1);

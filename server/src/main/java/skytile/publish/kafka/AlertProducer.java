@@ -1,8 +1,8 @@
 package skytile.publish.kafka;
 
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.Producer;
@@ -10,6 +10,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends alerts outside any transaction, and leaves no hole in a partition.
@@ -25,7 +26,10 @@ final class AlertProducer implements AutoCloseable {
   /** Half the producer's buffer, so that backpressure waits here and no send times out there. */
   private static final int MAX_UNACKNOWLEDGED_BYTES = KafkaSettings.MAX_RECORD_BYTES / 2;
 
-  private static final long LEAD_CHECK_MILLIS = 200;
+  /** A wait for room lasts until there is this much, so that it serves many records. */
+  private static final int LEAST_ROOM_BYTES = 1 << 20;
+
+  private static final Duration LEAD_CHECK = Duration.ofMillis(200);
 
   /** The first alert that was not acknowledged. It may have been written all the same. */
   static final class SendFailed extends KafkaException {
@@ -43,14 +47,18 @@ final class AlertProducer implements AutoCloseable {
   private final KnownEnds ends;
   private final Runnable requireLead;
   private final Consumer<String> onAcknowledged;
-  private final Semaphore room = new Semaphore(MAX_UNACKNOWLEDGED_BYTES);
+  private final Unacknowledged unacknowledged = new Unacknowledged();
   private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
+
+  /** The last that {@link #onAcknowledged} was told of. Only the producer's thread uses it. */
+  private @Nullable RecordMetadata reported;
 
   /**
    * Takes over the producer, and closes it.
    *
    * @param requireLead runs throughout each wait, and ends it by throwing
-   * @param onAcknowledged is given each record's topic, on the producer's thread
+   * @param onAcknowledged is given the topic of records that were sent together, on the producer's
+   *     thread
    */
   AlertProducer(
       Producer<byte[], byte[]> producer,
@@ -71,7 +79,11 @@ final class AlertProducer implements AutoCloseable {
   /** It waits for room. */
   void send(TopicSubscriber.Alert alert, int partition, long millis) throws InterruptedException {
     int bytes = Math.min(alert.value().length, MAX_UNACKNOWLEDGED_BYTES);
-    takeRoom(bytes);
+    if (unacknowledged.bytes() + bytes > MAX_UNACKNOWLEDGED_BYTES) {
+      awaitRoom(Math.max(bytes, LEAST_ROOM_BYTES));
+    }
+    requireNoFailure();
+    unacknowledged.add(bytes);
     String topic = alert.topic();
     long alertId = alert.alertId();
     try {
@@ -80,22 +92,33 @@ final class AlertProducer implements AutoCloseable {
               new ProducerRecord<>(topic, partition, millis, alert.key(), alert.value()),
               (written, why) -> {
                 if (why == null) {
-                  acknowledge(written, alertId);
+                  acknowledge(written);
                 } else {
                   fail(new SendFailed(topic, alertId, why));
                 }
-                room.release(bytes);
+                unacknowledged.settle(bytes);
               });
     } catch (KafkaException | IllegalStateException closed) {
       requireNoFailure();
       throw closed;
     }
+    ends.sent(topic, partition, alertId);
   }
 
   /** Returns once all that was sent is acknowledged. */
   void flush() throws InterruptedException {
-    takeRoom(MAX_UNACKNOWLEDGED_BYTES);
-    room.release(MAX_UNACKNOWLEDGED_BYTES);
+    awaitRoom(MAX_UNACKNOWLEDGED_BYTES);
+  }
+
+  /** Whether all that these positions cover is acknowledged. It does not wait. */
+  boolean hasWritten(Map<String, TopicPosition> positions) {
+    boolean isReached =
+        positions.entrySet().stream()
+            .allMatch(
+                each ->
+                    ends.areReached(each.getKey(), Objects.requireNonNull(each.getValue().ends())));
+    requireNoFailure(); // afterwards, so that it covers every acknowledgment that was counted
+    return isReached;
   }
 
   /** Sends nothing more, and ends every call with the first such reason. Any thread may call. */
@@ -111,17 +134,24 @@ final class AlertProducer implements AutoCloseable {
     producer.close(Duration.ZERO);
   }
 
-  private void acknowledge(RecordMetadata written, long alertId) {
+  private void acknowledge(RecordMetadata written) {
     String topic = written.topic();
-    if (ends.acknowledge(topic, written.partition(), written.offset(), alertId)) {
-      onAcknowledged.accept(topic);
-    } else {
+    if (!ends.acknowledge(topic, written.partition(), written.offset())) {
       fail(InDoubt.hasMoved(topic));
+    } else if (reported == null || !wereSentTogether(reported, written)) {
+      reported = written;
+      onAcknowledged.accept(topic);
     }
   }
 
-  private void takeRoom(int bytes) throws InterruptedException {
-    while (!room.tryAcquire(bytes, LEAD_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+  private static boolean wereSentTogether(RecordMetadata one, RecordMetadata other) {
+    return one.timestamp() == other.timestamp()
+        && one.partition() == other.partition()
+        && one.topic().equals(other.topic());
+  }
+
+  private void awaitRoom(int bytes) throws InterruptedException {
+    while (!unacknowledged.awaitAtMost(MAX_UNACKNOWLEDGED_BYTES - bytes, LEAD_CHECK)) {
       requireNoFailure();
       requireLead.run();
     }

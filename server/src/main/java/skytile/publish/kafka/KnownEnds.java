@@ -1,48 +1,65 @@
 package skytile.publish.kafka;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
-/** What a writer knows of each partition, from reading it and from acknowledgments. Thread-safe. */
+/**
+ * What a writer knows of each partition, from reading it and from acknowledgments. Any thread may
+ * call {@link #next} and {@link #acknowledge}, and only the writer's the rest.
+ */
 final class KnownEnds {
   /**
    * @param passed the ends of the records that the writer has come to
-   * @param next the offsets that its next records must get
+   * @param unsent the offsets that the records which it sends next must get
+   * @param next the offsets that the next acknowledgments must name
    */
-  private record Ends(List<PartitionEnd> passed, List<Long> next) {}
+  private record Ends(List<PartitionEnd> passed, AtomicLongArray unsent, AtomicLongArray next) {}
 
-  private final Map<String, Ends> byTopic = new HashMap<>();
+  private final Map<String, Ends> byTopic = new ConcurrentHashMap<>();
 
-  synchronized void begin(String topic, List<PartitionEnd> passed, List<Long> next) {
-    byTopic.put(topic, new Ends(new ArrayList<>(passed), new ArrayList<>(next)));
+  void begin(String topic, List<PartitionEnd> passed, List<Long> next) {
+    long[] offsets = next.stream().mapToLong(offset -> offset).toArray();
+    byTopic.put(
+        topic,
+        new Ends(
+            new ArrayList<>(passed), new AtomicLongArray(offsets), new AtomicLongArray(offsets)));
   }
 
-  synchronized List<PartitionEnd> passed(String topic) {
+  /** They count what is on its way, so they may be stored only once they {@link #areReached}. */
+  List<PartitionEnd> passed(String topic) {
     return List.copyOf(ends(topic).passed());
   }
 
+  /** Means nothing after a refused acknowledgment, which a later one may seem to make up for. */
+  boolean areReached(String topic, List<PartitionEnd> passed) {
+    return !PartitionEnd.isAnyShort(PartitionEnd.offsets(passed), next(topic));
+  }
+
   /** Of a topic that is not known, none. */
-  synchronized List<Long> next(String topic) {
-    return byTopic.containsKey(topic) ? List.copyOf(ends(topic).next()) : List.of();
+  List<Long> next(String topic) {
+    Ends ends = byTopic.get(topic);
+    return ends == null
+        ? List.of()
+        : IntStream.range(0, ends.next().length()).mapToObj(ends.next()::get).toList();
   }
 
   /** The alert was there already. */
-  synchronized void found(String topic, int partition, long offset, long alertId) {
+  void found(String topic, int partition, long offset, long alertId) {
     ends(topic).passed().set(partition, new PartitionEnd(offset + 1, alertId));
   }
 
+  void sent(String topic, int partition, long alertId) {
+    found(topic, partition, ends(topic).unsent().getAndIncrement(partition), alertId);
+  }
+
   /** False if the brokers have lost records before this one, or have some of another writer's. */
-  synchronized boolean acknowledge(String topic, int partition, long offset, long alertId) {
-    List<Long> next = ends(topic).next();
-    if (offset != next.get(partition)) {
-      return false;
-    }
-    next.set(partition, offset + 1);
-    found(topic, partition, offset, alertId);
-    return true;
+  boolean acknowledge(String topic, int partition, long offset) {
+    return ends(topic).next().compareAndSet(partition, offset, offset + 1);
   }
 
   private Ends ends(String topic) {

@@ -83,7 +83,7 @@ public final class Publisher {
 
   /** Asks the node that publishes. It does not fail. */
   public CompletableFuture<KafkaStatus> status() {
-    int leader = ledger.lastStatus().leader();
+    int leader = ledger.lastLeader();
     if (leader < 0) {
       return CompletableFuture.completedFuture(KafkaStatus.waiting("no node leads"));
     }
@@ -111,7 +111,7 @@ public final class Publisher {
       if (!leadsMajority()) {
         tenure.interrupt();
       }
-      int leader = ledger.lastStatus().leader();
+      int leader = ledger.lastLeader();
       if (leader != peers.self()) {
         health.offDuty();
       }
@@ -149,7 +149,7 @@ public final class Publisher {
   }
 
   private boolean leads() {
-    return ledger.lastStatus().leader() == peers.self();
+    return ledger.lastLeader() == peers.self();
   }
 
   /** A leader that is cut off answers its own heartbeats for many seconds. */
@@ -210,7 +210,7 @@ public final class Publisher {
       while (!events.isEmpty()) {
         write(events.remove(), writer, open);
       }
-      writer.checkpointIfDue(!steps.isEmpty());
+      writer.checkpointIfDue(!steps.isEmpty() || writer.isOnItsWayTo(view.lastDecided()));
       if (writer.findsAnotherSilent()) {
         break;
       }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -36,7 +37,7 @@ import skytile.world.Unavailable;
  */
 final class TopicWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicWriter.class);
-  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
+  static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
 
   /** For one fetch of alerts, which may be a single record of many megabytes. */
   private static final Duration READ_LIMIT = Duration.ofSeconds(30);
@@ -61,8 +62,11 @@ final class TopicWriter implements AutoCloseable {
   /** Of their partitions. */
   private final Map<String, List<Tail>> tails = new HashMap<>();
 
-  /** The topics that have moved since the last checkpoint, and where to. */
+  /** The topics that have moved since the last checkpoint began, and where to. */
   private final Map<String, TopicPosition> pending = new HashMap<>();
+
+  /** The positions of a checkpoint that has begun. They wait for their acknowledgments. */
+  private final Map<String, TopicPosition> begun = new HashMap<>();
 
   /** The topics that stand before an alert that is too large. This writer adds no more to them. */
   private final Set<String> held = new HashSet<>();
@@ -75,6 +79,8 @@ final class TopicWriter implements AutoCloseable {
 
   private long pendingSinceNanos;
   private int pendingAlerts;
+  private long begunNanos;
+  private int begunAlerts;
   private boolean endsAnExposure;
 
   TopicWriter(
@@ -198,26 +204,39 @@ final class TopicWriter implements AutoCloseable {
     endsAnExposure = true;
   }
 
-  /** With more at hand, as in a backlog of small exposures, one checkpoint serves many. */
-  void checkpointIfDue(boolean moreAtHand) throws ExecutionException, InterruptedException {
+  /** Whether a topic that has moved since the last checkpoint has further to go. */
+  boolean isOnItsWayTo(long exposureId) {
+    return Stream.concat(pending.keySet().stream(), begun.keySet().stream())
+        .map(topic -> Objects.requireNonNull(pending.getOrDefault(topic, begun.get(topic))))
+        .anyMatch(position -> position.completeThrough() < exposureId);
+  }
+
+  /**
+   * With more to come, a checkpoint begins once a second, and alerts are sent on while it waits. So
+   * the brokers never run dry, unless they are so slow that it waits for another second.
+   */
+  void checkpointIfDue(boolean isMoreToCome) throws ExecutionException, InterruptedException {
     watch.check();
-    if ((endsAnExposure && !moreAtHand)
-        || System.nanoTime() - pendingSinceNanos > CHECKPOINT_INTERVAL.toNanos()) {
+    if (endsAnExposure && !isMoreToCome) {
+      checkpoint();
+    } else if (begun.isEmpty()) {
+      if (!pending.isEmpty() && isAnIntervalAgo(pendingSinceNanos)) {
+        beginCheckpoint();
+      }
+    } else if (producer().hasWritten(begun)) {
+      endCheckpoint();
+    } else if (isAnIntervalAgo(begunNanos)) {
       checkpoint();
     }
   }
 
   /** Waits for all that was sent, and then stores the positions that it leads to. */
   void checkpoint() throws ExecutionException, InterruptedException {
-    if (pending.isEmpty()) {
-      return;
+    if (!pending.isEmpty() || !begun.isEmpty()) {
+      producer().flush();
+      beginCheckpoint();
+      endCheckpoint();
     }
-    producer().flush();
-    pending.replaceAll((topic, position) -> position.withEnds(ends.passed(topic)));
-    store(pending);
-    health.checkpointed(pending, pendingAlerts);
-    pending.clear();
-    pendingAlerts = 0;
     endsAnExposure = false;
   }
 
@@ -230,6 +249,27 @@ final class TopicWriter implements AutoCloseable {
     reader.close();
     topics.close();
     stored.close();
+  }
+
+  private static boolean isAnIntervalAgo(long nanos) {
+    return System.nanoTime() - nanos > CHECKPOINT_INTERVAL.toNanos();
+  }
+
+  private void beginCheckpoint() {
+    pending.forEach((topic, position) -> begun.put(topic, position.withEnds(ends.passed(topic))));
+    begunAlerts += pendingAlerts;
+    begunNanos = System.nanoTime();
+    pending.clear();
+    pendingAlerts = 0;
+  }
+
+  private void endCheckpoint() throws ExecutionException, InterruptedException {
+    // A later digest may have been stored meanwhile, and must stay.
+    begun.replaceAll((topic, reached) -> position(topic).movedTo(reached));
+    store(begun);
+    health.checkpointed(begun, begunAlerts);
+    begun.clear();
+    begunAlerts = 0;
   }
 
   private void addAlone(TopicSubscriber.Alert alert)
@@ -331,9 +371,6 @@ final class TopicWriter implements AutoCloseable {
     extended.replaceAll((_, position) -> position.withDigest(asOf, digest));
     store(extended);
     health.advanced(topic);
-    for (String name : extended.keySet()) {
-      pending.computeIfPresent(name, (_, position) -> position.withDigest(asOf, digest));
-    }
     survey.requireLead();
   }
 

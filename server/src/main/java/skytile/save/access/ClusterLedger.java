@@ -171,7 +171,7 @@ public final class ClusterLedger implements LedgerClient {
     double waitSeconds = heartbeat.timeliness().map(Timeliness::oldestWaitSeconds).orElse(0.0);
     return new ClusterStatus(
         heartbeat.ownWatermarks(),
-        heartbeat.answeredWithin(Timeouts.SILENT) ? heartbeat.leader() : Heartbeat.NOBODY,
+        lastLeader(),
         nodes,
         map.map(
                 known ->
@@ -179,6 +179,11 @@ public final class ClusterLedger implements LedgerClient {
                         known, (node, _) -> peers.health().heardWithin(node, Timeouts.SILENT)))
             .orElse(new ClusterStatus.Tiles(0, 0, 0)),
         new ClusterStatus.Flow(waitSeconds, waitSeconds, true));
+  }
+
+  @Override
+  public int lastLeader() {
+    return heartbeat.answeredWithin(Timeouts.SILENT) ? heartbeat.leader() : Heartbeat.NOBODY;
   }
 
   @Override

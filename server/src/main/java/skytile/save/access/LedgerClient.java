@@ -37,6 +37,11 @@ public interface LedgerClient {
   /** The watermarks as last heard, and the nodes that this one can reach itself. */
   ClusterStatus lastStatus();
 
+  /** The leader that this status would name, for callers that ask often. */
+  default int lastLeader() {
+    return lastStatus().leader();
+  }
+
   /** The watermarks as last heard. */
   Watermarks lastWatermarks();
 

@@ -10,12 +10,17 @@ class KnownEndsTest {
   void aRecordThatLandsBeforeTheEndOrPastItMovesNoPosition() {
     KnownEnds ends = new KnownEnds();
     ends.begin("alerts", List.of(new PartitionEnd(5, 50)), List.of(5L));
+    ends.sent("alerts", 0, 51);
+    List<PartitionEnd> passed = ends.passed("alerts");
+    ends.sent("alerts", 0, 52);
+    assertThat(passed).containsExactly(new PartitionEnd(6, 51));
 
-    assertThat(ends.acknowledge("alerts", 0, 4, 51)).as("after a loss").isFalse();
-    assertThat(ends.acknowledge("alerts", 0, 6, 51)).as("after another's record").isFalse();
-    assertThat(ends.passed("alerts")).containsExactly(new PartitionEnd(5, 50));
+    assertThat(ends.acknowledge("alerts", 0, 4)).as("after a loss").isFalse();
+    assertThat(ends.acknowledge("alerts", 0, 6)).as("after another's record").isFalse();
+    assertThat(ends.areReached("alerts", passed)).isFalse();
 
-    assertThat(ends.acknowledge("alerts", 0, 5, 51)).isTrue();
-    assertThat(ends.passed("alerts")).containsExactly(new PartitionEnd(6, 51));
+    assertThat(ends.acknowledge("alerts", 0, 5)).isTrue();
+    assertThat(ends.areReached("alerts", passed)).isTrue();
+    assertThat(ends.areReached("alerts", ends.passed("alerts"))).isFalse();
   }
 }

@@ -146,6 +146,12 @@ final class TestWriter implements SurveyView, AutoCloseable {
     writer.checkpointIfDue(false);
   }
 
+  /** As in a backlog, where it does not wait for the brokers. */
+  void beginCheckpoint() throws Exception {
+    Thread.sleep(TopicWriter.CHECKPOINT_INTERVAL.plusMillis(1));
+    writer.checkpointIfDue(true);
+  }
+
   void checkpoint() throws Exception {
     writer.checkpoint();
   }
