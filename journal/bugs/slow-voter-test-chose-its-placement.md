@@ -10,3 +10,8 @@
 **Fix.** The filter is gone, and the grace is four saves again. The second test keeps its 80 files. The first runs on the first four placements, with a backlog that fills three quarters of the memory with the last replicas' share. Before, that was two thirds.
 
 `RejoinEndToEndTest.aPausedLeaderIsReplacedAndDisksThatTakeNoWritesHeal` now also sends uploads to every node while two disks fail, and none may be saved.
+
+**Both failed again** when other timings moved, and again the tests were wrong. The simulation draws a delay from zero up to its bound, and most draws are short.
+
+- On two placements of twenty, a flush that was meant never to end did. The test then took the node's memory for twice its size. Upkeep now hangs outright.
+- Four saves can take less than the one second that an old file, begun before them, may need. The grace is now that second, and twelve saves are watched where eight were.

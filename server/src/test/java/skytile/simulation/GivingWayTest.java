@@ -46,6 +46,7 @@ class GivingWayTest {
       drill.site.links.narrowOutwards = drill.leader.member.id();
       drill.save(1);
       assertThat(drill.publishesWithin(1, 15)).isTrue();
+      drill.rest(1); // the heir may publish before it has had a report from the old leader
       assertThat(drill.statusOf(drill.leader).waitingFor()).contains("fails to store decisions");
       assertThat(drill.statusOf(drill.leader).ready()).isTrue();
     }

@@ -18,8 +18,10 @@ final class Life implements Scheduler {
   private long extraDiskNanos;
   private long stalledUntilNanos;
   private long extraUpkeepNanos;
+  private long extraFileNanos;
   private boolean areReadsStuck;
   private boolean areFilesStuck;
+  private boolean isUpkeepStuck;
   private boolean areQueriesStuck;
   private boolean paused;
   private boolean dead;
@@ -73,6 +75,16 @@ final class Life implements Scheduler {
   /** Slows flushes and merges, and leaves appends and reads as fast as before. */
   void slowUpkeep(long extraNanos) {
     extraUpkeepNanos = extraNanos;
+  }
+
+  /** Slows reads and writes of exposure files alone. */
+  void slowFiles(long extraNanos) {
+    extraFileNanos = extraNanos;
+  }
+
+  /** No flush or merge ends from now on. */
+  void hangUpkeep() {
+    isUpkeepStuck = true;
   }
 
   /** No live read of a tile ends from now on. */
@@ -137,12 +149,14 @@ final class Life implements Scheduler {
 
   private void onFiles(Runnable task) {
     if (!areFilesStuck) {
-      pool(2 * MILLI).execute(task);
+      pool(2 * MILLI + extraFileNanos).execute(task);
     }
   }
 
   private void inBackground(Runnable task) {
-    pool(50 * MILLI + extraUpkeepNanos).execute(task);
+    if (!isUpkeepStuck) {
+      pool(50 * MILLI + extraUpkeepNanos).execute(task);
+    }
   }
 
   /** Tasks in a pool overtake each other. */

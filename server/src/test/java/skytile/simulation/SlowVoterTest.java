@@ -1,5 +1,6 @@
 package skytile.simulation;
 
+import static skytile.simulation.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.simulation.Timeline.SECOND;
 
@@ -122,7 +123,7 @@ class SlowVoterTest {
     List<Integer> three = site.first.replicas().getFirst();
     long alone = site.first.replicas().stream().filter(three::containsAll).count();
     long held = site.first.shardsOf(slow.member.id()).size();
-    slow.life.slowUpkeep(100_000_000 * SECOND);
+    slow.life.hangUpkeep();
     long id = 0;
     while (4 * id * alone <= 3 * held * appliedOnTheSlowOne() || appliedOnTheSlowOne() == id) {
       save(++id);
@@ -147,12 +148,15 @@ class SlowVoterTest {
     slow.life.slowDisk(SECOND);
     doomed.life.kill();
     rest(20);
-    for (long id = missed + 1; id <= missed + 4; id++) {
-      save(id);
+    long id = missed + 1;
+    save(id);
+    // An old file that was begun before the first upload takes up to a second.
+    for (long start = site.timeline.now(); site.timeline.now() - start <= SECOND + 10 * MILLI; ) {
+      save(++id);
     }
     long before = oldFilesOn(slow, missed);
-    for (long id = missed + 5; id <= missed + 12; id++) {
-      save(id);
+    for (int more = 0; more < 12; more++) {
+      save(++id);
     }
     assertThat(oldFilesOn(slow, missed)).isEqualTo(before);
 

@@ -65,7 +65,7 @@ class FarVotersTest {
   private static List<SlowLeaderDetector.Cause> verdicts(int ticksToCommit) {
     SlowLeaderDetector detector = new SlowLeaderDetector();
     List<SlowLeaderDetector.Cause> verdicts = new ArrayList<>();
-    for (int tick = 20; tick < 5000; tick++) {
+    for (long tick = 20; tick < 5000; tick++) {
       long committed = (tick - ticksToCommit) / 20;
       verdicts.add(detector.leading(tick / 20, committed, committed));
     }
