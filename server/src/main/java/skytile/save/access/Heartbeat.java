@@ -72,6 +72,8 @@ public final class Heartbeat implements Supervision {
   private long sentNanos;
   private long searchedNanos;
   private long electionNanos;
+  private long publishedNanos;
+  private long stalledNanos;
   private int searched;
   private volatile long term;
   private volatile EpochStanding standing = EpochStanding.AT_START;
@@ -105,6 +107,8 @@ public final class Heartbeat implements Supervision {
     this.sentNanos = loop.nanoTime() - Timeouts.HEARTBEAT.toNanos();
     this.searchedNanos = sentNanos;
     this.electionNanos = sentNanos - Timeouts.SILENT.toNanos();
+    this.publishedNanos = sentNanos;
+    this.stalledNanos = sentNanos - Timeouts.LASTING.toNanos();
   }
 
   public void start(
@@ -261,11 +265,15 @@ public final class Heartbeat implements Supervision {
     return leader != NOBODY && !loop.hasPassed(duration, answeredNanos);
   }
 
-  /** A shard's last replica must go on flushing, or it would stop following the log. */
+  /**
+   * A shard's last replica must go on flushing, or it would stop following the log. So must any
+   * replica once alerts have waited, since the others may be giving way too.
+   */
   @Override
   public boolean isDiskNeeded() {
     return awaitsNewLeader()
         || (holdsUpCommits()
+            && loop.hasPassed(Timeouts.LASTING, stalledNanos)
             && map.orElseThrow().replicas().stream().allMatch(this::isLeftToOthers));
   }
 
@@ -390,6 +398,7 @@ public final class Heartbeat implements Supervision {
     if (bulletin.term() != 0
         && (!Epochs.isBefore(bulletin.term(), term) || !answeredWithin(Timeouts.SILENT))) {
       term = bulletin.term();
+      noticeStall(bulletin.watermarks());
       watermarks = bulletin.watermarks();
       acknowledged =
           acknowledged.filter(
@@ -409,6 +418,17 @@ public final class Heartbeat implements Supervision {
     listeners.forEach(Runnable::run);
     if (hasNews) {
       reportSoon();
+    }
+  }
+
+  /** Publishing has stalled when some shard has gone a second with no replica that appends. */
+  private void noticeStall(Watermarks next) {
+    if (next.lastPublished() != watermarks.lastPublished()
+        || watermarks.lastPublished() >= watermarks.lastDecided()
+        || awaitsNewLeader()) {
+      publishedNanos = loop.nanoTime();
+    } else if (loop.hasPassed(Timeouts.LATE, publishedNanos)) {
+      stalledNanos = loop.nanoTime();
     }
   }
 
