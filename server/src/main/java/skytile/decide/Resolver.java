@@ -69,7 +69,7 @@ public final class Resolver {
   /** At the owners a batch is one exposure, and more steps overlap. */
   private static final int MAX_MATCHING_AT_OWNERS = 12;
 
-  /** So many owners carry {@link #MAX_BULK} between them, with room for uneven shares. */
+  /** So many owners carry {@link #leastBulk} between them, with room for uneven shares. */
   private static final int OWNERS_A_BULK = 3;
 
   /** Of all batches together, unless there is only one. A row takes 80 bytes until its commit. */
@@ -311,8 +311,17 @@ public final class Resolver {
       case Venues.NotYet _ -> false;
       case Venues.AtLeader _ -> after <= MAX_BULK;
       case AtOwners(Chain chain) ->
-          after <= (long) MAX_BULK * Math.ceilDiv(chain.owners().nodes().size(), OWNERS_A_BULK);
+          after <= leastBulk() * Math.ceilDiv(chain.owners().nodes().size(), OWNERS_A_BULK);
     };
+  }
+
+  /**
+   * What the smallest node can carry. A later exposure holds its memory there while it waits for an
+   * earlier one, so all that are under way must fit together.
+   */
+  private long leastBulk() {
+    int leastMib = stateMachine.ledger().map().orElseThrow().leastMemoryMib();
+    return leastMib == 0 ? MAX_BULK : Math.min(MAX_BULK, MemoryShare.maxDetections(leastMib));
   }
 
   private Batch begin(long after, long through, long bulk, Optional<FileName> foreseen) {

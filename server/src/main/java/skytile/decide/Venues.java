@@ -53,6 +53,9 @@ public final class Venues {
       var committed = ledger.register().lineage(ledger.lastDecided());
       return at(owners.map(chosen -> matching.start(committed, ledger.cuts(), chosen)));
     }
+    if (running.filter(chain -> chain.isStale(ledger.lastDecided())).isPresent()) {
+      return new NotYet();
+    }
     return running.map(OwnerMatching.Chain::owners).equals(owners) ? at(running) : new NotYet();
   }
 

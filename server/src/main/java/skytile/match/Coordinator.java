@@ -107,8 +107,10 @@ public final class Coordinator {
   }
 
   private CompletableFuture<Outcome> run() {
+    boolean isAlone = withPieces.size() == 1 && mandate.owners().charter().replicas() > 1;
     return askPieces(
-            node -> new Measure(mandate, split.piecesOf(owners.indexOf(node))), split::seam)
+            node -> new Measure(mandate, split.piecesOf(owners.indexOf(node)), isAlone),
+            split::seam)
         .thenCompose(this::calibrate)
         .exceptionallyCompose(
             failure ->

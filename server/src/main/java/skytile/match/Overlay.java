@@ -1,5 +1,6 @@
 package skytile.match;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,9 @@ final class Overlay {
   /** Each completes when it is known here, which may be never. */
   record Added(CompletableFuture<KnownObjects> byOwner, CompletableFuture<KnownObjects> bySeam) {}
 
+  /** So that an entry which no shard ever gets is dropped too. */
+  static final Duration KEPT = Timeouts.LASTING;
+
   private final Scheduler loop;
   private final Map<Turn, Added> entries = new ConcurrentHashMap<>();
 
@@ -26,7 +30,7 @@ final class Overlay {
     return entries.computeIfAbsent(
         turn,
         _ -> {
-          loop.schedule(Timeouts.LASTING, () -> entries.remove(turn));
+          loop.schedule(KEPT, () -> entries.remove(turn));
           return new Added(new CompletableFuture<>(), new CompletableFuture<>());
         });
   }

@@ -117,6 +117,13 @@ public final class OwnerMatching {
       return owners;
     }
 
+    /** Whether the owners may soon forget what an exposure that is not yet committed adds. */
+    public boolean isStale(long committed) {
+      return recent.stream()
+          .filter(one -> one.id() > committed)
+          .anyMatch(one -> loop.hasPassed(Overlay.KEPT.dividedBy(2), one.nanos()));
+    }
+
     /**
      * Starts the next exposure.
      *
@@ -136,7 +143,8 @@ public final class OwnerMatching {
                   .filter(one -> overlap(one.footprint(), job.footprint()))
                   .toList());
       CompletableFuture<Matched> decision = send(mandate, job, allMatched);
-      Begun own = new Begun(new Earlier(mandate.turn(), job.footprint()), committed);
+      Begun own =
+          new Begun(new Earlier(mandate.turn(), job.footprint()), committed, loop.nanoTime());
       return new Link(
           new Chain(
               owners,
@@ -159,7 +167,7 @@ public final class OwnerMatching {
     }
   }
 
-  private record Begun(Earlier exposure, Lineage committedThen) {
+  private record Begun(Earlier exposure, Lineage committedThen, long nanos) {
     long id() {
       return exposure.turn().exposureId();
     }

@@ -2,6 +2,7 @@ package skytile.match;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,8 +36,10 @@ import skytile.world.World;
 public final class ShareService {
   /**
    * Brings the owner's pieces. It is answered once the exposures that it overlaps are concluded.
+   *
+   * @param timesItself no other owner has pieces, so none would show that this one lags
    */
-  public record Measure(Mandate mandate, List<Piece> pieces)
+  public record Measure(Mandate mandate, List<Piece> pieces, boolean timesItself)
       implements Request.Saving<List<Piece.Measured>> {}
 
   /** Asks for the calibration's second pass. */
@@ -137,20 +140,29 @@ public final class ShareService {
                                 world.readers(),
                                 store -> store.objects(one.area(), past.asOf(), limit)))
                     .toList());
-    return new NearbyObjects(
-            charter, share::thinned, world.workers(), tiles, NearbyObjects.Room.at(memoryMib, rows))
-        .read(own)
-        .thenApplyAsync(
-            stored -> {
-              if (!shards.register().continues(mandate.committed())) {
-                throw new Unavailable("node " + self + " holds another history");
-              }
-              return share.load(stored, past.unsettled());
-            },
-            world.readers())
-        // Or an entry that is never concluded would keep the objects in memory.
-        .thenCombineAsync(
-            requester.awaits(world.loop(), past.added()), Share.Loaded::measure, world.workers());
+    CompletableFuture<Share.Loaded> loaded =
+        new NearbyObjects(
+                charter,
+                share::thinned,
+                world.workers(),
+                tiles,
+                NearbyObjects.Room.at(memoryMib, rows))
+            .read(own)
+            .thenApplyAsync(
+                stored -> {
+                  if (!shards.register().continues(mandate.committed())) {
+                    throw new Unavailable("node " + self + " holds another history");
+                  }
+                  return share.load(stored, past.unsettled());
+                },
+                world.readers());
+    if (call.timesItself()) {
+      Duration limit = Timeouts.SILENT.plus(Barrier.graceFor(rows));
+      var _ = Futures.within(world.loop(), limit, loaded, () -> "it is slow to read its shards");
+    }
+    // Or an entry that is never concluded would keep the objects in memory.
+    return loaded.thenCombineAsync(
+        requester.awaits(world.loop(), past.added()), Share.Loaded::measure, world.workers());
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,14 +26,18 @@ import skytile.exposure.Band;
 import skytile.exposure.Decision;
 import skytile.exposure.DecisionHash;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
+import skytile.limit.MemoryShare;
 import skytile.match.Mandate;
 import skytile.match.MatchSizes;
 import skytile.match.Owners;
 import skytile.match.ShareService;
 import skytile.match.Turn;
+import skytile.save.files.FileName;
+import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
 import skytile.simulation.Site.Machine;
@@ -45,6 +50,7 @@ class OwnerMatchingTest {
   private static final List<String> CALLS =
       List.of("Coordinate", "Measure", "MeasureAgain", "Settle", "Conclude");
   private static final int EXPOSURES = 30;
+  private static final int ROWS = 80;
 
   @Test
   void decisionsStayExactThroughAFaultBetweenAnyTwoCalls() {
@@ -143,6 +149,66 @@ class OwnerMatchingTest {
   }
 
   @Test
+  void anOwnerThatHasAllTheRowsAndCannotReadCostsUnderThreeSeconds() {
+    for (int victim = 0; victim < 3; victim++) {
+      Site site = threeNodes();
+      Machine stuck = site.machines.get(victim);
+      Backlog.of(
+          site,
+          backlog -> {
+            stuck.life.hangReads();
+            backlog.send(Drill.small(1));
+            return assertThat(backlog.nanosUntilDecided(1)).isLessThan(3 * SECOND);
+          });
+    }
+  }
+
+  @Test
+  void anUploadThatIsSavedLongAfterItsRowsCameHoldsUpNoOther() {
+    Site site = threeNodes();
+    Exposure first = exposure(1, new SplittableRandom(1));
+    byte[] rows = ExposureFile.encode(first);
+    var put = new LocalFiles.PutFile(FileName.of(FileName.Kind.ROWS, 1, rows), rows, false);
+    Backlog.of(
+        site,
+        backlog -> {
+          site.insist(node -> node.peers().call(backlog.leader().member.id(), put), _ -> {});
+          site.timeline.rest(Duration.ofSeconds(40));
+          assertThat(backlog.callsOf("Conclude")).isNotEmpty();
+          site.log.commitNanos = 150 * MILLI;
+          backlog.send(first);
+          backlog.send(exposure(2, new SplittableRandom(1)));
+          return assertThat(backlog.nanosUntilDecided(2)).isLessThan(2 * SECOND);
+        });
+  }
+
+  /** Or later exposures could hold all of that node's memory while they wait for the first. */
+  @Test
+  void noMoreRowsAreUnderWayThanTheSmallestNodeHasMemoryFor() {
+    int mib =
+        IntStream.iterate(1, it -> it + 1)
+            .filter(it -> MemoryShare.maxDetections(it) >= 2 * ROWS)
+            .findFirst()
+            .orElseThrow();
+    Site site = threeNodes();
+    site.memoryMib.put(2, mib);
+    Backlog.of(
+        site,
+        backlog -> {
+          site.machines.forEach(machine -> machine.life.hangReads());
+          backlog.send();
+          site.timeline.rest(Duration.ofSeconds(5));
+          // A coordinator's call to itself is not seen.
+          return assertThat(backlog.callsOf("Measure").count() / 2 * ROWS)
+              .isBetween(2L * ROWS, (long) MemoryShare.maxDetections(mib));
+        });
+  }
+
+  private static Site threeNodes() {
+    return sites(FeatureLevel.OWN).filter(it -> it.machines.size() == 3).findFirst().orElseThrow();
+  }
+
+  @Test
   void besideAMemberOfAnEarlierReleaseTheLeaderMatches() {
     Site old = sites(1).filter(site -> site.machines.size() == 3).findFirst().orElseThrow();
     old.machines.getFirst().life.kill(); // so it never reports the new level
@@ -174,7 +240,7 @@ class OwnerMatchingTest {
           backlog.verify();
           site.ask(
               site.any(),
-              node -> node.peers().call(0, new ShareService.Measure(mandate, List.of())),
+              node -> node.peers().call(0, new ShareService.Measure(mandate, List.of(), false)),
               _ -> {},
               refusals::add);
           backlog.await(() -> !refusals.isEmpty());
@@ -200,7 +266,7 @@ class OwnerMatchingTest {
   private static Exposure exposure(long id, SplittableRandom random) {
     int field = random.nextInt(3);
     int off = random.nextInt(2);
-    Exposure exposure = Exposure.blank(id, 61_000 + id / 100.0, Band.R, 80);
+    Exposure exposure = Exposure.blank(id, 61_000 + id / 100.0, Band.R, ROWS);
     for (int row = 0; row < exposure.size(); row++) {
       int chip = row / 70;
       double east = 160 * field + 10 * random.nextInt(20) + off * chip;
@@ -251,6 +317,12 @@ class OwnerMatchingTest {
       return leader().services.shards().register().end().exposureId();
     }
 
+    long nanosUntilDecided(long id) {
+      long start = site.timeline.now();
+      await(() -> decidedThrough() == id);
+      return site.timeline.now() - start;
+    }
+
     Stream<Call> callsOf(String name) {
       return calls.stream().filter(call -> call.name().equals(name));
     }
@@ -266,7 +338,7 @@ class OwnerMatchingTest {
       }
     }
 
-    private void send(Exposure exposure) {
+    void send(Exposure exposure) {
       site.insist(
           node -> node.ledger().save(exposure, exposure.id() - 1, false),
           answer -> {

@@ -1,7 +1,7 @@
 package skytile.simulation;
 
-import static skytile.simulation.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.simulation.Timeline.MILLI;
 import static skytile.simulation.Timeline.SECOND;
 
 import java.time.Duration;
