@@ -50,6 +50,9 @@ it out when heads will follow.
 
 **A span chosen for one member.** A stream that is behind has only its patch listed. One who boarded its convoy meanwhile was dealt only that patch. A reader of the code found it before any release.
 
+**Counting 120 recent exposures as live, not 40.** It was meant for subscribers that move at 20 exposures a second. But just after a quick load, 300 replays then counted as live, and a live reader took 68 times as long as usual.
+Once those exposures were older it took 3.3 times. The limit is 40 again, or all of the last 5 s.
+
 ## Opening
 
 A stream that resumed took about seven quorum reads, a search of every shard for its alert, and a search for its patch, which was a fifth of the cost of opening. Those who resume in the same exposure now share

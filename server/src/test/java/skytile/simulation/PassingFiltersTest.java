@@ -103,7 +103,7 @@ class PassingFiltersTest {
 
   @Test
   void aStartMoreThanABacklogIntoABurstIsBehind() {
-    comeAndGo(burst(124, Duration.ofMillis(80)));
+    comeAndGo(burst(44, Duration.ofMillis(300)));
     assertThat(listings).singleElement().matches(listing -> !listing.live());
   }
 

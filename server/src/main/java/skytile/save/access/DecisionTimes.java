@@ -9,8 +9,11 @@ import skytile.world.Scheduler;
 
 /** When this node heard of the latest decided exposures. Any thread may use it. */
 public final class DecisionTimes {
-  /** Six seconds' worth at 20 a second. */
-  private static final int RECENT = 120;
+  /** A backlog's worth. */
+  private static final int RECENT = 40;
+
+  /** At a fast pace, all that came within this time are recent too. */
+  private static final Duration JUST_NOW = Duration.ofSeconds(5);
 
   /** Most of a night. */
   private static final int KEPT = 1024;
@@ -31,8 +34,9 @@ public final class DecisionTimes {
 
   /** The first of the newest few that came within this time. */
   public synchronized OptionalLong firstWithin(Duration time) {
+    long justNow = nanosById.reversed().values().stream().takeWhile(nanos -> !loop.hasPassed(JUST_NOW, nanos)).count();
     return nanosById.reversed().entrySet().stream()
-        .limit(RECENT)
+        .limit(Math.max(RECENT, justNow))
         .filter(arrival -> !loop.hasPassed(time, arrival.getValue()))
         .mapToLong(Map.Entry::getKey)
         .min();
