@@ -144,7 +144,10 @@ final class Sheets {
     final boolean isLive;
     final SharedCache<Span.Key, Listing> listings;
     final SharedCache<Kind, Sheet> sheets;
-    final Limiter calls;
+
+    // Heads can take long, and a listing should not wait for those of another stream.
+    final Limiter listingCalls;
+    final Limiter sheetCalls;
 
     /** A larger listing counts as several calls, which bounds the memory of those on their way. */
     final long rowsOfCall;
@@ -158,7 +161,8 @@ final class Sheets {
               budget::sheetCacheBytes,
               it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
       int atOnce = Math.max(1, budget.fetches() / 2);
-      calls = new Limiter("listings", atOnce);
+      listingCalls = new Limiter("listings", atOnce);
+      sheetCalls = new Limiter("sheets", atOnce);
       rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
     }
 
@@ -176,7 +180,9 @@ final class Sheets {
                             keys, !getsHeads, new Outline(key, keys, sheetRows, paysForHeads));
                       });
       return listings.get(
-          key, asker.requester, all -> inTurn(key, 1 + span.rows() / rowsOfCall, asker, all, job));
+          key,
+          asker.requester,
+          all -> inTurn(listingCalls, key, 1 + span.rows() / rowsOfCall, asker, all, job));
     }
 
     CompletableFuture<Sheet> sheet(Outline outline, Kind kind, Asker asker) {
@@ -184,7 +190,8 @@ final class Sheets {
           () ->
               keys(outline, kind.sheet.index(), kind.hasHeads)
                   .thenCompose(keys -> sheet(keys, kind));
-      return sheets.get(kind, asker.requester, all -> inTurn(outline.span(), 1, asker, all, job));
+      return sheets.get(
+          kind, asker.requester, all -> inTurn(sheetCalls, outline.span(), 1, asker, all, job));
     }
 
     private CompletableFuture<Sheet> sheet(AlertKeys keys, Kind kind) {
@@ -224,6 +231,7 @@ final class Sheets {
 
     /** Drops a job that nobody wants by its turn, so the limit on streams bounds waiting work. */
     private <T> CompletableFuture<T> inTurn(
+        Limiter calls,
         Span.Key span,
         long weight,
         Asker first,

@@ -34,7 +34,10 @@ public final class DecisionTimes {
 
   /** The first of the newest few that came within this time. */
   public synchronized OptionalLong firstWithin(Duration time) {
-    long justNow = nanosById.reversed().values().stream().takeWhile(nanos -> !loop.hasPassed(JUST_NOW, nanos)).count();
+    long justNow =
+        nanosById.reversed().values().stream()
+            .takeWhile(nanos -> !loop.hasPassed(JUST_NOW, nanos))
+            .count();
     return nanosById.reversed().entrySet().stream()
         .limit(Math.max(RECENT, justNow))
         .filter(arrival -> !loop.hasPassed(time, arrival.getValue()))
