@@ -26,6 +26,7 @@ public final class SegmentStore implements Store {
   private final Manifests manifests;
   private final Sections sections;
   private final Caches caches;
+  private final FirstListing firstListing;
   private final Map<Integer, ShardFiles> shards = new ConcurrentHashMap<>();
 
   public SegmentStore(Disk disk) {
@@ -51,6 +52,7 @@ public final class SegmentStore implements Store {
     this.tuning = tuning;
     this.manifests = new Manifests(disk);
     this.sections = new Sections(disk);
+    this.firstListing = new FirstListing(disk);
     this.room = new UpkeepSpace(disk, reserveBytes, manifests, sections);
   }
 
@@ -291,6 +293,6 @@ public final class SegmentStore implements Store {
   }
 
   private ShardFiles newFiles(int shard) {
-    return new ShardFiles(disk, shard, tuning, room, manifests, sections, caches);
+    return new ShardFiles(disk, shard, tuning, room, manifests, sections, caches, firstListing);
   }
 }

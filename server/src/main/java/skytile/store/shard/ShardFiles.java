@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import skytile.save.ledger.Lineage;
 import skytile.world.Disk;
 
@@ -33,6 +35,7 @@ final class ShardFiles {
   private final Manifests manifests;
   private final Sections sections;
   private final Caches caches;
+  private final FirstListing firstListing;
   private final String manifestName;
   private final String progressName;
 
@@ -55,7 +58,9 @@ final class ShardFiles {
       UpkeepSpace room,
       Manifests manifests,
       Sections sections,
-      Caches caches) {
+      Caches caches,
+      FirstListing firstListing) {
+    this.firstListing = firstListing;
     this.caches = caches;
     this.manifests = manifests;
     this.sections = sections;
@@ -69,6 +74,16 @@ final class ShardFiles {
 
   static List<Integer> shardsAmong(List<String> names) {
     return parse(names).stream().map(ShardFiles::shardOf).distinct().sorted().toList();
+  }
+
+  /** The durable names of each shard's manifest and runs. */
+  static Map<Integer, List<String>> list(Disk disk) {
+    // A crash may have come between renaming a manifest and syncing the folder.
+    disk.syncFolder();
+    return parse(disk.list()).stream()
+        .collect(
+            Collectors.groupingBy(
+                ShardFiles::shardOf, Collectors.mapping(MatchResult::group, Collectors.toList())));
   }
 
   private static List<MatchResult> parse(List<String> names) {
@@ -106,14 +121,14 @@ final class ShardFiles {
 
   /** Learns which files are there. */
   synchronized void survey() {
-    // A crash may have come between renaming a manifest and syncing the folder.
-    disk.syncFolder();
+    List<String> names =
+        surveyed ? list(disk).getOrDefault(shard, List.of()) : firstListing.of(shard);
     onDisk.clear();
     hasManifest = false;
-    for (MatchResult name : parse(disk.list())) {
-      if (shardOf(name) == shard && name.group(2) == null) {
+    for (MatchResult name : parse(names)) {
+      if (name.group(2) == null) {
         hasManifest = true;
-      } else if (shardOf(name) == shard) {
+      } else {
         long number = Long.parseLong(name.group(2));
         onDisk.add(number);
         manifests.noteNumber(number);

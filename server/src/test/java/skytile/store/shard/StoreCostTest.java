@@ -31,6 +31,18 @@ class StoreCostTest {
   private final ShardStore shard = new SegmentStore(disk).open(0);
 
   @Test
+  void aStartSurveysItsFolderOnceAndNotForEachShard() {
+    SimulatedDisk folder = new SimulatedDisk(1);
+    Store started = new SegmentStore(folder);
+    started.open(0).close();
+    long syncs = folder.syncs();
+    for (int number = 1; number < 100; number++) {
+      started.open(number).close();
+    }
+    assertThat(folder.syncs()).isEqualTo(syncs);
+  }
+
+  @Test
   void twoThousandVisitsKeepTheSizeTheRewritingAndTheFilesBounded() {
     long detections = new AgedField(0, 30_000).age(shard, 2000);
     assertThat(disk.usedBytes()).isLessThan(33 * detections);
