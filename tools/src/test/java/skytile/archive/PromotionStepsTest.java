@@ -31,9 +31,12 @@ import skytile.node.DiskFaults;
 import skytile.node.LockedFile;
 import skytile.node.Ports;
 import skytile.node.TestMirror;
+import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.store.replica.ShardCopy;
+import skytile.store.shard.SegmentStore;
+import skytile.store.shard.ShardStore;
 import skytile.wire.Wire;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
@@ -184,6 +187,23 @@ class PromotionStepsTest {
       assertThat(fails(promote(mirror, cluster, port))).contains("missing", "Nothing was promoted");
       DataFolder.ofMirror(mirror).close();
     }
+  }
+
+  @Test
+  void aShardThatIsAheadIsKeptAsItWasBeforeItIsCutBack() throws Exception {
+    Lineage end = RegisterStore.open(new FolderDisk(mirror.resolve("register"))).end();
+    try (ShardStore shard = new SegmentStore(new FolderDisk(mirror.resolve("shards"))).open(0)) {
+      shard.append(List.of(), end);
+      shard.flush();
+    }
+    succeeds(promote(mirror, cluster, port));
+
+    assertThat(new SegmentStore(new FolderDisk(shards())).history().furthest()).isEqualTo(HELD);
+    String aside =
+        new FolderDisk(mirror)
+            .list().stream().filter(it -> it.startsWith("shards.aside")).findAny().orElseThrow();
+    assertThat(new SegmentStore(new FolderDisk(mirror.resolve(aside))).history().shards())
+        .contains(end);
   }
 
   private void deleteFilesOf(long id) {
