@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.cluster.ByShard;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.ReplicaCalls.Patience;
 import skytile.cluster.Request;
@@ -42,6 +43,9 @@ public final class TileOwners {
   /** An alert takes a millisecond or so, and asking a second replica costs little. */
   private static final Patience LOOK_UP = new Patience(Duration.ofMillis(250), LIMIT);
 
+  /** A replica of release 3 reads all the light curves of an order into its heap at once. */
+  private static final long RELEASE_3_BYTES = 8 << 20;
+
   private final ReplicaCalls replicas;
   private final Supplier<Optional<ClusterMap>> map;
   private final LiveWaits waits;
@@ -64,11 +68,12 @@ public final class TileOwners {
             live,
             known -> {
               List<Integer> empty = scope.shardsWithout(known);
+ boolean skipsLengths = unmeasured && known.has(FeatureLevel.EDITIONS);
               return replicas.ask(
                   known.allShards(),
                   patience(live),
                   shards ->
-                      new ListAlerts(shards, first, last, recipe, scope, live, empty, unmeasured));
+                      new ListAlerts(shards, first, last, recipe, scope, live, empty, skipsLengths));
             })
         .thenApply(ByShard::join);
   }
@@ -81,11 +86,23 @@ public final class TileOwners {
     return withMap(
         live,
         known -> {
+          if (!known.has(FeatureLevel.EDITIONS) && keys.walkedBytes() > RELEASE_3_BYTES) {
+            return headsByHalves(keys, recipe, live);
+          }
           Fetch fetch = new Fetch(known, keys, null, recipe, false, live);
           return fetch
               .fromOwners(fetch.orders.shards())
               .thenApplyAsync(built -> fetch.orders.heads(keys, recipe, built), finisher);
         });
+  }
+
+  private CompletableFuture<Heads> headsByHalves(AlertKeys keys, int recipe, boolean live) {
+    int middle = keys.size() / 2;
+    return heads(keys.where(row -> row < middle), recipe, live)
+        .thenCompose(
+            first ->
+                heads(keys.where(row -> row >= middle), recipe, live)
+                    .thenApply(second -> Heads.of(keys, first, second)));
   }
 
   /** The alerts of these heads, with their histories. */

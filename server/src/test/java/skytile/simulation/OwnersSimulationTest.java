@@ -12,16 +12,19 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.alert.ObjectState;
 import skytile.alert.Recipe;
+import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.owner.AlertKeys;
+import skytile.owner.AlertSource;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
 import skytile.owner.ListScope;
@@ -71,6 +74,44 @@ class OwnersSimulationTest {
       }
       site.start(victim);
     }
+  }
+
+  @Test
+  void besideRelease3NoOwnerIsAskedForManyLongHistoriesAtOnce() {
+    site = Site.where(it -> it.machines.size() == 1);
+    expose(1);
+    var node = site.machines.getFirst().services;
+    Life life = site.machines.getFirst().life;
+    Peers owner = new Peers(node.peers().self(), List.of(), life, new Unplugged());
+    new AlertSource(life.world(), owner, node.shards());
+    List<Integer> asked = new ArrayList<>();
+    node.peers()
+        .handle(
+            AlertSource.BuildAlerts.class,
+            request -> {
+              asked.add(request.orders().stream().mapToInt(it -> it.rows().size()).sum());
+              return owner.call(owner.self(), request);
+            });
+    var owners =
+        new TileOwners(
+            life.world(),
+            node.replicas(),
+            () -> node.ledger().map().map(it -> it.withFeatureLevel(1)),
+            new LiveWaits(life::nanoTime, life));
+    var listed = owners.list(1, 1, RECIPE, ListScope.ALL, true, /* unmeasured= */ true);
+    site.timeline.rest(Duration.ofSeconds(30));
+    AlertKeys keys = merged(listed.resultNow());
+    assertThat(keys.curveBytes()).hasSizeGreaterThan(16).doesNotContain(0);
+    var together = owners.heads(keys, RECIPE, true);
+    site.timeline.rest(LONGEST_WAIT);
+    asked.clear();
+
+    Arrays.fill(keys.curveBytes(), 1 << 20);
+    var inPieces = owners.heads(keys, RECIPE, true);
+    site.timeline.rest(Duration.ofSeconds(30));
+
+    assertThat(asked).isNotEmpty().allMatch(rows -> rows <= 8);
+    assertThat(bytes(inPieces.resultNow().light())).isEqualTo(bytes(together.resultNow().light()));
   }
 
   private void check(Site.Machine server, long id) {
