@@ -10,4 +10,6 @@
 
 **Cost.** Past the budget, a write for each run of alerts. If the temporary folder takes none, that stream is cut.
 
-**Test.** `OpenBlockTest`.
+**Since then** such a block is [dropped and built again](../unsent-blocks-are-a-cache.md), and takes no file.
+
+**Test.** `StreamSendingTest.blocksEndAtTheSameAlertsThoughNoMemoryHoldsThemAllUnfinished`.

@@ -68,12 +68,13 @@ public final class TileOwners {
             live,
             known -> {
               List<Integer> empty = scope.shardsWithout(known);
- boolean skipsLengths = unmeasured && known.has(FeatureLevel.EDITIONS);
+              boolean skipsLengths = unmeasured && known.has(FeatureLevel.EDITIONS);
               return replicas.ask(
                   known.allShards(),
                   patience(live),
                   shards ->
-                      new ListAlerts(shards, first, last, recipe, scope, live, empty, skipsLengths));
+                      new ListAlerts(
+                          shards, first, last, recipe, scope, live, empty, skipsLengths));
             })
         .thenApply(ByShard::join);
   }

@@ -3,6 +3,7 @@ package skytile.publish.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -15,9 +16,30 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
+import skytile.limit.Origin;
 import skytile.owner.ListScope;
+import skytile.owner.StreamPart;
 
 class SpanTest {
+  @Test
+  void anEmptyExposureIsPassedOverThoughTheFiltersHoldItsFootprint() {
+    Party crowd =
+        new Party(
+            Collections.nCopies(100, new Convoy.Seat(null)),
+            range(1, 0, 1, Double.POSITIVE_INFINITY),
+            StreamPart.WHOLE,
+            List.of(),
+            new Origin("", ""),
+            /* isFiltered= */ true,
+            /* isCostly= */ false,
+            /* isLive= */ true,
+            /* isReplay= */ false);
+    ExposureRecord empty = blank(1, 61_000);
+
+    assertThat(crowd.reaches(empty.footprint().cone())).isTrue();
+    assertThat(crowd.reaches(empty)).isFalse();
+  }
+
   @Test
   void aRunOfExposuresThatNobodyWantsIsOneBlankSpan() {
     List<DecidedExposure> ahead =
