@@ -26,7 +26,7 @@ final class KafkaBenchmark {
   enum Load {
     SHORT(Case.RATE, 40_000, 1, 60, 2.5),
     SMALL_EXPOSURES(Case.RATE, 5000, 1, 400, 20),
-    CROWDED(Case.PACED, 100_000, 35, 5, 1),
+    CROWDED(Case.PACED, 100_000, 45, 5, 1),
     LONG(Case.PACED, 5000, 1000, 5, 1);
 
     final Case sky;

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -287,16 +288,21 @@ final class KafkaRounds implements AutoCloseable {
   }
 
   private static String costs(ThreadTimes before, ThreadTimes after, String caller, int alerts) {
-    return "core-ns an alert: calling thread %,d, producer's thread %,d, all threads %,d"
-        .formatted(
-            after.nanosSince(before, caller) / alerts,
-            after.nanosSince(before, "kafka-producer") / alerts,
-            after.nanosSince(before, "") / alerts);
+    return String.format(
+        Locale.ROOT,
+        "core-ns an alert: calling thread %,d, producer's thread %,d, all threads %,d",
+        after.nanosSince(before, caller) / alerts,
+        after.nanosSince(before, "kafka-producer") / alerts,
+        after.nanosSince(before, "") / alerts);
   }
 
   private static String spread(List<Double> values) {
     List<Double> sorted = values.stream().sorted().toList();
-    return "median %.0f (%.0f to %.0f)"
-        .formatted(sorted.get(sorted.size() / 2), sorted.getFirst(), sorted.getLast());
+    return String.format(
+        Locale.ROOT,
+        "median %.0f (%.0f to %.0f)",
+        sorted.get(sorted.size() / 2),
+        sorted.getFirst(),
+        sorted.getLast());
   }
 }
