@@ -35,7 +35,14 @@ Core-nanoseconds for each alert, in the two rounds after the warm-up, whose aler
 | that, with checkpoints that hold nothing up, no locks, and a cheap check of the lead | 1,123; 1,281 | 591; 660 | 61; 77 |
 | the bare producer, in those runs | 585 to 742 | 388 to 549 | 0.18 to 0.32 million a second |
 
-The last three changes were not timed apart. No gain in rate shows above the noise.
+The last three changes were not timed apart. No gain in rate shows above the noise there.
+
+One more pair had rounds of 120 exposures of 5,000 short alerts, another seed, and load averages of 13 to 29. The old code's last round and its paced part met a slow spell, in which the bare rate halved too.
+
+| | thousands a second | % of bare | publisher's thread | median wait at 20 exposures a second |
+| --- | --- | --- | --- | --- |
+| before | 177; 172; 114 | 35; 40; 62 | 1,623; 1,595; 1,860 | 3.6 s |
+| after | 213; 279; 288 | 47; 61; 80 | 1,412; 1,441; 1,318 | 0.22 s |
 
 A writer knows the offset that each record must get. So it notes a checkpoint's ends when the checkpoint begins, sends on, and stores it once the acknowledgments have reached those ends. Three things keep that safe.
 The position takes the newest stored digest, since a later exposure may have begun. Failure is looked at after the ends are, since records that land after a loss can run up to the expected offset.
@@ -47,6 +54,7 @@ The other loads, afterwards only, scaled down and on nodes without their warm-up
 | --- | --- | --- | --- |
 | 160 exposures of 1,500 short alerts | 10; 53 | 1,008; 660 | 21,000 |
 | 2 of 30,000 alerts of 1.7 kB | 63; 72 | 2,381; 1,090 | 44,000 |
+| 5 of 20,000 alerts of 2.2 kB | 67; 80 | 2,861; 1,062 | 47,000 |
 | 8 of 1,000 alerts of 36 kB | 70; 102 | 23,146; 7,706 | 576,000 |
 
 ## What is left

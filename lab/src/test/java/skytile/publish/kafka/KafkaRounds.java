@@ -301,7 +301,7 @@ final class KafkaRounds implements AutoCloseable {
     return String.format(
         Locale.ROOT,
         "median %.0f (%.0f to %.0f)",
-        sorted.get(sorted.size() / 2),
+        (sorted.get((sorted.size() - 1) / 2) + sorted.get(sorted.size() / 2)) / 2,
         sorted.getFirst(),
         sorted.getLast());
   }
