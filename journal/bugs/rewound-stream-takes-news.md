@@ -10,4 +10,4 @@
 
 **Fix.** `BlockWriter` takes nothing but the dropped blocks' alerts until it is back where it was, and nothing at all once it has ended.
 
-**Test.** `RewoundStreamsTest`. Two of its first eight seeds showed the first, and none of sixty after the fix.
+**Test.** `RewoundStreamsTest`. Without the fix, five of twelve seeds show a digest that goes backwards.

@@ -22,7 +22,7 @@ _ENDING_SECONDS = 5.0
 class Stripes:
     """Taking the blocks in the node's turn gives the stream's own order.
 
-    Every stripe has all the marks. One on the stripe whose turn it is holds for the whole stream,
+    Every stripe has its own marks. One on the stripe whose turn it is holds for the whole stream,
     since all earlier blocks have been taken by then. A failure also waits for its stripe's turn, so
     what was handed out is always an unbroken beginning of the stream.
     """

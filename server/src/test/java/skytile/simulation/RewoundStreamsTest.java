@@ -52,15 +52,17 @@ class RewoundStreamsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 5, 6})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void blocksAreThoseOfAPromptReaderAndNoMarkMisleads(int seed) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     Map<SimulatedSocket, Asked> readers = new LinkedHashMap<>();
     int exposures = 12;
     while (last < exposures) {
-      int rows = List.of(0, 30, 1100, 3000).get(random.nextInt(4));
-      int first = random.nextInt(1 + rows);
-      int end = first + List.of(0, 20, 2000).get(random.nextInt(3));
+      // Every third fills the budget, and follows one that gives no filter anything.
+      boolean isRich = last % 3 == 2;
+      int rows = isRich ? 3000 : List.of(0, 30, 1100).get(random.nextInt(3));
+      int first = random.nextInt(1 + rows / 2);
+      int end = first + (isRich ? 1500 : last % 3 == 0 ? 20 : 0);
       expose(MJD + last - (random.nextInt(5) == 0 ? 4 : 0), rows, row -> row >= first && row < end);
       for (int each = 0; each < 2; each++) {
         int stripes = random.nextInt(1, 4);

@@ -4,7 +4,7 @@ import skytile.world.BadInput;
 
 /**
  * Which of a stream's blocks one connection carries, in any format. Blocks of alerts are dealt to
- * the stripes in turn, from stripe 0, and every stripe gets every progress mark.
+ * the stripes in turn, from stripe 0, and every stripe gets progress marks of its own.
  *
  * @param hasCheckpoints whether progress also comes before an exposure's alerts, and at the end
  */
