@@ -41,10 +41,8 @@ class SlowReadersTest {
 
   private static TestCluster cluster;
   private final List<HttpURLConnection> open = new ArrayList<>();
-  private final boolean https;
 
   SlowReadersTest(boolean https) {
-    this.https = https;
     assertThat(cluster.endpoints().nodes().getFirst()).hasScheme(https ? "https" : "http");
   }
 
