@@ -16,11 +16,37 @@ an entry's, its line here says so, and the entry stays for its reasons and numbe
 | [Editions and receipts](editions-and-receipts.md) | The ledger fixes an exposure's recipe, riders and past as it is saved, a receipt names them, and losses are logged |
 | [Unclear input](unclear-input.md) | Input is used whole or refused, by one mechanism each for bodies, options, Python's arguments, remarks and further tables |
 | [What a stranger's bytes can turn into](what-strangers-can-cost.md) | Every public route and parser, with its bound and its test |
-| [Turns for streams](turns-for-streams.md) | Streams wait for memory that no cache can drop, and only stalled readers are cut |
+| [Turns for streams](turns-for-streams.md) | Streams wait for memory that no cache can drop, and only stalled readers are cut. **Overtaken** by [dropping unsent blocks](unsent-blocks-are-a-cache.md) |
 | [What a copied marker proves](copied-markers.md) | A marker that rsync brings counts only once rsync has been through its subfolder. **Overtaken** by [seals](seals.md) |
 | [A position that describes the topic](kafka-ends.md) | Kafka's position holds each partition's end, so that a loss on the brokers shows. **Partly overtaken** by [one writer](kafka-one-writer.md) |
 | [What the fixes cost in speed](cost-of-the-fixes.md) | Nothing that shows in 3.1, and about 4% of the delivered rate in release 4 |
 | [The manual's caveats, read again](caveats-reread.md) | Which of 21 caveats excused a bug, and which stand |
+
+## Growing to 100,000 alerts a second
+
+These describe today's design, and overtake what earlier entries say of the resolver, of chunks and of pushing filters down.
+
+| entry | what it decided |
+| --- | --- |
+| [Owners keep a running state](owners-state.md) | A state that may say "I cannot tell" keeps every recipe's bytes; why there are no checkpoints on disk |
+| [Heads and histories](heads-and-histories.md) | Heads come from the owner, and histories from the nearest replica; where one walk beats that join |
+| [The layout of histories](history-layout.md) | Bit columns beat byte rows, and short pieces share blocks |
+| [Hot histories](hot-histories.md) | A stare's histories are kept as Avro, and filters spare the search for new objects |
+| [Marks for last limits](last-limit-marks.md) | A last limit follows from the previous alert's, and a deep field's gaps are stored |
+| [The index of filters](filter-index.md) | Thousands of filters share terms, sorted thresholds and one search by place |
+| [Convoys](convoys.md) | One sifting for all filters, one fair queue for bytes, and the trap of losing the heads |
+| [Parts by place](parts-by-place.md) | Evenness in small fields is given up, so that twelve parts do not read each leaf twelve times |
+| [What a stream has not sent is a cache](unsent-blocks-are-a-cache.md) | One rule replaces turns, the overflow and the shelf; the limits on the way to 10,000 streams |
+| [From built alerts to sockets](cost-of-sending.md) | Sockets, marks, formats and TLS beside their floors; how a node's own lateness is measured |
+| [Kafka beside a bare producer](kafka-rate.md) | A checkpoint holds no sending up |
+| [Pipelined decisions](pipelined-decisions.md) | A decision names its predecessor's digest, so several are under way |
+| [Matching at the owners](matching-at-owners.md) | Owners settle what is closed, and a rotating coordinator the seam; what saturates next |
+| [From the upload to the append](upload-to-append.md) | The work for each row, why every voter still cuts its own slices, and the backlog's bound |
+| [Three sites](three-sites.md) | The round trip says what a site is; each change's gain, and the cost of losing a site |
+| [Catching up a site](catching-up-a-site.md) | A window of requests replaces one file at a time |
+| [Copying runs as they are](copying-runs.md) | Offers, checks and pins serve refills, moves, mirrors, backups and restores |
+| [Adding to a backup](incremental-backups.md) | Each range of exposures is a store of its own |
+| [Promoting a mirror](promotion.md) | A log is founded in place, at the last exposure that all shards hold |
 
 ## The whole design
 

@@ -10,7 +10,7 @@ The topic `alerts` was thought to carry about 0.2 million alerts a second, but n
 brokers have the last, so it leaves out the take-over and the wait for the first chunk. Each partition is held against the stream, in order. A producer from the publisher's own factory then sends those very records from memory, with
 no callback, to a topic with the same settings: eight partitions, three replicas, and a sync of every write. So the publisher pays for building its alerts, and the floor does not.
 
-All figures here are from eight cores that the nodes, the brokers and much other work shared, with one disk, at load averages of 45 to 210 on 32 cores. **The rates do not settle the aim.** Processor time is steadier.
+All figures here but one run's are from eight cores that the nodes, the brokers and much other work shared, with one disk, at load averages of 45 to 210 on 32 cores. **The rates do not settle the aim.** Processor time is steadier.
 
 ## Where the time went
 
@@ -60,6 +60,9 @@ The other loads, afterwards only, scaled down and on nodes without their warm-up
 ## What is left
 
 The publisher's two threads are a sixth of the nodes' 11 µs for a short alert. The rest is mostly the stream. It lists each exposure of over 1,000 detections by itself, and only four ahead, which is the likely limit for small exposures. That was not profiled.
+
+One run on a quiet machine of 32 cores, at 5dd63b8c, had rounds of 2.4 million short alerts. The publisher sent 427,578 and 354,243 a second, and the bare producer 478,755 and 406,435: **89% and 87%**.
+The warm-up round had 69%. Longer alerts and small exposures have no quiet figure.
 
 These were weighed, and not built.
 
