@@ -154,6 +154,7 @@ final class LeaderDuties {
   private ClusterStatus statusOf(List<Member> members, ClusterStatus.Tiles tiles) {
     Ledger ledger = stateMachine.ledger();
     List<Integer> inLog = log.voters();
+    List<Integer> due = rebalancer.nextVoters(map()).orElse(List.of());
     double forAlerts = reports.alertWaitSeconds(members);
     return new ClusterStatus(
         ledger.watermarks(),
@@ -165,7 +166,8 @@ final class LeaderDuties {
                         map(), it, ledger.custody().deleteWatermark(), ledger.lastDecided()))
             .map(
                 node ->
-                    node.voter() && !inLog.contains(node.member().id())
+                    (node.voter() || due.contains(node.member().id()))
+                            && !inLog.contains(node.member().id())
                         ? node.waitingAlsoFor(
                             "the log has yet to take it in as a voter; if that lasts, check that"
                                 + " the leader can call its port "
