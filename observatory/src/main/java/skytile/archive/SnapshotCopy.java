@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,6 +22,7 @@ import skytile.store.replica.ShardRuns;
 import skytile.store.shard.Consignment;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.Pace;
+import skytile.store.shard.RunCheck;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
 import skytile.world.Futures;
@@ -28,7 +30,7 @@ import skytile.world.Unavailable;
 
 /**
  * Copies a range of a survey's exposures into a store that nothing else uses. Shards that an
- * earlier copy to the same position has committed are kept.
+ * earlier copy to the same position has committed are kept, if every byte is still sound.
  */
 public final class SnapshotCopy {
   /** Each spends most of its time waiting for a read or a sync. */
@@ -101,9 +103,24 @@ public final class SnapshotCopy {
     }
   }
 
+  /** The source has the same history, so it gives a damaged shard again. A failed read is thrown. */
+  private ShardStore openSound(int number) {
+    try {
+      ShardStore shard = store.open(number);
+      open.put(number, shard);
+      if (shard.syncedLineage().equals(end)) {
+        RunCheck.require(shard);
+      }
+      return shard;
+    } catch (CorruptData _) {
+      Optional.ofNullable(open.remove(number)).ifPresent(ShardStore::close);
+      store.delete(number);
+      return open.computeIfAbsent(number, store::open);
+    }
+  }
+
   private void open(int number) {
-    ShardStore shard = store.open(number);
-    open.put(number, shard);
+    ShardStore shard = openSound(number);
     if (!shard.syncedLineage().equals(end)) {
       if (shard.applied() > 0) {
         throw new CorruptData("the unfinished copy has shard " + number + " of another backup");

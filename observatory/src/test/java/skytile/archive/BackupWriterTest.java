@@ -166,6 +166,38 @@ class BackupWriterTest {
   }
 
   @Test
+  void damageToAnUnfinishedBackupIsNotSealedIntoTheFolder() throws IOException {
+    SurveySnapshot old = survey(1, 3);
+    SurveySnapshot next = survey(1, 5);
+    for (boolean isFirst : List.of(false, true)) {
+      for (String ending : List.of(".runs", ".list")) {
+        Path folder = root.resolve(isFirst + ending);
+        if (!isFirst) {
+          write(old, folder);
+        }
+        write(next, folder);
+        Disk unfinished = new FolderDisk(folder);
+        if (isFirst) {
+          unfinished.delete(BackupContents.FILE);
+        } else {
+          old.contents().write(unfinished);
+          unfinished = new FolderDisk(folder.resolve(Increment.name(old.contents().lineage())));
+        }
+        List<String> names = unfinished.list().stream().filter(it -> it.endsWith(ending)).toList();
+        assertThat(names).isNotEmpty();
+        for (String name : names) {
+          byte[] bytes = unfinished.read(name).orElseThrow();
+          bytes[bytes.length / 2] ^= 1;
+          unfinished.write(name, bytes);
+        }
+
+        write(next, folder);
+        assertThat(restored(folder)).isEqualTo(restored(next));
+      }
+    }
+  }
+
+  @Test
   void manyIncrementsFromAnEmptySurveyOnRestoreAsOne() throws IOException {
     Path folder = root.resolve("backup");
     for (int last = 0; last <= 14; last++) {

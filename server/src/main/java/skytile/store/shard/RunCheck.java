@@ -10,7 +10,7 @@ import skytile.world.Extents;
  * Checks every byte of a packed run against its label, and unpacks no row. It counts what the
  * checksums cover, so a part of the format that it did not know would fail it too.
  */
-final class RunCheck {
+public final class RunCheck {
   private static final int SPAN_BYTES = 256 << 10;
 
   private final RunFile file;
@@ -20,6 +20,13 @@ final class RunCheck {
 
   private RunCheck(RunFile file) {
     this.file = file;
+  }
+
+  /** Throws {@link CorruptData} unless all runs of a shard that a copy has filled are sound. */
+  public static void require(ShardStore shard) {
+    try (Layers layers = ((SegmentShard) shard).snapshot()) {
+      layers.runs().forEach(run -> require(run.file, run.label()));
+    }
   }
 
   /** Throws {@link CorruptData} unless the file is that very run. */
