@@ -103,7 +103,9 @@ public final class SnapshotCopy {
     }
   }
 
-  /** The source has the same history, so it gives a damaged shard again. A failed read is thrown. */
+  /**
+   * The source has the same history, so it gives a damaged shard again. A failed read is thrown.
+   */
   private ShardStore openSound(int number) {
     try {
       ShardStore shard = store.open(number);

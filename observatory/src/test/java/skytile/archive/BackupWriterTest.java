@@ -198,6 +198,25 @@ class BackupWriterTest {
   }
 
   @Test
+  void aDamagedPageOfAnUnfinishedRegisterIsCopiedAgain() throws IOException {
+    SurveySnapshot from = survey(1, 7);
+    for (int page = 0; page < 3; page++) {
+      SimulatedDisk disk = new SimulatedDisk(1);
+      RegisterStore earlier = new RegisterStore(disk, 2);
+      earlier.load();
+      from.copyRegister(List.of(earlier));
+      String name = disk.list().stream().filter(it -> it.endsWith(".page")).toList().get(page);
+      disk.flipBit(name, 900);
+
+      from.copyRegister(List.of(RegisterStore.open(disk)));
+      RegisterStore copied = RegisterStore.open(disk);
+      for (long id = 1; id <= 7; id++) {
+        assertThat(copied.rows(id - 1, id).getFirst().id()).isEqualTo(id);
+      }
+    }
+  }
+
+  @Test
   void manyIncrementsFromAnEmptySurveyOnRestoreAsOne() throws IOException {
     Path folder = root.resolve("backup");
     for (int last = 0; last <= 14; last++) {

@@ -13,6 +13,7 @@ import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.save.register.RegisterStore;
 import skytile.store.replica.ShardCopy;
+import skytile.world.Unavailable;
 
 /**
  * A whole survey as of one exposure, to be read from a running cluster or from a backup.
@@ -64,9 +65,23 @@ public record SurveySnapshot(
 
   /** The same, up to a position of its history. */
   public void copyRegister(List<RegisterStore> stores, Lineage end) {
+    stores.forEach(SurveySnapshot::keepReadable);
     RegisterWriter writer = new RegisterWriter(contents.charter(), stores);
     forEachPage(0, end, rows -> rows.forEach(writer::add));
     writer.finish();
+  }
+
+  /** Sets aside what an earlier try has left, from the first page that does not read back. */
+  private static void keepReadable(RegisterStore store) {
+    long through = store.end().exposureId();
+    long after = 0;
+    try {
+      while (after < through) {
+        after = store.rows(after, through).getLast().id();
+      }
+    } catch (Unavailable _) {
+      store.cutAfter(after);
+    }
   }
 
   public static void forEach(List<Integer> shards, BiConsumer<Integer, Executor> job) {
