@@ -59,7 +59,8 @@ final class Voters implements AutoCloseable {
   private final UUID cluster = UUID.randomUUID();
   private final List<Member> first;
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
-  private final World world = new RealWorld("", bugs::add).world();
+  private final RealWorld threads = new RealWorld("", bugs::add);
+  private final World world = threads.world();
   private final Executor wire = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   private final Map<Integer, Function<byte[], CompletableFuture<Reply>>> listening =
@@ -400,6 +401,7 @@ final class Voters implements AutoCloseable {
   @Override
   public void close() {
     stop(others(-1));
+    threads.close();
     assertThat(bugs).isEmpty();
   }
 }
