@@ -100,6 +100,8 @@ class SlowVoterTest {
       rest(1);
     }
 
+    // A quarter of the drawn delays are so short that the next file begins before any call-off.
+    slow.life.stallDisk(2 * SECOND);
     for (int id = shown + 1; id <= shown + 12; id++) {
       write(writes, id);
     }
