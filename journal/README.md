@@ -28,6 +28,7 @@ These describe today's design, and overtake what earlier entries say of the reso
 
 | entry | what it decided |
 | --- | --- |
+| [The new design at full size](growth-at-full-size.md) | What each stage gave on a quiet machine, and the targets that are still missed |
 | [Owners keep a running state](owners-state.md) | A state that may say "I cannot tell" keeps every recipe's bytes; why there are no checkpoints on disk |
 | [Heads and histories](heads-and-histories.md) | Heads come from the owner, and histories from the nearest replica; where one walk beats that join |
 | [The layout of histories](history-layout.md) | Bit columns beat byte rows, and short pieces share blocks |

@@ -1,0 +1,43 @@
+# The new design at full size
+
+Owners, convoys, the index of filters and matching at the owners were each built and profiled at a fraction of the load. This entry has the runs at full size, which said other things.
+
+All ran on an otherwise idle virtual machine of 32 cores, with three nodes of eight cores unless a shape is named. The load came from Python programs on the remaining cores, with a thread for each subscriber. They count alerts, and do not verify them.
+Figures are single runs unless three are given. In several runs the host took a tenth or more of the processor time away.
+
+## The sustained rate
+
+Millions of detections a second, over 8 million in exposures of 400,000, read in twelve parts.
+
+| commit | published | delivered | core-µs for each one delivered |
+| --- | --- | --- | --- |
+| 3.1.0, in turn with the last row | 1.40, 1.38, 1.63 | 0.49, 0.49, 0.50 | 41, 42, 40 |
+| b143e81e: the pipeline, matching at the owners, convoys | 2.00 | 0.60 | 34 |
+| 0d1bd40e: heads at the owners | 2.04 | 0.78 | 29 |
+| 21464cd8: coarser parts, filters of leaves, less allocation | 2.19 | 1.33 | 16 |
+| dc666df1 | 2.49, 2.84, 2.49 | 1.13, 1.29, 1.26 | 19, 17, 17 |
+
+The aim of 3 million needs 8 core-µs. Of the 16, building took 4.5, the common pool (matching and flushing) 2.6, and collections 1.6. Senders, workers, merges, the compiler and reads of the index took about 1 each.
+At b143e81e twelve nodes of two cores published 1.43 times what three did, and delivered 2.3 times. The leader is no longer the limit, but a row costs twice as much to publish there.
+
+## A stare
+
+The wait is the median, and then the 99th percentile, over 12 to 20 s.
+
+| load | commit | filters | wait, s | cores: nodes; readers, of 8 |
+| --- | --- | --- | --- | --- |
+| 20,000 five times a second, history 1,000 | 0d1bd40e | 0 | 0.33; 2.7 | 17.2; 1.8 |
+| | 21464cd8 | 5,000 | 19; 25, and unfinished | 16.8; 5.8 |
+| | 5dd63b8c | 5,000 | 12.6; 19.9 | 14.4; 7.1 |
+| | 5d67b6c3 | 2,500 | 6.8; 8.7 | 13.7; 4.3 |
+| 100,000 once a second, history 144 | 24a9c3e6 | 5,000 | 1.4; 4.0 | 9.8; 5.9 |
+| 5,000 twenty times a second | 0d1bd40e | 2,000 | 0.27; 0.89 | 14.2; 4.7 |
+| | 24a9c3e6 | 5,000 | 21; 26 | 10.3; 7.1 |
+
+## What these runs taught
+
+- **Falling behind was a trap.** At 21464cd8 the threads for queries took 193 core-seconds, and those for live delivery 66. Streams that were late had their histories walked, which made them later.
+  They now keep their heads. That doubled what the whole stream got, and did not end the wait.
+- **The start is cold.** No owner has a state, and no history is hot, until somebody subscribes. Each of the first two exposures then costs about twelve. We take that for the cause of the 2.7 s, and have not shown it.
+- **With 5,000 threads the readers nearly fill their cores,** so those rows time the readers too. The row with 2,500 does not: there neither side is full, and the cause is not known.
+- **A wrong guess.** Delivery cost twice as much here as on the machine where it was profiled, and we looked for locks. That one is Zen 5, and this one was Zen 3 when we looked.
