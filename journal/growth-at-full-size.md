@@ -31,6 +31,8 @@ The wait is the median, and then the 99th percentile, over 12 to 20 s.
 | | 5dd63b8c | 5,000 | 12.6; 19.9 | 14.4; 7.1 |
 | | 5d67b6c3 | 2,500 | 6.8; 8.7 | 13.7; 4.3 |
 | 100,000 once a second, history 144 | 24a9c3e6 | 5,000 | 1.4; 4.0 | 9.8; 5.9 |
+| | 3.1.0, in turn with the next row | 2,500 | 16, 16, 9.2; 22, 21, 12, and two unfinished | 17 to 21; 0.6 to 1.0 |
+| | 06488682 | 2,500 | 0.78, 0.52, 0.54; 1.7, 0.95, 1.1 | 6.8 to 8.8; 1.3 to 1.6 |
 | 5,000 twenty times a second | 0d1bd40e | 2,000 | 0.27; 0.89 | 14.2; 4.7 |
 | | 24a9c3e6 | 5,000 | 21; 26 | 10.3; 7.1 |
 
@@ -39,5 +41,5 @@ The wait is the median, and then the 99th percentile, over 12 to 20 s.
 - **Falling behind was a trap.** At 21464cd8 the threads for queries took 193 core-seconds, and those for live delivery 66. Streams that were late had their histories walked, which made them later.
   They now keep their heads. That doubled what the whole stream got, and did not end the wait.
 - **The start is cold.** No owner has a state, and no history is hot, until somebody subscribes. Each of the first two exposures then costs about twelve. We take that for the cause of the 2.7 s, and have not shown it.
-- **With 5,000 threads the readers nearly fill their cores,** so those rows time the readers too. The row with 2,500 does not: there neither side is full, and the cause is not known.
+- **With 5,000 threads the readers nearly fill their cores,** so those rows time the readers too. The row with 2,500 at a history of 1,000 does not: there neither side is full, and the cause is not known.
 - **A wrong guess.** Delivery cost twice as much here as on the machine where it was profiled, and we looked for locks. That one is Zen 5, and this one was Zen 3 when we looked.

@@ -29,6 +29,7 @@ import skytile.sky.Position;
 import skytile.sky.Quadrilateral;
 import skytile.sky.Vector;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 class CoverageIndexTest {
   private static final List<Cameras> PLACES =
@@ -385,6 +386,12 @@ class CoverageIndexTest {
     List<Integer> costs = readsForASteadyStarsAlerts();
     assertThat(costs.getFirst()).isGreaterThan(400);
     assertThat(costs.subList(1, 4)).allMatch(count -> count < 20);
+  }
+
+  @Test
+  @KnownBug(value = "deep-field-costs-grow-with-visits", fails = "to be less than: 200")
+  void norForItsFirstAlertAfterAStart() {
+    assertThat(readsForASteadyStarsAlerts().getFirst()).isLessThan(200);
   }
 
   /** Each star falls between chips in a third of the visits, and few of their maps fit. */
