@@ -65,6 +65,26 @@ public record Column(String name, Type type, boolean history) {
     }
   }
 
+  /** Reads a declaration, as {@link #toString} writes it. */
+  public static Column parse(String declaration) {
+    List<String> words = List.of(declaration.split(":", -1));
+    boolean history = words.size() == 3 && words.getLast().equals("history");
+    BadInput.require(
+        words.size() == 2 || history,
+        "'%s' is not NAME:TYPE or NAME:TYPE:history, such as reliability:float"
+            .formatted(declaration));
+    return new Column(requireName(words.getFirst()), Type.parse(words.get(1)), history);
+  }
+
+  /** Avro, SQL, ADQL and URLs all take such a name as it is. */
+  static String requireName(String name) {
+    BadInput.require(
+        name.matches("[A-Za-z]\\w{0,63}"),
+        "a column's name is up to 64 ASCII letters, digits and _, and starts with a letter; '%s' is not"
+            .formatted(name));
+    return name;
+  }
+
   /** The numbers of some columns, in the order in which a row's {@link ExtraCells} have them. */
   public static int[] inRowOrder(List<Column> declared) {
     return IntStream.range(0, declared.size())

@@ -2,7 +2,6 @@ package skytile.exposure;
 
 import java.util.List;
 import java.util.regex.Pattern;
-import skytile.world.BadInput;
 
 /**
  * An event that changes later alerts, and is no exposure. Exposures' ids are a survey's only clock,
@@ -32,11 +31,7 @@ public sealed interface Rider {
   /** Declares one of the survey's own columns. */
   record NewColumn(Column column) implements Rider {
     public NewColumn {
-      BadInput.require(
-          column.name().matches("[A-Za-z_]\\w{0,63}"),
-          "a column's name is up to 64 letters, digits and _, and starts with no digit; '"
-              + column.name()
-              + "' is not");
+      Column.requireName(column.name());
     }
 
     @Override

@@ -46,6 +46,10 @@ final class Names {
     return Optional.ofNullable(FIELDS.get(name.replaceAll("^\"(.*)\"$", "$1")));
   }
 
+  static List<String> own() {
+    return Stream.of(FIELDS.keySet(), FUNCTIONS, KEYWORDS).flatMap(it -> it.stream()).toList();
+  }
+
   /** What to tell someone who wrote a name that does not exist. */
   static String advice(String unknown) {
     String name = unknown.replace("\"", "").toLowerCase(Locale.ROOT);

@@ -1,5 +1,7 @@
 package skytile.filter;
 
+import java.util.List;
+
 /**
  * Passes alerts for which an SQL condition is true. The language is in docs/reference/filters.md.
  */
@@ -27,6 +29,11 @@ public final class Where extends Filter {
    */
   public static Where parse(String text) {
     return new Where(new Compiler(new WhereText(text)), text);
+  }
+
+  /** The fields, functions and words that it has in every survey. */
+  public static List<String> ownNames() {
+    return Names.own();
   }
 
   public String text() {

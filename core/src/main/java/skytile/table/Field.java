@@ -101,6 +101,11 @@ public enum Field {
     return key.equals(ColumnNames.key(label)) || aliasKeys.contains(key);
   }
 
+  /** Whether tables take two names for spellings of one, such as fluxErr and FLUX_ERR. */
+  public static boolean areAlike(String name, String other) {
+    return ColumnNames.key(name).equals(ColumnNames.key(other));
+  }
+
   /** Its other names, each as a {@link ColumnNames#key}. */
   List<String> aliasKeys() {
     return aliasKeys;

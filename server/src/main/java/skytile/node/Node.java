@@ -28,6 +28,7 @@ import skytile.publish.kafka.KafkaSettings;
 import skytile.save.access.ClusterLedger;
 import skytile.save.raft.RatisLog;
 import skytile.save.register.RegisterStore;
+import skytile.serve.api.ColumnRoutes;
 import skytile.serve.api.LastLostRoute;
 import skytile.serve.api.MemberRoutes;
 import skytile.serve.api.PointingRoute;
@@ -115,6 +116,7 @@ final class Node {
     ClusterLedger ledger = services.ledger();
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
     own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
+    own.add(ColumnRoutes.declaring(ledger));
     own.add(LastLostRoute.of(ledger));
     own.add(PointingRoute.of(services.pointings()::announce));
     own.add(

@@ -1,8 +1,10 @@
 package skytile.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +19,8 @@ import skytile.world.BadInput;
 
 /** The options that name a running cluster, for every command that talks to one. */
 final class ClusterOptions {
+  private static final Duration ORDER_PATIENCE = Duration.ofSeconds(30);
+
   @Option(names = "--dir", paramLabel = "DIR", description = "The folder of a local cluster.")
   private @Nullable Path dir;
 
@@ -84,6 +88,13 @@ final class ClusterOptions {
             .or(() -> dir().map(at -> new ClusterFolder(at).tokens().current(Tokens.Role.ADMIN)))
             .map(endpoints::withToken)
             .orElseThrow(() -> new BadInput("give the administration token, with --token-file")));
+  }
+
+  /** Posts an order that is safe to repeat, until some node answers, and gives that answer. */
+  JsonNode order(String target) throws InterruptedException {
+    try (Client admin = admin()) {
+      return admin.post(target, ORDER_PATIENCE).succeeded().json();
+    }
   }
 
   Client client() {

@@ -49,6 +49,7 @@ public final class Main {
           IngestCommand.class,
           SealCommand.class,
           PointCommand.class,
+          ColumnsCommand.class,
           StatusCommand.class,
           GoOnCommand.class,
           ResendCommand.class,

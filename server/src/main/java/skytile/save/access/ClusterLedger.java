@@ -87,7 +87,12 @@ public final class ClusterLedger implements LedgerClient {
 
   /** Logs a rider, which takes effect with the next exposure that is saved as new. */
   public CompletableFuture<Outlook> add(Rider rider) {
-    return order(new OutlookService.AddRider(rider));
+    return add(List.of(rider));
+  }
+
+  /** Logs all of these that are not logged yet, or none. */
+  public CompletableFuture<Outlook> add(List<Rider> riders) {
+    return order(new OutlookService.AddRiders(riders));
   }
 
   /** Logs the operator's word that the last loss took the exposures up to this one. */

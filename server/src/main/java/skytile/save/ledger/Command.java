@@ -211,6 +211,6 @@ public sealed interface Command {
   /** The operator's word that the last loss took the exposures up to this one. */
   record LostThrough(long exposureId) implements Command {}
 
-  /** Adds a rider to those that await the next exposure, unless it is logged already. */
-  record Ride(Rider rider) implements Command {}
+  /** Adds riders to those that await the next exposure: all that are not logged yet, or none. */
+  record Ride(List<Rider> riders) implements Command {}
 }

@@ -24,8 +24,10 @@ public final class OutlookService {
   /** The outlook, after a quorum read. */
   public record GetOutlook() implements Request<Outlook> {}
 
-  /** Logs a rider, unless it is logged. Fails as {@code BadInput} if it cannot be. */
-  public record AddRider(Rider rider) implements Request<Outlook> {}
+  /**
+   * Logs those that are not logged. If one cannot be, it logs none and fails as {@code BadInput}.
+   */
+  public record AddRiders(List<Rider> riders) implements Request<Outlook> {}
 
   /** The operator's word that the last loss took the exposures up to this one. */
   public record StateLastLost(long exposureId) implements Request<Outlook> {}
@@ -48,7 +50,7 @@ public final class OutlookService {
     stateMachine.onChange(this::noteEarlyLoss);
     stateMachine.onChange(this::noteLoss);
     peers.handleOnLoop(GetOutlook.class, _ -> whenNoted(() -> completedFuture(outlook())));
-    peers.handleOnLoop(AddRider.class, ask -> whenNoted(() -> add(ask.rider())));
+    peers.handleOnLoop(AddRiders.class, ask -> whenNoted(() -> add(ask.riders())));
     peers.handleOnLoop(StateLastLost.class, ask -> whenNoted(() -> lostThrough(ask.exposureId())));
   }
 
@@ -113,31 +115,28 @@ public final class OutlookService {
     return stateMachine.ledger().outlook();
   }
 
-  private CompletableFuture<Outlook> add(Rider rider) {
-    return isLogged(rider)
+  private CompletableFuture<Outlook> add(List<Rider> added) {
+    return areLogged(added)
         ? completedFuture(outlook())
         : stateMachine
-            .record(new Command.Ride(rider))
+            .record(new Command.Ride(added))
             .thenCompose(
                 _ ->
-                    isLogged(rider)
+                    areLogged(added)
                         ? completedFuture(outlook())
                         : Futures.unavailable("the ledger changed meanwhile"));
   }
 
-  /** Throws {@link BadInput} if it is not, and cannot be. */
-  private boolean isLogged(Rider rider) {
+  /** Throws {@link BadInput} if they are not, and cannot be. */
+  private boolean areLogged(List<Rider> added) {
     WaitingRiders riders = stateMachine.ledger().riders();
-    if (riders.isLogged(rider)) {
-      return true;
-    }
     riders
-        .objection(rider)
+        .objection(added)
         .ifPresent(
             why -> {
               throw new BadInput(why);
             });
-    return false;
+    return riders.unlogged(added).isEmpty();
   }
 
   private CompletableFuture<Outlook> lostThrough(long exposureId) {

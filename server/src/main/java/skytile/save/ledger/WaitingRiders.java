@@ -1,13 +1,18 @@
 package skytile.save.ledger;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Rider;
+import skytile.table.Field;
 
 /** The riders that are logged, and that no saved exposure carries. */
 final class WaitingRiders {
@@ -25,37 +30,65 @@ final class WaitingRiders {
     return List.copyOf(waiting);
   }
 
-  /** Whether it waits, or has taken effect. */
-  boolean isLogged(Rider rider) {
-    return afterCarried(waiting).map(Rider::label).anyMatch(rider.label()::equals);
+  /** Those that neither wait nor have taken effect, each once. */
+  List<Rider> unlogged(List<Rider> riders) {
+    Set<String> labels =
+        afterCarried(waiting).map(Rider::label).collect(toCollection(HashSet::new));
+    return riders.stream().filter(it -> labels.add(it.label())).toList();
   }
 
-  /** Why a rider that is not logged may not be. */
-  Optional<String> objection(Rider rider) {
-    if (rider.label().length() + waiting.stream().mapToInt(it -> it.label().length()).sum()
+  /** Why those of these riders that are not logged may not all be. */
+  Optional<String> objection(List<Rider> riders) {
+    List<Rider> next = new ArrayList<>(waiting);
+    for (Rider rider : unlogged(riders)) {
+      Optional<String> why = objection(rider, next);
+      if (why.isPresent()) {
+        return why;
+      }
+      next.add(rider);
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> objection(Rider rider, List<Rider> before) {
+    if (rider.label().length() + before.stream().mapToInt(it -> it.label().length()).sum()
         > MAX_LABEL_CHARS) {
       return Optional.of(
           "%s columns and withdrawals await the next exposure, which can take no more; try again after it"
               .formatted(waiting.size()));
     }
     return switch (rider) {
-      case Rider.NewColumn(Column column) -> objection(column);
+      case Rider.NewColumn(Column column) -> objection(column, edition(0, before).columns());
       case Rider.Withdrawal withdrawal ->
           Optional.of("exposure " + withdrawal.exposureId() + " is not saved")
               .filter(_ -> !mayBeSaved(withdrawal));
     };
   }
 
-  private Optional<String> objection(Column added) {
-    List<Column> columns = edition(0, waiting).columns();
-    return columns.stream()
-        .filter(it -> it.name().equalsIgnoreCase(added.name()))
-        .map(it -> "the column " + it + " is declared already, and cannot be changed")
+  private Optional<String> objection(Column added, List<Column> before) {
+    return before.stream()
+        .filter(it -> Field.areAlike(it.name(), added.name()))
         .findAny()
+        .map(rival -> clash(added, rival))
         .or(
             () ->
-                Optional.of("a survey may declare " + Column.MAX_COUNT + " columns in all")
-                    .filter(_ -> columns.size() >= Column.MAX_COUNT));
+                Optional.of(
+                        "a survey may declare %s columns in all, and %s would be one more"
+                            .formatted(Column.MAX_COUNT, added.name()))
+                    .filter(_ -> before.size() >= Column.MAX_COUNT));
+  }
+
+  private String clash(Column added, Column rival) {
+    return "%s clashes with %s%s%s"
+        .formatted(
+            added,
+            rival,
+            edition(0, waiting).columns().contains(rival)
+                ? ", which is declared already, and cannot be changed"
+                : "",
+            rival.name().equals(added.name())
+                ? ""
+                : "; names must differ by more than letter case and _");
   }
 
   /** No loss reaches below the base, so there the look-up that gave its content still holds. */
@@ -67,9 +100,10 @@ final class WaitingRiders {
             .isPresent();
   }
 
-  void add(Rider rider) {
-    if (!isLogged(rider) && objection(rider).isEmpty()) {
-      waiting.add(rider);
+  /** Adds all that are not logged, or none. */
+  void add(List<Rider> riders) {
+    if (objection(riders).isEmpty()) {
+      waiting.addAll(unlogged(riders));
     }
   }
 
@@ -78,7 +112,7 @@ final class WaitingRiders {
    * of exposures that were cut off. A withdrawal among them may await its own exposure's return.
    */
   void putBack(List<Rider> riders) {
-    waiting.addAll(0, riders.stream().filter(it -> !isLogged(it)).toList());
+    waiting.addAll(0, unlogged(riders));
   }
 
   /** The edition of the next exposure, if it takes these. */

@@ -23,6 +23,7 @@ public final class PublicApi {
       LedgerClient ledger, Lookups lookups, Optional<Publisher> kafka) {
     return Stream.of(
             new StatusRoutes(ledger, kafka).routes(),
+            List.of(ColumnRoutes.listing(ledger)),
             new LookupRoutes(lookups).routes(),
             new ConeRoutes(lookups).routes(),
             List.of(new OutburstRoute(ledger, lookups.streams()).route()),

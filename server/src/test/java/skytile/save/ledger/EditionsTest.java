@@ -92,7 +92,7 @@ class EditionsTest {
   @Test
   void anUploadThatWasReadUnderOtherColumnsIsVoid() {
     save(1, Terms.NONE);
-    ledger.riders().add(new Rider.NewColumn(WIDTH));
+    ledger.riders().add(List.of(new Rider.NewColumn(WIDTH)));
     assertThat(save(2, Terms.NONE)).contains(new Admission.OtherColumns(List.of(WIDTH)));
     assertThat(ledger.lastSaved()).isOne();
 
@@ -106,19 +106,21 @@ class EditionsTest {
   void aColumnIsNeverChangedAndTheirNumberIsBounded() {
     IntStream.rangeClosed(0, Column.MAX_COUNT)
         .mapToObj(n -> new Column("c".repeat(60) + (1000 + n), Column.Type.BOOLEAN, true))
-        .forEach(it -> ledger.riders().add(new Rider.NewColumn(it)));
+        .forEach(it -> ledger.riders().add(List.of(new Rider.NewColumn(it))));
     List<Column> columns = ledger.outlook().edition().columns();
     assertThat(columns).hasSize(Column.MAX_COUNT);
     Column changed = new Column(columns.getFirst().name(), Column.Type.INT, true);
-    assertThat(ledger.riders().objection(new Rider.NewColumn(changed)).orElseThrow())
+    assertThat(ledger.riders().objection(List.of(new Rider.NewColumn(changed))).orElseThrow())
         .contains("cannot be changed");
   }
 
   @Test
   void aResendIsToldWhichRidersAreMissing() {
     save(1, Terms.NONE);
-    ledger.riders().add(new Rider.NewColumn(WIDTH));
-    ledger.riders().add(new Rider.Withdrawal(1, sent(1).hash(), List.of(1, 2, 3, 7), "clouds"));
+    ledger.riders().add(List.of(new Rider.NewColumn(WIDTH)));
+    ledger
+        .riders()
+        .add(List.of(new Rider.Withdrawal(1, sent(1).hash(), List.of(1, 2, 3, 7), "clouds")));
     save(2, new Terms(List.of(WIDTH), Optional.empty(), Optional.empty()));
     Terms again = new Terms(List.of(WIDTH), UploadReceipt.of(row(2)), UploadReceipt.of(row(1)));
 
@@ -136,7 +138,7 @@ class EditionsTest {
       save(1, Terms.NONE);
       save(2, Terms.NONE);
       Rider withdrawal = new Rider.Withdrawal(2, sent(2).hash(), List.of(), "clouds");
-      ledger.riders().add(withdrawal);
+      ledger.riders().add(List.of(withdrawal));
       save(3, Terms.NONE);
       ledger.cut(new Command.Cut(0, 0, 1));
       save(2, Terms.NONE);
@@ -157,17 +159,17 @@ class EditionsTest {
   @Test
   void aBackupCarriesTheRidersThatHaveLeftAndThoseThatWait() {
     Rider waiting = new Rider.NewColumn(new Column("depth", Column.Type.INT, false));
-    ledger.riders().add(new Rider.NewColumn(WIDTH));
-    ledger.riders().add(waiting);
+    ledger.riders().add(List.of(new Rider.NewColumn(WIDTH)));
+    ledger.riders().add(List.of(waiting));
     BackupContents contents = BackupContents.empty(MAP.charter()).with(ledger.outlook());
     ledger = founded(FeatureLevel.EDITIONS);
-    ledger.riders().add(new Rider.NewColumn(WIDTH));
+    ledger.riders().add(List.of(new Rider.NewColumn(WIDTH)));
     for (long id = 1; id <= 2; id++) {
       save(id, new Terms(List.of(WIDTH), Optional.empty(), Optional.empty()));
       decide(id);
       contents = contents.plus(contents.next(row(id)));
     }
-    ledger.riders().add(waiting);
+    ledger.riders().add(List.of(waiting));
     Outlook before = ledger.outlook();
 
     Loss loss = new Loss(NOW_MJD, 9);

@@ -1,0 +1,49 @@
+package skytile.serve.api;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import skytile.exposure.Column;
+import skytile.exposure.Rider;
+import skytile.save.access.ClusterLedger;
+import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Outlook;
+import skytile.serve.http.Call;
+import skytile.serve.http.Query;
+import skytile.serve.http.Response;
+import skytile.serve.http.Route;
+
+/** Lists and declares a survey's own columns. Both answer with those of the next new exposure. */
+public final class ColumnRoutes {
+  private record Listed(String name, String type, boolean history) {}
+
+  private ColumnRoutes() {}
+
+  static Route listing(LedgerClient ledger) {
+    return Route.get("/v1/columns", _ -> answer(Call.await(ledger.outlook()))).asVital();
+  }
+
+  public static Route declaring(ClusterLedger ledger) {
+    return Route.of(
+            "POST", "/v1/admin/columns", call -> answer(Call.await(ledger.add(declared(call)))))
+        .taking("add")
+        .needing(Route.Access.ADMIN);
+  }
+
+  private static List<Rider> declared(Call call) {
+    String list = call.query().text("add").orElseThrow(() -> Query.missing("add"));
+    return Arrays.stream(list.split(",", -1))
+        .map(Column::parse)
+        .map(TakenNames::requireFree)
+        .<Rider>map(Rider.NewColumn::new)
+        .toList();
+  }
+
+  private static Response answer(Outlook outlook) {
+    List<Listed> columns =
+        outlook.edition().columns().stream()
+            .map(it -> new Listed(it.name(), it.type().label(), it.history()))
+            .toList();
+    return Response.json(200, Map.of("columns", columns));
+  }
+}
