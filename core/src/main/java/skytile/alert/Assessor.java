@@ -134,7 +134,7 @@ final class Assessor {
   }
 
   /** The limit on pile-ups keeps an exposure's twins few enough to hold. */
-  private Assessment readPages(PagedCurve paged, long exposureId) {
+  Assessment readPages(PagedCurve paged, long exposureId) {
     Curve twins = new Curve(false, 0);
     twins.startObject(exposureId, exposureId);
     twins.add(paged.page(Ids.lastOf(exposureId - 1), exposureId, Integer.MAX_VALUE), 0);

@@ -71,9 +71,14 @@ final class Compiler {
   }
 
   Condition compile() {
+    return compile(Typing::condition);
+  }
+
+  /** Compiles any expression, and checks its type. */
+  <T> T compile(java.util.function.Function<Term, T> typing) {
     Expression tree = text.parse();
     try {
-      return condition(tree);
+      return typing.apply(term(tree));
     } catch (BadInput e) {
       throw text.mistake(character, String.valueOf(e.getMessage()));
     }
@@ -149,7 +154,7 @@ final class Compiler {
 
   private Term field(Column column) {
     fieldsRead++;
-    return Names.field(column.getColumnName()).orElseThrow(Compiler::unsupported);
+    return text.names.field(column.getColumnName()).orElseThrow(Compiler::unsupported);
   }
 
   private Term signed(SignedExpression signed) {
@@ -262,9 +267,9 @@ final class Compiler {
     return Condition.isIn(whole, set, areObjects ? nearAnchors(set) : Scope.ANYWHERE);
   }
 
-  private static boolean isField(Expression node, String name) {
+  private boolean isField(Expression node, String name) {
     return node instanceof Column column
-        && Names.field(column.getColumnName()).equals(Names.field(name));
+        && text.names.field(column.getColumnName()).equals(text.names.field(name));
   }
 
   /** An object's id names its anchor, so its alerts lie in the fields around that. */
@@ -306,6 +311,12 @@ final class Compiler {
         double[] values = constants(arguments, 3, "cone(ra, dec, arcsec)");
         yield Watchlist.cone(values[0], values[1], values[2]).condition;
       }
+      case "separation" -> {
+        double[] values = constants(arguments, 2, "separation(ra, dec)");
+        fieldsRead++;
+        spend(Derived.ALTITUDE_STEPS);
+        yield ObjectNames.separation(values[0], values[1]);
+      }
       case "altitude" -> {
         double[] values = constants(arguments, 2, "altitude(lon, lat)");
         steps += Derived.ALTITUDE_STEPS;
@@ -320,7 +331,8 @@ final class Compiler {
         steps += Derived.HOURS_VISIBLE_STEPS;
         yield Derived.hoursVisible(observer, values[2]);
       }
-      default -> throw new BadInput("the functions are " + String.join(", ", Names.FUNCTIONS));
+      default ->
+          throw new BadInput("the functions are " + String.join(", ", text.names.functions()));
     };
   }
 

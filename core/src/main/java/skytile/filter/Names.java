@@ -39,11 +39,23 @@ final class Names {
     FIELDS.put("galLat", Derived.GAL_LAT);
   }
 
-  private Names() {}
+  static final Names OF_ALERTS = new Names(FIELDS, FUNCTIONS);
+
+  private final Map<String, Term> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final List<String> functions;
+
+  Names(Map<String, Term> fields, List<String> functions) {
+    this.fields.putAll(fields);
+    this.functions = functions;
+  }
+
+  List<String> functions() {
+    return functions;
+  }
 
   /** The field of this name, which may be in double quotes. */
-  static Optional<Term> field(String name) {
-    return Optional.ofNullable(FIELDS.get(name.replaceAll("^\"(.*)\"$", "$1")));
+  Optional<Term> field(String name) {
+    return Optional.ofNullable(fields.get(name.replaceAll("^\"(.*)\"$", "$1")));
   }
 
   static List<String> own() {
@@ -51,7 +63,7 @@ final class Names {
   }
 
   /** What to tell someone who wrote a name that does not exist. */
-  static String advice(String unknown) {
+  String advice(String unknown) {
     String name = unknown.replace("\"", "").toLowerCase(Locale.ROOT);
     if (name.matches("[ugrizy]")) {
       return "A band goes in single quotes: '" + name + "'";
@@ -60,14 +72,14 @@ final class Names {
         new DamerauLevenshteinDistance(1 + Math.min(name.length(), 12) / 3);
     Comparator<String> byEdits =
         Comparator.comparing(known -> edits.apply(name, known.toLowerCase(Locale.ROOT)));
-    return Stream.of(FIELDS.keySet(), FUNCTIONS, KEYWORDS)
+    return Stream.of(fields.keySet(), functions, KEYWORDS)
         .flatMap(known -> known.stream())
         .filter(known -> edits.apply(name, known.toLowerCase(Locale.ROOT)) >= 0)
         .min(byEdits)
         .map(known -> "Did you mean " + known + "?")
         .orElse(
             "The fields are %s, and the functions %s"
-                .formatted(String.join(", ", FIELDS.keySet()), String.join(", ", FUNCTIONS)));
+                .formatted(String.join(", ", fields.keySet()), String.join(", ", functions)));
   }
 
   private static Term termOf(AlertField field) {

@@ -89,7 +89,7 @@ public final class Sieve {
     Hits hits = new Hits(maxRows);
     for (int first = 0; first < alerts.size(); first += BLOCK_ROWS) {
       int size = Math.min(BLOCK_ROWS, alerts.size() - first);
-      new Block(new TestedRows(alerts, first, null, size)).sift(hits);
+      new Block(new TestedRows(alerts, first, null, size, null)).sift(hits);
     }
     return hits.sifted();
   }

@@ -5,18 +5,21 @@ import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
+import skytile.alert.ObjectRows;
 
 /**
  * The rows that a term is worked out for, numbered from 0.
  *
  * @param rows their rows among the alerts, or null if they lie side by side from {@code first} on
+ * @param objects if the rows are objects'. The alerts then have at most their positions
  */
-record TestedRows(AlertColumns alerts, int first, int @Nullable [] rows, int size) {
+record TestedRows(
+    AlertColumns alerts, int first, int @Nullable [] rows, int size, @Nullable ObjectRows objects) {
   /** For terms that read no field. */
   static final TestedRows NO_FIELDS = of(AlertColumns.of(Map.of(), Map.of(), 1));
 
   static TestedRows of(AlertColumns alerts) {
-    return new TestedRows(alerts, 0, null, alerts.size());
+    return new TestedRows(alerts, 0, null, alerts.size(), null);
   }
 
   boolean hasAllAlerts() {
@@ -37,7 +40,7 @@ record TestedRows(AlertColumns alerts, int first, int @Nullable [] rows, int siz
       row = chosen.nextSetBit(row + 1);
       some[each] = alertRow(row);
     }
-    return new TestedRows(alerts, 0, some, count);
+    return new TestedRows(alerts, 0, some, count, objects);
   }
 
   /** Its part of a column of all the alerts. */

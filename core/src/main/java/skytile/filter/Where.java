@@ -28,7 +28,7 @@ public final class Where extends Filter {
    * @throws skytile.world.BadInput with the place of the mistake, and a remedy
    */
   public static Where parse(String text) {
-    return new Where(new Compiler(new WhereText(text)), text);
+    return new Where(new Compiler(new WhereText("where", text, Names.OF_ALERTS)), text);
   }
 
   /** The fields, functions and words that it has in every survey. */

@@ -43,18 +43,23 @@ final class WhereText {
     OPERATOR
   }
 
+  final Names names;
+  private final String parameter;
   private final String text;
 
-  WhereText(String text) {
+  /** Its mistakes are reported under the parameter's name. */
+  WhereText(String parameter, String text, Names names) {
     if (text.length() > MAX_LENGTH) {
       throw new BadInput(
-          "where has %s characters, and the limit is %s. Send many positions as a watchlist"
-              .formatted(text.length(), MAX_LENGTH));
+          "%s has %s characters, and the limit is %s. Send many positions as a watchlist"
+              .formatted(parameter, text.length(), MAX_LENGTH));
     }
     if (text.isBlank()) {
       throw new BadInput("where is empty: give a condition, such as snr > 10, or leave it out");
     }
+    this.parameter = parameter;
     this.text = text;
+    this.names = names;
   }
 
   Expression parse() {
@@ -77,7 +82,8 @@ final class WhereText {
     String before = text.substring(Math.max(0, at - EXCERPT), at);
     String after = text.substring(at, Math.min(text.length(), at + EXCERPT));
     return new BadInput(
-        "where, at character %s (%s >>>%s): %s".formatted(at + 1, before.strip(), after, problem));
+        "%s, at character %s (%s >>>%s): %s"
+            .formatted(parameter, at + 1, before.strip(), after, problem));
   }
 
   // With tabs for all blanks, empty lines end no statement, and 0x1 AND is not read as 0x1A ND.
@@ -136,10 +142,10 @@ final class WhereText {
     if (OPERATORS.contains(word) || Names.KEYWORDS.contains(word)) {
       return Kind.OPERATOR;
     }
-    if (Names.FUNCTIONS.stream().anyMatch(token.image::equalsIgnoreCase)) {
+    if (names.functions().stream().anyMatch(token.image::equalsIgnoreCase)) {
       return Kind.FUNCTION;
     }
-    if (Names.field(token.image).isPresent()
+    if (names.field(token.image).isPresent()
         || NUMBER.matcher(word).matches()
         || word.startsWith("'")) {
       return Kind.VALUE;
@@ -152,7 +158,7 @@ final class WhereText {
       case "DETECTION" -> throw mistake(at, "name the detection's fields alone, as in flux > 0");
       default ->
           throw word.matches("\"?[A-Z_].*")
-              ? mistake(at, "there is no such name. " + Names.advice(token.image))
+              ? mistake(at, "there is no such name. " + names.advice(token.image))
               : unexpected(token);
     };
   }

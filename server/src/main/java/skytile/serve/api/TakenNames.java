@@ -29,7 +29,7 @@ public final class TakenNames {
           new Use(
               "a word of queries", "TRUE FALSE NULL SELECT TOP AS FROM WHERE ORDER BY ASC DESC"),
           new Use("a column of light curves", "row name magErr withdrawn limitFlux limitMag"),
-          new Use("a column of objects", "nDetections lastMjd lastBand lastFlux"),
+          new Use("a column of objects", "nDetections lastMjd lastBand lastFlux separation"),
           new Use(
               "a column of objects", inEachBand("n", "lastFlux", "minFlux", "maxFlux", "meanFlux")),
           new Use("a column of HATS catalogs", "_healpix_29 Norder Dir Npix"));

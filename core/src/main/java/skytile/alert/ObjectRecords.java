@@ -1,0 +1,60 @@
+package skytile.alert;
+
+import java.util.Arrays;
+import java.util.List;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryData;
+import skytile.alert.ObjectColumn.Type;
+import skytile.exposure.Band;
+
+/** Objects' rows as flat Avro records, which every writer of tables takes. */
+public final class ObjectRecords {
+  /** No value takes more, with its branch. */
+  public static final int MAX_VALUE_BYTES = 11;
+
+  private static final Schema BAND =
+      Schema.createEnum(
+          "Band", null, "skytile", Arrays.stream(Band.values()).map(Band::letter).toList());
+
+  private ObjectRecords() {}
+
+  public static Schema schema(List<Schema.Field> fields) {
+    return Schema.createRecord("SkyObject", null, "skytile", false, fields);
+  }
+
+  public static Schema.Field field(ObjectColumn column) {
+    Schema type =
+        column.type() == Type.BAND
+            ? BAND
+            : Schema.create(Schema.Type.valueOf(column.type().name()));
+    return column.mayBeNull()
+        ? new Schema.Field(
+            column.name(),
+            Schema.createUnion(Schema.create(Schema.Type.NULL), type),
+            column.description(),
+            Schema.Field.NULL_DEFAULT_VALUE)
+        : new Schema.Field(column.name(), type, column.description());
+  }
+
+  /** Writes one value as its {@link #field}, and gives the offset after it. */
+  public static int write(ObjectRows rows, int column, int row, byte[] out, int offset) {
+    ObjectColumn about = rows.schema().columns().get(column);
+    int at = offset;
+    if (about.mayBeNull()) {
+      boolean isNull = rows.isNull(column, row);
+      at += BinaryData.encodeInt(isNull ? 0 : 1, out, at);
+      if (isNull) {
+        return at;
+      }
+    }
+    long cell = rows.cells(column)[row];
+    return at
+        + switch (about.type()) {
+          case BOOLEAN -> BinaryData.encodeBoolean(cell != 0, out, at);
+          case INT, LONG, BAND -> BinaryData.encodeLong(cell, out, at);
+          case FLOAT ->
+              BinaryData.encodeFloat((float) ObjectRows.realOf(Type.FLOAT, cell), out, at);
+          case DOUBLE -> BinaryData.encodeDouble(ObjectRows.realOf(Type.DOUBLE, cell), out, at);
+        };
+  }
+}

@@ -1,0 +1,141 @@
+package skytile.alert;
+
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import skytile.alert.ObjectColumn.Type;
+import skytile.exposure.Band;
+import skytile.exposure.Column;
+import skytile.sky.Healpix;
+import skytile.sky.Position;
+
+/**
+ * Some objects' rows, as columns that are fetched when they are first wanted. For one thread at a
+ * time.
+ *
+ * <p>Every value is a <em>cell</em> of 64 bits: a whole number, a band's code or a boolean as it
+ * is, a float as its bits, and a double as its bits plus 1, which keeps -0 apart from {@link
+ * #NULL}. A survey's own long may be any number, so the <em>marks</em> say in which of its columns
+ * that cell is a value. They have a bit for each, and pass for columns with indexes below 0.
+ */
+public final class ObjectRows {
+  public static final long NULL = Long.MIN_VALUE;
+
+  /** The index of the first column of marks. */
+  public static final int FIRST_MARKS = -Column.MAX_COUNT / Long.SIZE;
+
+  private final ObjectSchema schema;
+  private final int size;
+  private final IntFunction<long[]> source;
+  private final long[] @Nullable [] fetched;
+
+  /** The source gives a column's cells. It is not asked for positions, which follow from ids. */
+  public ObjectRows(ObjectSchema schema, int size, IntFunction<long[]> source) {
+    this.schema = schema;
+    this.size = size;
+    this.source = source;
+    fetched = new long[schema.columns().size() - FIRST_MARKS][];
+  }
+
+  static long cellOf(float value) {
+    return Float.isNaN(value) ? NULL : Float.floatToRawIntBits(value);
+  }
+
+  static long cellOf(double value) {
+    return Double.isNaN(value) ? NULL : Double.doubleToRawLongBits(value) + 1;
+  }
+
+  /** The nearest double, or NaN for a null. */
+  public static double realOf(Type type, long cell) {
+    if (cell == NULL) {
+      return Double.NaN;
+    }
+    return type == Type.FLOAT
+        ? Float.intBitsToFloat((int) cell)
+        : type == Type.DOUBLE ? Double.longBitsToDouble(cell - 1) : (double) cell;
+  }
+
+  public ObjectSchema schema() {
+    return schema;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public long[] ids() {
+    return cells(ObjectSchema.OBJECT_ID);
+  }
+
+  /** One for each row. Nobody changes them. */
+  public long[] cells(int column) {
+    long[] cells = fetched[column - FIRST_MARKS];
+    if (cells == null) {
+      boolean isPosition = column == ObjectSchema.RA || column == ObjectSchema.DEC;
+      cells = isPosition ? place(column) : source.apply(column);
+      fetched[column - FIRST_MARKS] = cells;
+    }
+    return cells;
+  }
+
+  private long[] place(int column) {
+    long[] ids = ids();
+    long[] ra = new long[size];
+    long[] dec = new long[size];
+    for (int row = 0; row < size; row++) {
+      Position anchor = Healpix.centre(ids[row]);
+      ra[row] = cellOf(anchor.raDeg());
+      dec[row] = cellOf(anchor.decDeg());
+    }
+    fetched[ObjectSchema.RA - FIRST_MARKS] = ra;
+    fetched[ObjectSchema.DEC - FIRST_MARKS] = dec;
+    return column == ObjectSchema.RA ? ra : dec;
+  }
+
+  /** A new array of a column's values, with NaN for null. */
+  public double[] reals(int column) {
+    Type type = schema.columns().get(column).type();
+    long[] cells = cells(column);
+    double[] reals = new double[size];
+    for (int row = 0; row < size; row++) {
+      reals[row] = realOf(type, cells[row]);
+    }
+    return reals;
+  }
+
+  public boolean isNull(int column, int row) {
+    int number = column - ObjectSchema.ofDeclared(0);
+    return cells(column)[row] == NULL
+        && (number < 0 || (cells(FIRST_MARKS + number / Long.SIZE)[row] & 1L << number) == 0);
+  }
+
+  /** A Boolean, an Integer, a Long, a Float, a Double, or a band's letter. */
+  public @Nullable Object value(int column, int row) {
+    if (isNull(column, row)) {
+      return null;
+    }
+    long cell = cells(column)[row];
+    return switch (schema.columns().get(column).type()) {
+      case BOOLEAN -> cell != 0;
+      case INT -> (int) cell;
+      case LONG -> cell;
+      case FLOAT -> (float) realOf(Type.FLOAT, cell);
+      case DOUBLE -> realOf(Type.DOUBLE, cell);
+      case BAND -> Band.ofCode((int) cell).letter();
+    };
+  }
+
+  /** These of the rows, in this order. */
+  public ObjectRows select(int[] rows) {
+    return new ObjectRows(
+        schema,
+        rows.length,
+        column -> {
+          long[] all = cells(column);
+          long[] some = new long[rows.length];
+          for (int row = 0; row < some.length; row++) {
+            some[row] = all[rows[row]];
+          }
+          return some;
+        });
+  }
+}

@@ -1,0 +1,170 @@
+package skytile.alert;
+
+import static skytile.alert.ObjectRows.FIRST_MARKS;
+import static skytile.alert.ObjectRows.cellOf;
+import static skytile.alert.ObjectSchema.ofBand;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongToIntFunction;
+import skytile.alert.Assessor.Assessment;
+import skytile.coverage.LastLimits;
+import skytile.exposure.Curve;
+import skytile.exposure.CurveSource;
+import skytile.exposure.DetectionCodec;
+import skytile.exposure.Exposure;
+import skytile.exposure.ExtraCells;
+import skytile.exposure.PagedCurve;
+import skytile.exposure.Withdrawals;
+import skytile.sky.Vector;
+
+/**
+ * The definition of an object's row: a function of its light curve up to an exposure, and of the
+ * withdrawals and columns that hold there. docs/reference/objects.md states it. Safe on any thread.
+ *
+ * @param recipes gives the recipe of an exposure
+ */
+public record ObjectWalk(
+    ObjectSchema schema, Withdrawals withdrawals, LongToIntFunction recipes, long asOf) {
+  private static final int PAGE_ROWS = 4096;
+
+  /**
+   * The rows of objects that were founded by then.
+   *
+   * @param curves just those objects', with all their extras
+   */
+  public ObjectRows rows(long[] objectIds, CurveSource curves) {
+    Filling filling = new Filling(objectIds, curves);
+    for (int object = 0; object < objectIds.length; object++) {
+      filling.fill(object, objectIds[object]);
+    }
+    long[][] cells = filling.cells;
+    return new ObjectRows(schema, objectIds.length, column -> cells[column - FIRST_MARKS]);
+  }
+
+  private final class Filling {
+    final long[][] cells;
+    private final CurveSource curves;
+    private final List<Assessor> assessors;
+    private final Curve curve = new Curve(false, 0);
+    private final CurveTotals totals = new CurveTotals(withdrawals, asOf);
+    private int object;
+
+    Filling(long[] objectIds, CurveSource curves) {
+      this.curves = curves;
+      assessors =
+          Recipe.ALL.stream()
+              .map(recipe -> new Assessor(recipe, curves, LastLimits.NONE, withdrawals, null))
+              .toList();
+      cells = new long[schema.columns().size() - FIRST_MARKS][objectIds.length];
+      cells[ObjectSchema.OBJECT_ID - FIRST_MARKS] = objectIds;
+      for (int column = 0; column < schema.columns().size(); column++) {
+        if (schema.columns().get(column).mayBeNull()) {
+          Arrays.fill(cells[column - FIRST_MARKS], ObjectRows.NULL);
+        }
+      }
+    }
+
+    void fill(int index, long objectId) {
+      object = index;
+      totals.clear();
+      curve.startObject(0, asOf);
+      Optional<PagedCurve> paged = curves.read(object, curve);
+      paged.ifPresentOrElse(this::addPages, () -> totals.add(curve));
+      if (totals.detections > 0) {
+        setTotals();
+      }
+      if (totals.newestPrimary >= 0) {
+        setAlert(
+            objectId,
+            paged.isEmpty() ? totals.newestPrimary : totals.newestPrimary % PAGE_ROWS,
+            paged);
+      }
+    }
+
+    /** It ends on the page that has the newest primary alert. */
+    private void addPages(PagedCurve paged) {
+      LongArrayList afterIds = new LongArrayList();
+      do {
+        afterIds.add(afterIds.isEmpty() ? 0 : curve.id(PAGE_ROWS - 1));
+        turnTo(paged, afterIds.topLong());
+        totals.add(curve);
+      } while (curve.size == PAGE_ROWS);
+      turnTo(paged, afterIds.getLong(totals.newestPrimary / PAGE_ROWS));
+    }
+
+    private void turnTo(PagedCurve paged, long afterId) {
+      curve.startObject(0, asOf);
+      curve.add(paged.page(afterId, asOf, PAGE_ROWS), 0);
+    }
+
+    private void setTotals() {
+      set(ObjectSchema.N_DETECTIONS, totals.detections);
+      set(ObjectSchema.N_NIGHTS, totals.nights());
+      set(ObjectSchema.FIRST_MJD, cellOf(totals.firstMjd));
+      set(ObjectSchema.LAST_MJD, cellOf(totals.lastMjd));
+      set(ObjectSchema.LAST_BAND, totals.lastBand);
+      set(ObjectSchema.LAST_FLUX, cellOf(totals.bands[totals.lastBand].lastFlux));
+      for (int code = 0; code < totals.bands.length; code++) {
+        CurveTotals.OfBand band = totals.bands[code];
+        if (band.detections > 0) {
+          set(ofBand(code, ObjectSchema.COUNT), band.detections);
+          set(ofBand(code, ObjectSchema.LAST), cellOf(band.lastFlux));
+          set(ofBand(code, ObjectSchema.MIN), cellOf(band.lowest));
+          set(ofBand(code, ObjectSchema.MAX), cellOf(band.highest));
+          set(ofBand(code, ObjectSchema.MEAN), cellOf((float) (band.sum / band.measured)));
+        }
+      }
+    }
+
+    /** Sets what the alert of this row of the curve said, when it was sent. */
+    private void setAlert(long objectId, int row, Optional<PagedCurve> paged) {
+      long exposureId = curve.exposureId[row];
+      Recipe recipe = Recipe.of(recipes.applyAsInt(exposureId));
+      Assessor assessor = assessors.get(recipe.version() - 1);
+      Vector anchor = assessor.startObject(object, objectId, exposureId);
+      // It lacks the last limit, so a long curve must not remember it for the alert itself.
+      Assessment alert =
+          paged.isPresent()
+              ? assessor.readPages(paged.get(), exposureId)
+              : assessor.of(curve, curve.firstRowOf(exposureId), Optional.empty());
+      DetectionCodec.Reader detection = curve.reader(row);
+      detection.next();
+      float score =
+          (recipe.isFirst() ? Score.RECIPE_1 : Score.RECIPE_2)
+              .of(
+                  Exposure.strength(detection.flux(), detection.fluxErr()),
+                  detection.flags(),
+                  (float) anchor.separationArcsec(Vector.of(detection.ra(), detection.dec())),
+                  alert.flaggedShare(),
+                  alert.summary());
+      set(ObjectSchema.SCORE, cellOf(score));
+      set(ObjectSchema.OUTBURST, cellOf(alert.outburst()));
+      set(ObjectSchema.RISE_30, cellOf(detection.flux() - alert.summary().flux30DaysAgo()));
+      set(ObjectSchema.RISE_180, cellOf(detection.flux() - alert.summary().flux180DaysAgo()));
+      for (ExtraCells extras = curve.extras.cells(row); extras.next(); ) {
+        setDeclared(extras);
+      }
+    }
+
+    private void setDeclared(ExtraCells extra) {
+      int column = ObjectSchema.ofDeclared(extra.number());
+      switch (extra.type()) {
+        case FLOAT -> set(column, cellOf(Float.intBitsToFloat((int) extra.bits())));
+        case DOUBLE -> set(column, cellOf(Double.longBitsToDouble(extra.bits())));
+        case BOOLEAN, INT, LONG -> {
+          set(column, extra.bits());
+          if (extra.bits() == ObjectRows.NULL) {
+            cells[extra.number() / Long.SIZE][object] |= 1L << extra.number();
+          }
+        }
+      }
+    }
+
+    private void set(int column, long cell) {
+      cells[column - FIRST_MARKS][object] = cell;
+    }
+  }
+}
