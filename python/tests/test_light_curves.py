@@ -37,6 +37,7 @@ def curves(cluster):
     table["mag"] = (31.4 - 2.5 * np.log10(size)).astype("float32")
     error = table["fluxErr"].where(table["fluxErr"] > 0)
     table["magErr"] = (2.5 / np.log(10) * error / size).astype("float32")
+    table["withdrawn"] = False
     return table
 
 

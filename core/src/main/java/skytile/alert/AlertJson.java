@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.commons.lang3.ArrayUtils;
@@ -97,11 +98,18 @@ public final class AlertJson {
     return areFirst || count == 0 ? json : ArrayUtils.addFirst(json, (byte) ',');
   }
 
-  /** Writes Avro detections into an open array. */
-  public static void writeDetections(JsonGenerator json, byte[] records) throws IOException {
+  /** Writes a light curve's Avro detections into an open array. */
+  public static void writeDetections(JsonGenerator json, byte[] records, LongPredicate isWithdrawn)
+      throws IOException {
     BinaryDecoder in = DecoderFactory.get().binaryDecoder(records, null);
-    while (!in.isEnd()) {
-      writeDetection(json, in);
+    for (var detection = new DetectionCodec.Reader(records, 0, records.length);
+        detection.next(); ) {
+      json.writeStartObject();
+      write(json, in, DETECTION);
+      if (isWithdrawn.test(detection.id())) {
+        json.writeBooleanField("withdrawn", true);
+      }
+      json.writeEndObject();
     }
   }
 

@@ -110,11 +110,11 @@ public final class ObjectState {
     return FIXED_BYTES + trail.heapBytes() + (long) Long.BYTES * withdrawnIds.length;
   }
 
-  /** Whether it can be brought up to an exposure. A withdrawal on the way changes the past. */
+  /** Whether it can be brought up to an exposure. A withdrawal nearby may change its past. */
   public boolean leadsTo(long exposureId, Recipe itsRecipe, Withdrawals withdrawals) {
     return through() < exposureId
         && itsRecipe.equals(recipe)
-        && !withdrawals.anyBegins(through(), exposureId);
+        && !withdrawals.reachesAnew(anchor, through(), exposureId);
   }
 
   Vector anchor() {

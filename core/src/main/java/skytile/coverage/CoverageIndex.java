@@ -37,6 +37,7 @@ public final class CoverageIndex {
   private final ChipCache chips;
   private final GapKeeper gaps;
   private volatile long through;
+  private volatile Withdrawals withdrawals = Withdrawals.NONE;
 
   /** The supplier opens a reader of the exposures that were added. It costs nothing until read. */
   public CoverageIndex(Supplier<Coverages> coverages, long cacheBytes) {
@@ -64,6 +65,16 @@ public final class CoverageIndex {
     Invariants.check(lastId > through, "exposures are indexed in order");
     exposures.add(packed);
     through = lastId;
+  }
+
+  /** Takes all the survey's withdrawals, before the exposures that carry them are added. */
+  public void heed(Withdrawals all) {
+    withdrawals = all;
+  }
+
+  /** At least those that hold for the exposures that have been added. */
+  public Withdrawals withdrawals() {
+    return withdrawals;
   }
 
   /** For alerts of the exposures that have been added. */
@@ -115,7 +126,7 @@ public final class CoverageIndex {
     bySquare.forEach(
         (square, objects) ->
             groups.add(new LimitScan.Group(objects, new Visits(0).with(near(square, asOf)))));
-    return new LimitScan(chips::open, anchors, groups);
+    return new LimitScan(chips::open, anchors, groups, withdrawals, asOf);
   }
 
   private synchronized long[] near(Square square, long lastId) {

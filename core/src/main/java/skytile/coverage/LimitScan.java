@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.exposure.Coverage;
+import skytile.exposure.Withdrawals;
 import skytile.sky.Position;
 import skytile.sky.Vector;
 
@@ -30,9 +31,18 @@ public final class LimitScan {
   private final Supplier<Coverages> coverages;
   private final Vector[] anchors;
   private final List<Group> groups;
+  private final Withdrawals withdrawals;
+  private final long asOf;
   private final List<List<UpperLimit>> limits;
 
-  LimitScan(Supplier<Coverages> coverages, Vector[] anchors, List<Group> groups) {
+  LimitScan(
+      Supplier<Coverages> coverages,
+      Vector[] anchors,
+      List<Group> groups,
+      Withdrawals withdrawals,
+      long asOf) {
+    this.withdrawals = withdrawals;
+    this.asOf = asOf;
     this.coverages = coverages;
     this.anchors = anchors;
     this.groups = groups;
@@ -94,8 +104,8 @@ public final class LimitScan {
             continue;
           }
           if (coverage == null) {
-            coverage = pages.of(visits.ids[at]);
-            map = usesMaps ? new ChipMap(coverage) : null;
+            coverage = pages.standing(visits.ids[at], withdrawals, asOf);
+            map = usesMaps && !coverage.isEmpty() ? new ChipMap(coverage) : null;
           }
           double flux =
               map == null

@@ -3,6 +3,7 @@ package skytile.coverage;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skytile.exposure.Coverage;
 import skytile.exposure.Withdrawals;
 import skytile.sky.Vector;
 import skytile.world.Bisection;
@@ -34,6 +35,12 @@ final class LimitSearch {
   private final ChipCache chips;
   private final Walk[] walks;
   private double startMjd = Double.NaN;
+
+  /** What is left of a withdrawn visit for some exposure's alerts. */
+  private record Remains(long visit, long asOf, Withdrawals withdrawals, Coverage chips) {}
+
+  /** The last that were read. Neighbours mostly end their walks at the same visit. */
+  private @Nullable Remains remains;
 
   // The object at hand.
   private final Walk[] near;
@@ -132,6 +139,16 @@ final class LimitSearch {
     return latest;
   }
 
+  private Coverage standing(long visit, long asOf, Coverages pages) {
+    if (remains == null
+        || remains.visit() != visit
+        || remains.asOf() != asOf
+        || !remains.withdrawals().equals(withdrawals)) {
+      remains = new Remains(visit, asOf, withdrawals, pages.standing(visit, withdrawals, asOf));
+    }
+    return remains.chips();
+  }
+
   /** It is quickest when each id is just below the one before. */
   private boolean isDetectedIn(long id) {
     if (detection >= 0 && detectedIn[detection] > id) {
@@ -227,12 +244,7 @@ final class LimitSearch {
       double flux = chips.limitAt(visits, at, anchor, pages, misses >= 4 * TESTED);
       long id = visits.ids[at];
       if (flux > 0 && withdrawals.touches(id, exposureId)) {
-        flux =
-            pages
-                .of(id)
-                .without(chip -> withdrawals.has(id, chip, exposureId))
-                .limitAt(anchor)
-                .orElse(0);
+        flux = standing(id, exposureId, pages).limitAt(anchor).orElse(0);
         // It is still a limit for alerts from before the withdrawal, so no finding may span it.
         top = at;
       }

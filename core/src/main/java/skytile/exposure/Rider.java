@@ -2,6 +2,7 @@ package skytile.exposure;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import skytile.world.BadInput;
 
 /**
  * An event that changes later alerts, and is no exposure. Exposures' ids are a survey's only clock,
@@ -44,10 +45,29 @@ public sealed interface Rider {
    * Withdraws an exposure's detections from the summaries of later alerts.
    *
    * @param content that exposure's. A loss may give its id to another, which is not withdrawn
+   * @param footprint that exposure's, so that owners keep the states of objects elsewhere
    * @param chips rising, or none for all
    */
-  record Withdrawal(long exposureId, ContentHash content, List<Integer> chips, String reason)
+  record Withdrawal(
+      long exposureId, ContentHash content, Footprint footprint, List<Integer> chips, String reason)
       implements Rider {
+    /** Every node holds all reasons in memory. */
+    private static final int MAX_REASON_CHARS = 1000;
+
+    public static Withdrawal of(ExposureRecord exposure, List<Integer> chips, String reason) {
+      return new Withdrawal(exposure.id(), exposure.hash(), exposure.footprint(), chips, reason);
+    }
+
+    /** Gives it back, or throws {@link BadInput}. */
+    public static String checkedReason(String reason) {
+      BadInput.require(!reason.isBlank(), "the reason is empty; tell subscribers what was wrong");
+      int length = reason.codePointCount(0, reason.length());
+      BadInput.require(
+          length <= MAX_REASON_CHARS,
+          "the reason has %s characters, and may have %s".formatted(length, MAX_REASON_CHARS));
+      return reason;
+    }
+
     @Override
     public String label() {
       return "withdrawal~"

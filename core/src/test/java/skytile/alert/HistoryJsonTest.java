@@ -45,7 +45,7 @@ class HistoryJsonTest {
             .build()
             .createGenerator(expected)) {
       json.writeStartArray();
-      AlertJson.writeDetections(json, records);
+      AlertJson.writeDetections(json, records, _ -> false);
       json.writeEndArray();
     }
     assertThat("[" + new String(AlertJson.elements(records, true), UTF_8) + "]")

@@ -14,7 +14,8 @@ class UploadReceiptTest {
   private static final List<Rider> RIDERS =
       List.of(
           new Rider.NewColumn(new Column("width", Column.Type.FLOAT, true)),
-          new Rider.Withdrawal(5, new ContentHash(1, 1), List.of(0, 1, 2, 7), "any words"));
+          new Rider.Withdrawal(
+              5, new ContentHash(1, 1), new Footprint(0, 0, 1), List.of(0, 1, 2, 7), "any words"));
   private static final ExposureRecord SAVED =
       new ExposureRecord(7, 61_000, Band.R, 1, new ContentHash(-1, 5), new Footprint(0, 0, 0), 2)
           .under(3, new Premises(ORIGIN, RIDERS, 4));

@@ -28,6 +28,7 @@ import skytile.cluster.Charter;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
+import skytile.exposure.Footprint;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Rider;
 import skytile.exposure.Visit;
@@ -94,7 +95,8 @@ class BackupWriterTest {
   void aFolderThatHoldsWhatItsSourceLacksIsRefusedAndUnchanged() throws IOException {
     SurveySnapshot plain = survey(1, 4);
     Outlook none = Outlook.EARLIER;
-    Rider rider = new Rider.Withdrawal(2, new ContentHash(1, 2), List.of(), "clouds");
+    Rider rider =
+        new Rider.Withdrawal(2, new ContentHash(1, 2), new Footprint(0, 0, 1), List.of(), "clouds");
     SurveySnapshot waiting =
         with(
             plain,

@@ -9,6 +9,7 @@ import skytile.cluster.ReplicaCalls;
 import skytile.owner.AlertSource;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
+import skytile.publish.lookup.KnownWithdrawals;
 import skytile.publish.lookup.TileLookups;
 import skytile.publish.send.StreamSender;
 import skytile.publish.stream.StreamLimits;
@@ -90,6 +91,7 @@ public final class SurveyFollower {
     pointings = new Pointings(world, peers, ledger::map, tiles.shards());
     WaitingFields waiting = new WaitingFields(world.loop(), ledger, pointings::expect);
     ledger.decided().onAdvance(() -> waiting.advance(ledger.decided().last()));
+    KnownWithdrawals.serve(peers, disks.register());
     TileLookups.serve(peers, tiles.shards(), world.queries());
     new AlertSource(world, peers, tiles.shards());
     streams = new Streams(world, ledger, replicas, limits);

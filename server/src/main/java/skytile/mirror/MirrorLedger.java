@@ -3,6 +3,7 @@ package skytile.mirror;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import skytile.cluster.Timeouts;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
+import skytile.exposure.Rider;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.DecidedExposures;
 import skytile.save.access.Lapse;
@@ -22,6 +24,7 @@ import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RegisterView;
@@ -285,6 +288,24 @@ final class MirrorLedger implements LedgerClient {
   @Override
   public CompletableFuture<Outlook> outlook() {
     return read(_ -> completedFuture(register.outlook()));
+  }
+
+  @Override
+  public CompletableFuture<List<LoggedWithdrawal>> withdrawals(long first, long last) {
+    return read(
+        _ -> {
+          List<Rider> heard = register.outlook().waiting();
+          return register
+              .keeper()
+              .riders(register.end().exposureId())
+              .thenApply(
+                  carried -> {
+                    // A rider's row is on disk a moment before the rider stops waiting.
+                    List<Rider> waiting = new ArrayList<>(heard);
+                    carried.forEach(it -> waiting.remove(it.rider()));
+                    return LoggedWithdrawal.among(carried, waiting, first, last);
+                  });
+        });
   }
 
   /** The first exposure after a loss may overtake the news of that loss. */

@@ -119,4 +119,8 @@ final class Frontend {
       LOG.warn("the warm-up was cut short: {}", e.toString());
     }
   }
+
+  Lookups lookups() {
+    return lookups;
+  }
 }

@@ -34,6 +34,7 @@ import skytile.serve.api.MemberRoutes;
 import skytile.serve.api.PointingRoute;
 import skytile.serve.api.PublicApi;
 import skytile.serve.api.RejoinRoute;
+import skytile.serve.api.WithdrawalRoute;
 import skytile.serve.backup.LoadCheck;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
@@ -117,6 +118,7 @@ final class Node {
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
     own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
     own.add(ColumnRoutes.declaring(ledger));
+    own.add(new WithdrawalRoute(ledger, frontend.lookups()).route());
     own.add(LastLostRoute.of(ledger));
     own.add(PointingRoute.of(services.pointings()::announce));
     own.add(

@@ -22,7 +22,6 @@ import skytile.cluster.Request;
 import skytile.cluster.Requester;
 import skytile.cluster.SharedCache;
 import skytile.exposure.Ids;
-import skytile.exposure.Withdrawals;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
 import skytile.store.replica.Shards;
@@ -294,7 +293,7 @@ public final class AlertSource {
           (store, coverage) -> {
             Recipe recipe = Recipe.of(request.recipe());
             return work.apply(
-                order, new Reading(store, recipe, coverage.lastLimits(), Withdrawals.NONE));
+                order, new Reading(store, recipe, coverage.lastLimits(), coverage.withdrawals()));
           });
     }
   }

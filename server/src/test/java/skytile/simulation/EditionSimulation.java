@@ -186,9 +186,9 @@ final class EditionSimulation {
       return new Rider.NewColumn(new Column("c" + name, Column.Type.FLOAT, random.nextBoolean()));
     }
     // The newest, so that a cut often strands a withdrawal together with its exposure.
-    UploadReceipt of = sender.receipts.lastEntry().getValue();
+    Exposure of = sender.exposures.get(sender.receipts.lastKey());
     List<Integer> chips = List.of(name % 100, 100 + name / 100 % 100);
-    return new Rider.Withdrawal(of.exposureId(), of.content(), chips, "clouds");
+    return Rider.Withdrawal.of(ExposureRecord.of(of, 3), chips, "clouds");
   }
 
   /** A withdrawal is refused until its exposure is back. */

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Rider;
 import skytile.exposure.Visit;
@@ -62,8 +62,7 @@ class SettlementTest {
     riders =
         telescope.exposures.stream()
             .limit(2)
-            .<Rider>map(
-                it -> new Rider.Withdrawal(it.id(), ContentHash.of(it), List.of(), "clouds"))
+            .<Rider>map(it -> Rider.Withdrawal.of(ExposureRecord.of(it, 3), List.of(), "clouds"))
             .toList();
     site.timeline.rest(Duration.ofSeconds(30));
     whole.shardsDisk().fillUp(0); // so that it keeps every file

@@ -50,6 +50,7 @@ public final class Main {
           SealCommand.class,
           PointCommand.class,
           ColumnsCommand.class,
+          WithdrawCommand.class,
           StatusCommand.class,
           GoOnCommand.class,
           ResendCommand.class,

@@ -1,6 +1,7 @@
 package skytile.publish.lookup;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import skytile.cluster.ReplicaCalls;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
+import skytile.exposure.Withdrawals;
 import skytile.publish.lookup.TileLookups.ListObjects;
 import skytile.publish.lookup.TileLookups.ReadLightCurve;
 import skytile.publish.lookup.TileLookups.ReadLimits;
@@ -55,16 +57,22 @@ public final class Lookups {
   private static final ReplicaCalls.Patience LIMITS_PATIENCE =
       new ReplicaCalls.Patience(Duration.ofSeconds(2), PATIENCE.limit());
 
+  /** An operator waits for it, and can do without. */
+  private static final ReplicaCalls.Patience CHIPS_PATIENCE =
+      new ReplicaCalls.Patience(Duration.ofMillis(500), Duration.ofSeconds(3));
+
   private final LedgerClient ledger;
   private final ReplicaCalls replicas;
   private final Streams streams;
   private final SharedPool threads;
+  private final KnownWithdrawals withdrawals;
 
   public Lookups(LedgerClient ledger, ReplicaCalls replicas, Streams streams, SharedPool threads) {
     this.ledger = ledger;
     this.replicas = replicas;
     this.streams = streams;
     this.threads = threads;
+    withdrawals = new KnownWithdrawals(ledger, replicas);
   }
 
   /** A saved exposure's record. */
@@ -142,6 +150,28 @@ public final class Lookups {
             LIMITS_PATIENCE,
             _ -> new ReadLimits(shard, curve.asOf(), curve.objectId()))
         .thenApply(List::getFirst);
+  }
+
+  /** Those that hold for a decided exposure. */
+  public CompletableFuture<Withdrawals> withdrawals(long asOf) {
+    return withdrawals.asOf(asOf, PATIENCE);
+  }
+
+  /** The chips that have a detection or coverage in a decided exposure. */
+  public CompletableFuture<BitSet> chipsOf(long exposureId) {
+    return ledger
+        .freshMap()
+        .thenCompose(
+            map ->
+                replicas.ask(
+                    map.allShards(),
+                    CHIPS_PATIENCE,
+                    some -> new TileLookups.ListChips(some, exposureId)))
+        .thenApply(
+            replies ->
+                ByShard.join(replies).stream()
+                    .map(BitSet::valueOf)
+                    .collect(BitSet::new, BitSet::or, BitSet::or));
   }
 
   /** For reading many objects, all as of the exposure that is the last decided now. */

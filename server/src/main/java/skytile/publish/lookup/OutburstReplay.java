@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.filter.Where;
@@ -26,14 +27,18 @@ public final class OutburstReplay implements Subscriber {
   private final OutburstRanking ranking = new OutburstRanking();
   private final CompletableFuture<List<Candidate>> result = new CompletableFuture<>();
 
-  private OutburstReplay() {}
+  private final LongPredicate isWithdrawn;
+
+  private OutburstReplay(LongPredicate isWithdrawn) {
+    this.isWithdrawn = isWithdrawn;
+  }
 
   /** The executor runs one task at a time. Cancelling the result closes the stream. */
   public static CompletableFuture<List<Candidate>> run(
-      Streams streams, Selection.Bounds bounds, Executor executor) {
+      Streams streams, Selection.Bounds bounds, LongPredicate isWithdrawn, Executor executor) {
     Selection selection =
         new Selection(bounds, StreamPart.WHOLE, Optional.of(Where.parse(WORTH_A_LOOK)), false);
-    OutburstReplay replay = new OutburstReplay();
+    OutburstReplay replay = new OutburstReplay(isWithdrawn);
     Futures.listen(
         streams.open(selection),
         stream -> {
@@ -52,6 +57,9 @@ public final class OutburstReplay implements Subscriber {
   @Override
   public int take(ChunkBytes alerts, int from, int to) {
     for (int row = from; row < to; row++) {
+      if (isWithdrawn.test(alerts.alertId(row))) {
+        continue;
+      }
       AlertColumns alert = AlertColumns.decode(alerts.schema(), alerts.bytes(row), 1);
       ranking.add(
           new Candidate(

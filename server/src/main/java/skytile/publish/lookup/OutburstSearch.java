@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import skytile.alert.Nights;
@@ -37,7 +38,10 @@ public final class OutburstSearch {
     /** The first saved exposures in a range of time that are at or past an id. */
     List<ExposureRecord> exposures(long fromId, double fromMjd, double untilMjd, int limit);
 
-    List<Candidate> rank(Selection.Bounds bounds);
+    /** Tells which alerts' detections are withdrawn as of an exposure. */
+    LongPredicate withdrawn(long asOf);
+
+    List<Candidate> rank(Selection.Bounds bounds, LongPredicate isWithdrawn);
   }
 
   /**
@@ -50,6 +54,11 @@ public final class OutburstSearch {
   private static final class Night {
     final OutburstRanking ranking = new OutburstRanking();
     long searchedThrough;
+
+    /** Then its alerts must be ranked again. A withdrawal of any other changes nothing. */
+    boolean ranksAny(LongPredicate isWithdrawn) {
+      return ranking.bestFirst().stream().mapToLong(Candidate::alertId).anyMatch(isWithdrawn);
+    }
   }
 
   private final Survey survey;
@@ -70,19 +79,20 @@ public final class OutburstSearch {
     int newest = Nights.of(lastPublished.mjd());
     long asOf = lastPublished.id();
     carryForward(asOf);
+    LongPredicate isWithdrawn = survey.withdrawn(asOf);
     long startNanos = nanoTime.getAsLong();
-    if (beginTurn(newest, startNanos)) {
+    if (beginTurn(newest, startNanos, isWithdrawn)) {
       try {
         int[] left = unsearched(newest, count, asOf);
         while (left.length > 0 && nanoTime.getAsLong() - startNanos < TURN_NANOS) {
-          step(left[0], asOf);
+          step(left[0], asOf, isWithdrawn);
           left = unsearched(newest, count, asOf);
         }
       } finally {
         endTurn(startNanos);
       }
     }
-    return found(newest, count, asOf);
+    return found(newest, count, asOf, isWithdrawn);
   }
 
   /** A night that was searched stays so, unless one of the exposures since then belongs to it. */
@@ -105,11 +115,12 @@ public final class OutburstSearch {
     lastAsOf = asOf;
   }
 
-  private synchronized boolean beginTurn(int newest, long nowNanos) {
+  private synchronized boolean beginTurn(int newest, long nowNanos, LongPredicate isWithdrawn) {
     if (isSearching || nowNanos - restEndsNanos < 0) {
       return false;
     }
     nights.keySet().removeIf(night -> Math.abs(night - newest) >= MAX_NIGHTS);
+    nights.values().removeIf(night -> night.ranksAny(isWithdrawn));
     isSearching = true;
     return true;
   }
@@ -121,7 +132,7 @@ public final class OutburstSearch {
   }
 
   /** Ranks the night's next few exposures, or finds that it has no more. */
-  private void step(int night, long asOf) {
+  private void step(int night, long asOf, LongPredicate isWithdrawn) {
     List<ExposureRecord> next =
         survey.exposures(
             searchedThrough(night) + 1,
@@ -142,7 +153,7 @@ public final class OutburstSearch {
             until,
             Nights.lastMjd(night),
             true);
-    record(night, until, survey.rank(bounds));
+    record(night, until, survey.rank(bounds, isWithdrawn));
   }
 
   private static long lastOfStep(List<ExposureRecord> exposures) {
@@ -174,11 +185,15 @@ public final class OutburstSearch {
         .toArray();
   }
 
-  private synchronized Found found(int newest, int count, long asOf) {
+  private synchronized Found found(int newest, int count, long asOf, LongPredicate isWithdrawn) {
     OutburstRanking all = new OutburstRanking();
+    int searched = 0;
     for (Night night : nights.subMap(newest - count, false, newest, true).values()) {
-      night.ranking.bestFirst().forEach(all::add);
+      night.ranking.bestFirst().stream()
+          .filter(it -> !isWithdrawn.test(it.alertId()))
+          .forEach(all::add);
+      searched += night.searchedThrough >= asOf && !night.ranksAny(isWithdrawn) ? 1 : 0;
     }
-    return new Found(asOf, count - unsearched(newest, count, asOf).length, all.bestFirst());
+    return new Found(asOf, searched, all.bestFirst());
   }
 }

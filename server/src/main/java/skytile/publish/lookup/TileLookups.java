@@ -2,6 +2,7 @@ package skytile.publish.lookup;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,8 +17,10 @@ import skytile.exposure.DetectionCodec;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
+import skytile.exposure.Visit;
 import skytile.publish.lookup.CurveBatches.FindCovering;
 import skytile.publish.stream.LongAlert;
+import skytile.save.register.SkyIndex;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
@@ -38,10 +41,27 @@ public final class TileLookups {
   public record ListObjects(List<Integer> shards, long exposureId, long[] ranges, int limit)
       implements Request.Query<ByShard<long[]>> {}
 
+  /** The chips with coverage in an exposure, or detections in each shard, as a bit set. */
+  public record ListChips(List<Integer> shards, long exposureId)
+      implements Request.Query<ByShard<long[]>> {}
+
   private TileLookups() {}
 
   public static void serve(Peers peers, Shards shards, SharedPool readers) {
     CurveBatches.serve(peers, shards, readers);
+    peers.handleWhileWanted(
+        ListChips.class,
+        (list, requester) ->
+            ByShard.of(
+                list.shards(),
+                shard -> shard,
+                shard ->
+                    shards.readWithCoverage(
+                        shard,
+                        list.exposureId(),
+                        requester,
+                        readers.shareOf(requester),
+                        (store, _) -> chips(store, shards.sky(), list.exposureId()))));
     peers.handleWhileWanted(
         ReadLightCurve.class,
         (read, requester) ->
@@ -106,6 +126,15 @@ public final class TileLookups {
 
   private static LightCurves lightCurve(ShardStore store, ReadLightCurve read) {
     return store.detections(read.objectId(), 0, read.exposureId(), LongAlert.PAGE_DETECTIONS);
+  }
+
+  private static long[] chips(ShardStore store, SkyIndex sky, long exposureId) {
+    BitSet chips = new BitSet();
+    sky.coverage(exposureId).chips().forEach(it -> chips.set(it.chip()));
+    for (Visit visit : store.visits(exposureId, exposureId, Integer.MAX_VALUE)) {
+      Arrays.stream(visit.keys()).map(Ids::chipOf).forEach(chips::set);
+    }
+    return chips.toLongArray();
   }
 
   /** Each page starts with a new exposure, so a pile of twins costs one page. */

@@ -21,6 +21,7 @@ import skytile.save.access.NodeReport.Timeliness;
 import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.OutlookService;
 import skytile.save.ledger.Payload;
@@ -121,11 +122,14 @@ public final class ClusterLedger implements LedgerClient {
                     : completedFuture(Outlook.EARLIER));
   }
 
-  /** This node's map may be older than the leader's. */
-  private CompletableFuture<Boolean> knowsEditions() {
-    return has(FeatureLevel.EDITIONS)
-        ? completedFuture(true)
-        : freshMap().thenApply(map -> map.has(FeatureLevel.EDITIONS));
+  @Override
+  public CompletableFuture<List<LoggedWithdrawal>> withdrawals(long first, long last) {
+    return knowsEditions()
+        .thenCompose(
+            does ->
+                does
+                    ? leader.call(new OutlookService.GetWithdrawals(first, last), Timeouts.ANSWER)
+                    : completedFuture(List.of()));
   }
 
   @Override

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Timeouts;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Watermarks;
@@ -131,6 +133,16 @@ public interface LedgerClient {
 
   /** The outlook, after a quorum read. */
   CompletableFuture<Outlook> outlook();
+
+  /** The withdrawals of the exposures in a range of ids, in order. A quorum read. */
+  CompletableFuture<List<LoggedWithdrawal>> withdrawals(long first, long last);
+
+  /** Whether all members do. This node's map may be older than the leader's. */
+  default CompletableFuture<Boolean> knowsEditions() {
+    return map().filter(it -> it.has(FeatureLevel.EDITIONS)).isPresent()
+        ? CompletableFuture.completedFuture(true)
+        : freshMap().thenApply(map -> map.has(FeatureLevel.EDITIONS));
+  }
 
   /**
    * The survey's first losses, as an exposure's premises count them. It fails as {@link

@@ -29,6 +29,9 @@ public final class OutlookService {
    */
   public record AddRiders(List<Rider> riders) implements Request<Outlook> {}
 
+  /** The withdrawals of the exposures in a range, after a quorum read. */
+  public record GetWithdrawals(long first, long last) implements Request<List<LoggedWithdrawal>> {}
+
   /** The operator's word that the last loss took the exposures up to this one. */
   public record StateLastLost(long exposureId) implements Request<Outlook> {}
 
@@ -51,6 +54,9 @@ public final class OutlookService {
     stateMachine.onChange(this::noteLoss);
     peers.handleOnLoop(GetOutlook.class, _ -> whenNoted(() -> completedFuture(outlook())));
     peers.handleOnLoop(AddRiders.class, ask -> whenNoted(() -> add(ask.riders())));
+    peers.handleOnLoop(
+        GetWithdrawals.class,
+        ask -> stateMachine.whenCurrent(() -> completedFuture(withdrawals(ask))));
     peers.handleOnLoop(StateLastLost.class, ask -> whenNoted(() -> lostThrough(ask.exposureId())));
   }
 
@@ -109,6 +115,12 @@ public final class OutlookService {
             stateMachine.ledger().has(FeatureLevel.EDITIONS) && !isLossUnnoted()
                 ? step.get()
                 : Futures.unavailable("the leader has yet to log a loss, or the feature level"));
+  }
+
+  private List<LoggedWithdrawal> withdrawals(GetWithdrawals ask) {
+    Ledger ledger = stateMachine.ledger();
+    return LoggedWithdrawal.among(
+        ledger.register().riders(), ledger.riders().all(), ask.first(), ask.last());
   }
 
   private Outlook outlook() {

@@ -14,6 +14,7 @@ import skytile.cluster.Timeouts;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.RegisterRow;
+import skytile.exposure.Rider;
 import skytile.save.ledger.RegisterView;
 import skytile.save.ledger.RowQuery;
 import skytile.world.Futures;
@@ -153,6 +154,13 @@ public final class RegisterKeeper {
   public CompletableFuture<Void> persist(long exposureId) {
     return Futures.handOver(
         world.loop(), reach(exposureId).thenRunAsync(store::sync, world.background()));
+  }
+
+  /** As {@link SkyIndex#riders}, once it has that exposure. Any thread may call. */
+  public CompletableFuture<List<Rider.Carried>> riders(long exposureId) {
+    return reach(exposureId)
+        .thenCompose(_ -> sky.load())
+        .thenApplyAsync(_ -> sky.riders(exposureId), world.queries());
   }
 
   /** This copy alone, whether it is accepted or not. */

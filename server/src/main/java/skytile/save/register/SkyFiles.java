@@ -1,13 +1,17 @@
 package skytile.save.register;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.coverage.CoverageIndex;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.Rider;
 import skytile.wire.Envelope;
 import skytile.wire.Tag;
 import skytile.world.Disk;
@@ -24,7 +28,18 @@ final class SkyFiles {
 
   /** Its checksum shows that it is whole, and its own name that it is no other file's. */
   @Tag("RegisterSky")
-  record Packed(long[] exposures, String name) {}
+  record Packed(long[] exposures, List<Rider.Carried> riders, String name) {
+    static Packed of(Stream<DecidedExposure> rows, String name) {
+      LongArrayList exposures = new LongArrayList();
+      List<Rider.Carried> riders = new ArrayList<>();
+      rows.forEachOrdered(
+          row -> {
+            exposures.addElements(exposures.size(), CoverageIndex.pack(Stream.of(row.exposure())));
+            riders.addAll(Rider.Carried.by(row.exposure()));
+          });
+      return new Packed(exposures.toLongArray(), riders, name);
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(SkyFiles.class);
 
@@ -47,12 +62,10 @@ final class SkyFiles {
     }
   }
 
-  /** As {@link CoverageIndex#pack}. */
-  long[] read(List<PageRange> group) {
+  Packed read(List<PageRange> group) {
     return readDerived(Packed.class, name(group))
         .filter(it -> it.name().equals(name(group)))
-        .orElseGet(() -> make(group))
-        .exposures();
+        .orElseGet(() -> make(group));
   }
 
   /** Empty if the file is missing, damaged or cannot be read. */
@@ -76,11 +89,8 @@ final class SkyFiles {
 
   private synchronized Packed make(List<PageRange> group) {
     var packed =
-        new Packed(
-            CoverageIndex.pack(
-                group.stream()
-                    .flatMap(page -> pages.read(page, PageFile::heads).stream())
-                    .map(DecidedExposure::exposure)),
+        Packed.of(
+            group.stream().flatMap(page -> pages.read(page, PageFile::heads).stream()),
             name(group));
     writeDerived(name(group), packed);
     return packed;

@@ -5,10 +5,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.coverage.CoverageIndex;
+import skytile.exposure.Coverage;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.Rider;
+import skytile.exposure.Withdrawals;
 import skytile.limit.MemoryShare;
 import skytile.save.ledger.RowQuery;
 import skytile.sky.Cone;
@@ -16,9 +20,9 @@ import skytile.world.Bisection;
 import skytile.world.Unavailable;
 
 /**
- * Keeps a {@link CoverageIndex} up with a register. It takes only rows that are proved to be the
- * survey's, and skips none: what cannot be read fails as {@link Unavailable}, so another replica
- * answers. Any thread may call.
+ * Keeps a {@link CoverageIndex}, and the list of riders, up with a register. It takes only rows
+ * that are proved to be the survey's, and skips none: what cannot be read fails as {@link
+ * Unavailable}, so another replica answers. Any thread may call.
  */
 public final class SkyIndex {
   private static final Logger LOG = LoggerFactory.getLogger(SkyIndex.class);
@@ -30,6 +34,7 @@ public final class SkyIndex {
   private final Executor background;
   private final CoverageIndex index;
   private final Object extending = new Object();
+  private volatile List<Rider.Carried> riders = List.of();
   private CompletableFuture<Void> loading = CompletableFuture.completedFuture(null);
 
   /** Fields are prepared one after another, so that they take one thread. */
@@ -79,6 +84,18 @@ public final class SkyIndex {
     return index;
   }
 
+  /** The riders of all exposures up to this one, in order. It may block. */
+  public List<Rider.Carried> riders(long exposureId) {
+    CoverageIndex _ = upTo(exposureId);
+    List<Rider.Carried> all = riders;
+    return all.subList(0, Bisection.first(all.size(), at -> all.get(at).exposureId() > exposureId));
+  }
+
+  /** As {@link RegisterStore#coverage}. */
+  public Coverage coverage(long exposureId) {
+    return store.coverage(exposureId);
+  }
+
   /** Gets ready for the alerts of a field, in the background. It is a hint, and may be dropped. */
   public synchronized void prepare(Cone field) {
     if (unprepared.get() < MAX_UNPREPARED) {
@@ -117,7 +134,7 @@ public final class SkyIndex {
         && end <= pages.size()
         && pages.get(next).before().exposureId() == after
         && pages.get(end - 1).lastId() <= through) {
-      index.add(store.skyFiles().read(pages.subList(next, end)), pages.get(end - 1).lastId());
+      add(store.skyFiles().read(pages.subList(next, end)), pages.get(end - 1).lastId());
       return;
     }
     long last = next < pages.size() ? Math.min(through, pages.get(next).lastId()) : through;
@@ -126,7 +143,15 @@ public final class SkyIndex {
     if (heads.isEmpty()) {
       throw new Unavailable("this node's register ends with exposure " + after);
     }
-    index.add(
-        CoverageIndex.pack(heads.stream().map(DecidedExposure::exposure)), heads.getLast().id());
+    add(SkyFiles.Packed.of(heads.stream(), ""), heads.getLast().id());
+  }
+
+  /** The riders come first, since a reader goes on as soon as the index has its exposure. */
+  private void add(SkyFiles.Packed next, long lastId) {
+    if (!next.riders().isEmpty()) {
+      riders = Stream.concat(riders.stream(), next.riders().stream()).toList();
+      index.heed(Withdrawals.of(riders));
+    }
+    index.add(next.exposures(), lastId);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -30,18 +31,20 @@ final class CurveRows {
   private static final int BATCH_BYTES = 4 << 20;
 
   /** What a row has at most beside a detection's record and its cone. */
-  private static final int ADDED_BYTES = 44;
+  private static final int ADDED_BYTES = 45;
 
   private static final int MAX_ROW_BYTES = DetectionCodec.MAX_BYTES + ADDED_BYTES;
 
   private final TableWriter table;
   private final boolean hasLimits;
+  private final LongPredicate isWithdrawn;
   private final List<Supplier<byte[]>> batches = new ArrayList<>();
   private byte[] rows;
   private int at;
 
   /** For about this many bytes of rows. */
-  CurveRows(TableWriter table, boolean hasLimits, long length) {
+  CurveRows(TableWriter table, boolean hasLimits, LongPredicate isWithdrawn, long length) {
+    this.isWithdrawn = isWithdrawn;
     this.table = table;
     this.hasLimits = hasLimits;
     rows = new byte[(int) Math.min(length, BATCH_BYTES) + MAX_ROW_BYTES];
@@ -67,7 +70,8 @@ final class CurveRows {
             .requiredFloat("fluxErr")
             .optionalInt("flags")
             .requiredFloat("mag")
-            .requiredFloat("magErr");
+            .requiredFloat("magErr")
+            .requiredBoolean("withdrawn");
     fields = hasLimits ? fields.requiredFloat("limitFlux").requiredFloat("limitMag") : fields;
     return (hasCones ? fields.requiredInt("row").optionalString("name") : fields).endRecord();
   }
@@ -125,6 +129,7 @@ final class CurveRows {
       putWhole(detection.flags());
       putFloat(finite(Magnitudes.of(flux)));
       putFloat(finite(Magnitudes.errorOf(flux, detection.fluxErr())));
+      at += BinaryData.encodeBoolean(isWithdrawn.test(detection.id()), rows, at);
       end(Float.NaN, cone);
     }
   }
@@ -190,7 +195,7 @@ final class CurveRows {
     at = 0;
   }
 
-  /** From {@code ra} to {@code magErr}. */
+  /** From {@code ra} to {@code withdrawn}. */
   private void putNoMeasurement() {
     putDouble(Double.NaN);
     putDouble(Double.NaN);
@@ -199,6 +204,7 @@ final class CurveRows {
     putNull();
     putFloat(Float.NaN);
     putFloat(Float.NaN);
+    at += BinaryData.encodeBoolean(false, rows, at);
   }
 
   private void putNull() {

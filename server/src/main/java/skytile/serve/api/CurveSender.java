@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.arrow.TableWriter;
@@ -39,6 +40,7 @@ final class CurveSender {
   private final CurveBatches curves;
   private final TableWriter table;
   private final boolean hasLimits;
+  private final LongPredicate isWithdrawn;
   private final Limiter turns;
   private final Executor threads;
   private final StreamConnection body;
@@ -57,12 +59,14 @@ final class CurveSender {
       LongHistories histories,
       TableWriter table,
       boolean hasLimits,
+      LongPredicate isWithdrawn,
       Limiter turns,
       Executor threads,
       StreamConnection body) {
     this.curves = curves;
     this.table = table;
     this.hasLimits = hasLimits;
+    this.isWithdrawn = isWithdrawn;
     this.turns = turns;
     this.threads = threads;
     this.body = body;
@@ -112,7 +116,7 @@ final class CurveSender {
       begin(page.toLongArray(), cones, length);
     }
     sendAllAhead();
-    CurveRows rest = new CurveRows(table, hasLimits, 0);
+    CurveRows rest = new CurveRows(table, hasLimits, isWithdrawn, 0);
     unmatched.forEachOrdered(
         cone -> {
           rest.addUnmatched(cone);
@@ -134,7 +138,7 @@ final class CurveSender {
     sendAllAhead();
     Queue<UpperLimit> covering =
         new ArrayDeque<>(Call.await(covering(new long[] {objectId})).getFirst());
-    CurveRows rows = new CurveRows(table, hasLimits, PAGE_BYTES);
+    CurveRows rows = new CurveRows(table, hasLimits, isWithdrawn, PAGE_BYTES);
     LongHistories.Page first = Call.await(histories.records(objectId, curves.asOf(), 0));
     LongAnswer.pages(histories, objectId, curves.asOf(), first)
         .forEachOrdered(
@@ -165,7 +169,7 @@ final class CurveSender {
                 .thenCombineAsync(
                     covering(objectIds),
                     (read, limits) -> {
-                      CurveRows rows = new CurveRows(table, hasLimits, length);
+                      CurveRows rows = new CurveRows(table, hasLimits, isWithdrawn, length);
                       for (int object = 0; object < objectIds.length; object++) {
                         Queue<UpperLimit> covering = new ArrayDeque<>(limits.get(object));
                         rows.addDetections(

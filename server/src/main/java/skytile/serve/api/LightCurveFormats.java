@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherer;
 import java.util.stream.Stream;
 import skytile.alert.AlertJson;
@@ -42,7 +43,8 @@ final class LightCurveFormats {
           new Column("fluxErr", "float", "nJy", "stat.error;phot.flux.density"),
           new Column("flags", "long", "", "meta.code.qual"),
           new Column("mag", "float", "mag", "phot.mag;arith.diff"),
-          new Column("magErr", "float", "mag", "stat.error;phot.mag"));
+          new Column("magErr", "float", "mag", "stat.error;phot.mag"),
+          new Column("withdrawn", "boolean", "", "meta.code.status"));
 
   private static final List<Column> LIMIT_COLUMNS =
       List.of(
@@ -55,7 +57,11 @@ final class LightCurveFormats {
 
   /** Nothing is closed after a failure, since that would make a part look like the whole. */
   static void json(
-      LightCurve curve, Stream<byte[]> pages, Optional<List<UpperLimit>> limits, OutputStream out)
+      LightCurve curve,
+      Stream<byte[]> pages,
+      LongPredicate isWithdrawn,
+      Optional<List<UpperLimit>> limits,
+      OutputStream out)
       throws IOException {
     Position anchor = Healpix.centre(curve.objectId());
     JsonGenerator json = Json.MAPPER.createGenerator(out);
@@ -66,7 +72,7 @@ final class LightCurveFormats {
     json.writeNumberField("asOf", curve.asOf());
     json.writeArrayFieldStart("detections");
     for (Iterator<byte[]> page = pages.iterator(); page.hasNext(); ) {
-      AlertJson.writeDetections(json, page.next());
+      AlertJson.writeDetections(json, page.next(), isWithdrawn);
     }
     json.writeEndArray();
     if (limits.isPresent()) {
@@ -85,17 +91,25 @@ final class LightCurveFormats {
     json.close();
   }
 
-  static void csv(Stream<byte[]> pages, Optional<List<UpperLimit>> limits, OutputStream out)
+  static void csv(
+      Stream<byte[]> pages,
+      LongPredicate isWithdrawn,
+      Optional<List<UpperLimit>> limits,
+      OutputStream out)
       throws IOException {
     CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out, UTF_8);
     csv.writeRecord(columns(limits).stream().map(Column::name).toList());
-    table(pages, limits).forEach(csv::writeRecord);
+    table(pages, isWithdrawn, limits).forEach(csv::writeRecord);
     csv.close();
   }
 
   static void voTable(
-      LightCurve curve, Stream<byte[]> pages, Optional<List<UpperLimit>> limits, OutputStream out) {
-    Iterator<List<String>> rows = table(pages, limits).iterator();
+      LightCurve curve,
+      Stream<byte[]> pages,
+      LongPredicate isWithdrawn,
+      Optional<List<UpperLimit>> limits,
+      OutputStream out) {
+    Iterator<List<String>> rows = table(pages, isWithdrawn, limits).iterator();
     VoTable.write(
         out, VoTable.Version.V1_4, "object_" + curve.objectId(), columns(limits), rows, false, "");
   }
@@ -108,8 +122,8 @@ final class LightCurveFormats {
 
   /** Detections and limits together, by rising exposure. */
   private static Stream<List<String>> table(
-      Stream<byte[]> pages, Optional<List<UpperLimit>> limits) {
-    Stream<List<String>> detections = pages.flatMap(LightCurveFormats::rows);
+      Stream<byte[]> pages, LongPredicate isWithdrawn, Optional<List<UpperLimit>> limits) {
+    Stream<List<String>> detections = pages.flatMap(page -> rows(page, isWithdrawn));
     if (limits.isEmpty()) {
       return detections;
     }
@@ -131,12 +145,13 @@ final class LightCurveFormats {
     row.set(EXPOSURE_COLUMN, Long.toString(limit.exposureId()));
     row.set(EXPOSURE_COLUMN + 1, Double.toString(limit.mjd()));
     row.set(EXPOSURE_COLUMN + 2, limit.band().letter());
+    row.set(COLUMNS.size() - 1, "false"); // a withdrawn chip gives no limit
     row.add(measured(limit.limitFlux()));
     row.add(measured((float) Magnitudes.of(limit.limitFlux())));
     return row;
   }
 
-  private static Stream<List<String>> rows(byte[] records) {
+  private static Stream<List<String>> rows(byte[] records, LongPredicate isWithdrawn) {
     var reader = new DetectionCodec.Reader(records, 0, records.length);
     return Stream.iterate(reader, DetectionCodec.Reader::next, same -> same)
         .map(
@@ -152,7 +167,8 @@ final class LightCurveFormats {
                     measured(detection.fluxErr()),
                     Integer.toUnsignedString(detection.flags()),
                     measured((float) Magnitudes.of(detection.flux())),
-                    measured((float) Magnitudes.errorOf(detection.flux(), detection.fluxErr()))));
+                    measured((float) Magnitudes.errorOf(detection.flux(), detection.fluxErr())),
+                    Boolean.toString(isWithdrawn.test(detection.id()))));
   }
 
   private static String measured(float value) {

@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -159,10 +160,18 @@ final class LightCurvesRoute {
               case CSV -> new CsvTableWriter(schema);
               default -> TableWriter.arrow(schema);
             };
+    LongPredicate isWithdrawn = Call.await(lookups.withdrawals(curves.asOf())).asOf(curves.asOf());
     Consumer<StreamConnection> send =
         body ->
             new CurveSender(
-                    curves, lookups.longHistories(), table.get(), hasLimits, turns, threads, body)
+                    curves,
+                    lookups.longHistories(),
+                    table.get(),
+                    hasLimits,
+                    isWithdrawn,
+                    turns,
+                    threads,
+                    body)
                 .send(found.objectIds(), found.coneOf(), found.unmatched().get());
     Limiter.Permit permit = wanted.memory();
     return new Response.Streamed(

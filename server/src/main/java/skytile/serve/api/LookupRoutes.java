@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.alert.AlertJson;
@@ -110,16 +111,18 @@ final class LookupRoutes {
     Lookups.LightCurve curve =
         Call.await(lookups.lightCurve(id))
             .orElseThrow(() -> new HttpError(404, "there is no object " + id));
+    var withdrawals = lookups.withdrawals(curve.asOf());
     Optional<List<UpperLimit>> limits =
         hasLimits ? Optional.of(Call.await(lookups.limits(curve))) : Optional.empty();
+    LongPredicate isWithdrawn = Call.await(withdrawals).asOf(curve.asOf());
     Content content =
         out -> {
           Stream<byte[]> pages =
               LongAnswer.pages(lookups.longHistories(), id, curve.asOf(), curve.first());
           switch (type) {
-            case CSV -> LightCurveFormats.csv(pages, limits, out);
-            case VOTABLE -> LightCurveFormats.voTable(curve, pages, limits, out);
-            default -> LightCurveFormats.json(curve, pages, limits, out);
+            case CSV -> LightCurveFormats.csv(pages, isWithdrawn, limits, out);
+            case VOTABLE -> LightCurveFormats.voTable(curve, pages, isWithdrawn, limits, out);
+            default -> LightCurveFormats.json(curve, pages, isWithdrawn, limits, out);
           }
         };
     if (curve.first().isFull() || limits.map(List::size).orElse(0) > LongAlert.PAGE_DETECTIONS) {

@@ -3,12 +3,13 @@ package skytile.serve.api;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.LongPredicate;
 import skytile.exposure.ExposureRecord;
+import skytile.publish.lookup.Lookups;
 import skytile.publish.lookup.OutburstRanking.Candidate;
 import skytile.publish.lookup.OutburstReplay;
 import skytile.publish.lookup.OutburstSearch;
 import skytile.publish.stream.Selection;
-import skytile.publish.stream.Streams;
 import skytile.save.access.LedgerClient;
 import skytile.serve.http.Call;
 import skytile.serve.http.Response;
@@ -37,15 +38,15 @@ final class OutburstRoute implements OutburstSearch.Survey {
   record RankingView(long asOf, int searchedNights, List<CandidateView> candidates) {}
 
   private final LedgerClient ledger;
-  private final Streams streams;
+  private final Lookups lookups;
   private final OutburstSearch search = new OutburstSearch(this, System::nanoTime);
   private final HandlerLimiter limiter = new HandlerLimiter("rankings of outbursts", 8);
   private final Executor thread =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("outbursts").factory());
 
-  OutburstRoute(LedgerClient ledger, Streams streams) {
+  OutburstRoute(LedgerClient ledger, Lookups lookups) {
     this.ledger = ledger;
-    this.streams = streams;
+    this.lookups = lookups;
   }
 
   Route route() {
@@ -70,8 +71,13 @@ final class OutburstRoute implements OutburstSearch.Survey {
   }
 
   @Override
-  public List<Candidate> rank(Selection.Bounds bounds) {
-    var replay = OutburstReplay.run(streams, bounds, thread);
+  public LongPredicate withdrawn(long asOf) {
+    return Call.await(lookups.withdrawals(asOf)).asOf(asOf);
+  }
+
+  @Override
+  public List<Candidate> rank(Selection.Bounds bounds, LongPredicate isWithdrawn) {
+    var replay = OutburstReplay.run(lookups.streams(), bounds, isWithdrawn, thread);
     try {
       return Call.await(replay);
     } finally {

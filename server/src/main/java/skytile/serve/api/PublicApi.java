@@ -26,7 +26,7 @@ public final class PublicApi {
             List.of(ColumnRoutes.listing(ledger)),
             new LookupRoutes(lookups).routes(),
             new ConeRoutes(lookups).routes(),
-            List.of(new OutburstRoute(ledger, lookups.streams()).route()),
+            List.of(new OutburstRoute(ledger, lookups).route()),
             PageRoutes.routes())
         .flatMap(List::stream)
         .toList();

@@ -9,6 +9,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.publish.kafka.KafkaStatus;
@@ -16,6 +17,7 @@ import skytile.publish.kafka.Publisher;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Watermarks;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
@@ -96,8 +98,9 @@ final class StatusRoutes {
       Footprint footprint,
       boolean hasCoverage,
       List<Integer> missingChips,
+      Optional<WithdrawnView> withdrawn,
       OptionalDouble waitSeconds) {
-    static ExposureView of(ExposureRecord record) {
+    static ExposureView of(ExposureRecord record, List<LoggedWithdrawal> withdrawals) {
       return new ExposureView(
           record.id(),
           record.mjd(),
@@ -108,6 +111,7 @@ final class StatusRoutes {
           record.footprint(),
           record.covered().isPresent(),
           record.missingChips(),
+          WithdrawnView.of(record, withdrawals),
           record.waitSeconds());
     }
   }
@@ -168,7 +172,7 @@ final class StatusRoutes {
     return Response.json(
         200,
         new ExposurePage(
-            records.stream().limit(limit).map(ExposureView::of).toList(),
+            views(records.stream().limit(limit).toList()),
             records.stream().skip(limit).map(ExposureRecord::id).findFirst()));
   }
 
@@ -179,7 +183,19 @@ final class StatusRoutes {
             .filter(next -> next.id() == id)
             .findAny()
             .orElseThrow(() -> new HttpError(404, "no exposure " + id + " has been saved"));
-    return Response.json(200, ExposureView.of(record));
+    return Response.json(200, views(List.of(record)).getFirst());
+  }
+
+  private List<ExposureView> views(List<ExposureRecord> records) {
+    if (records.isEmpty()) {
+      return List.of();
+    }
+    Map<Long, List<LoggedWithdrawal>> withdrawals =
+        Call.await(ledger.withdrawals(records.getFirst().id(), records.getLast().id())).stream()
+            .collect(Collectors.groupingBy(it -> it.order().exposureId()));
+    return records.stream()
+        .map(it -> ExposureView.of(it, withdrawals.getOrDefault(it.id(), List.of())))
+        .toList();
   }
 
   /**

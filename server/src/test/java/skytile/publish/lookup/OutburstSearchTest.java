@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import skytile.alert.Nights;
 import skytile.exposure.Band;
@@ -30,6 +31,7 @@ class OutburstSearchTest {
     final List<Candidate> alerts = new ArrayList<>();
     final List<Long> read = new ArrayList<>();
     final OutburstSearch search = new OutburstSearch(this, () -> this.nowNanos);
+    final Set<Long> withdrawn = new HashSet<>();
     long nowNanos;
     boolean fails;
     long blockedNanos;
@@ -63,7 +65,12 @@ class OutburstSearchTest {
     }
 
     @Override
-    public List<Candidate> rank(Selection.Bounds bounds) {
+    public LongPredicate withdrawn(long asOf) {
+      return alertId -> withdrawn.contains(Ids.exposureOf(alertId));
+    }
+
+    @Override
+    public List<Candidate> rank(Selection.Bounds bounds, LongPredicate isWithdrawn) {
       nowNanos += STEP_NANOS + blockedNanos;
       if (fails) {
         throw new Unavailable("no replica");
@@ -76,7 +83,9 @@ class OutburstSearchTest {
               .map(ExposureRecord::id)
               .toList();
       read.addAll(ids);
-      return alerts.stream().filter(a -> ids.contains(Ids.exposureOf(a.alertId()))).toList();
+      return alerts.stream()
+          .filter(a -> ids.contains(Ids.exposureOf(a.alertId())) && !isWithdrawn.test(a.alertId()))
+          .toList();
     }
 
     List<Candidate> truth(ExposureRecord last, int nights) {
@@ -84,6 +93,7 @@ class OutburstSearchTest {
       Set<Long> seen = new HashSet<>();
       return alerts.stream()
           .filter(a -> Ids.exposureOf(a.alertId()) <= last.id())
+          .filter(a -> !withdrawn.contains(Ids.exposureOf(a.alertId())))
           .filter(a -> Nights.of(a.mjd()) > newest - nights && Nights.of(a.mjd()) <= newest)
           .sorted(
               Comparator.comparingDouble(Candidate::outburst)
@@ -114,6 +124,23 @@ class OutburstSearchTest {
         assertThat(found.candidates()).as("seed %s", seed).isEqualTo(survey.truth(last, nights));
       }
       assertThat(survey.read).as("seed %s", seed).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aWithdrawnAlertGivesItsPlaceToTheNextBest() {
+    Survey survey = new Survey(3);
+    survey.add(150);
+    ExposureRecord last = survey.saved.getLast();
+    for (int round = 0; round < 20; round++) {
+      OutburstSearch.Found found;
+      do {
+        found = survey.search.search(last, 4);
+        survey.nowNanos += 10 * STEP_NANOS;
+        assertThat(found.candidates()).noneMatch(it -> survey.withdrawn(0).test(it.alertId()));
+      } while (found.searchedNights() < 4);
+      assertThat(found.candidates()).isEqualTo(survey.truth(last, 4));
+      survey.withdrawn.add(Ids.exposureOf(found.candidates().getFirst().alertId()));
     }
   }
 

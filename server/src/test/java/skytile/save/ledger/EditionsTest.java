@@ -118,9 +118,7 @@ class EditionsTest {
   void aResendIsToldWhichRidersAreMissing() {
     save(1, Terms.NONE);
     ledger.riders().add(List.of(new Rider.NewColumn(WIDTH)));
-    ledger
-        .riders()
-        .add(List.of(new Rider.Withdrawal(1, sent(1).hash(), List.of(1, 2, 3, 7), "clouds")));
+    ledger.riders().add(List.of(Rider.Withdrawal.of(sent(1), List.of(1, 2, 3, 7), "clouds")));
     save(2, new Terms(List.of(WIDTH), Optional.empty(), Optional.empty()));
     Terms again = new Terms(List.of(WIDTH), UploadReceipt.of(row(2)), UploadReceipt.of(row(1)));
 
@@ -137,7 +135,7 @@ class EditionsTest {
       ledger = founded(FeatureLevel.EDITIONS);
       save(1, Terms.NONE);
       save(2, Terms.NONE);
-      Rider withdrawal = new Rider.Withdrawal(2, sent(2).hash(), List.of(), "clouds");
+      Rider withdrawal = Rider.Withdrawal.of(sent(2), List.of(), "clouds");
       ledger.riders().add(List.of(withdrawal));
       save(3, Terms.NONE);
       ledger.cut(new Command.Cut(0, 0, 1));

@@ -93,9 +93,9 @@ class RoutesEndToEndTest {
     assertThat(get(0, path, "Accept: text/csv").text().lines().toList())
         .hasSize(7)
         .startsWith(
-            "detectionId,exposureId,mjd,band,ra,dec,flux,fluxErr,flags,mag,magErr",
-            "268435456,1,61409.015625,r,150.0,2.0,1000.0,50.0,4294967295,23.9,0.05428681",
-            "536870912,2,61409.03125,i,150.0,2.0,,50.0,4294967295,,");
+            "detectionId,exposureId,mjd,band,ra,dec,flux,fluxErr,flags,mag,magErr,withdrawn",
+            "268435456,1,61409.015625,r,150.0,2.0,1000.0,50.0,4294967295,23.9,0.05428681,false",
+            "536870912,2,61409.03125,i,150.0,2.0,,50.0,4294967295,,,false");
     StarTable table = voTable(get(0, path + "?format=votable"));
     assertThat(table.getRowCount()).isEqualTo(6);
     assertThat(table.getRow(0))
@@ -110,7 +110,8 @@ class RoutesEndToEndTest {
             50f,
             4294967295L,
             23.9f,
-            0.05428681f);
+            0.05428681f,
+            false);
     assertThat(Tables.isBlank(table.getCell(1, 6))).isTrue();
     assertRefused(get(0, "/v1/objects/" + (STAR + 1)), 404, "no object");
     assertRefused(get(0, "/v1/objects/" + Long.MAX_VALUE), 404, "no object");
