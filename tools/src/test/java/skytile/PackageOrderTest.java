@@ -17,7 +17,7 @@ class PackageOrderTest {
   private static final List<String> ORDER =
       List.of(
           """
-          world avro wire sky exposure coverage table arrow association alert filter client limit buffer cluster save.log save.rejoin
+          world avro wire sky exposure coverage table arrow association alert filter adql client limit buffer cluster save.log save.rejoin
           save.raft save.files save.ledger save.register save.access store.shard store.release1 store.replica match decide control owner publish.stream
           publish.send publish.lookup publish.kafka publish.feed follow mirror.feed mirror cluster.security cluster.transport serve.http serve.api
           serve.backup serve.feed node.settings node broker deployment archive telescope verify survey bench cli\
