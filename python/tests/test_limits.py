@@ -119,3 +119,25 @@ def test_many_light_curves_have_their_limits_and_name_what_matched_nothing(
         assert_frame_equal(got.isna(), table.isna())
         assert got["limitFlux"].dropna().tolist() == [700, 400.5, 800, 950]
     assert requests.post(route + "csv", files={"objects": "objectId\n5"}).status_code == 400
+
+
+def test_a_place_with_no_object_has_its_visits_on_every_node_and_mirror(cluster, mirror, visits):
+    first, times = visits
+    cluster.await_published()
+    due = [(0, "g", 700), (1, "i", 400.5), (4, "r", 600), (6, "z", 800), (8, "y", 950)]
+    rows = [[first + nth, times[nth], band, depth] for nth, band, depth in due]
+    for url in [*cluster.urls, mirror]:
+        client = skytile.Client(url)
+        assert client.coverage(222.3, 33.6, until_mjd=times[8]).to_numpy().tolist() == rows
+        within = client.coverage(222.3, 33.6, from_mjd=times[1], until_mjd=times[6])
+        assert within.to_numpy().tolist() == rows[1:4]
+        never = client.coverage(222.3, 34.6)
+        assert never.empty
+        assert never.dtypes.equals(within.dtypes)
+    target = f"{cluster.urls[0]}/v1/coverage?ra=222.3&dec=33.6&limit=2&untilMjd={times[8]}&next="
+    pages = [requests.get(f"{target}{start}").json() for start in (0, first + 4, first + 8)]
+    assert [(len(page["visits"]), page["next"]) for page in pages] == [
+        (2, first + 4),
+        (2, first + 8),
+        (1, None),
+    ]

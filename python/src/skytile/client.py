@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack, cast
 import fastavro
 
 from . import arguments
-from .arguments import Angle
+from .arguments import Angle, Mjd
 from .connection import Connection, Node
 from .formats import Arrow
 from .look_ups import Headers, LookUps
@@ -222,6 +222,24 @@ class Client:
             if "skytile.next" not in page.metadata:
                 return
             query["next"] = page.metadata["skytile.next"]
+
+    def coverage(
+        self, ra: Angle, dec: Angle, *, from_mjd: Mjd | None = None, until_mjd: Mjd | None = None
+    ) -> "pandas.DataFrame":
+        """When and how deep a place was looked at, by rising exposure. It needs pandas."""
+        import pandas
+
+        times = {"fromMjd": ("from_mjd", from_mjd), "untilMjd": ("until_mjd", until_mjd)}
+        visits = self._pages(
+            "/v1/coverage",
+            "visits",
+            ra=arguments.angle("ra", ra, "deg"),
+            dec=arguments.angle("dec", dec, "deg"),
+            limit=10_000,
+            **{key: arguments.mjd(*given) for key, given in times.items() if given[1] is not None},
+        )
+        types = {"exposureId": "int64", "mjd": "float64", "band": "str", "limitFlux": "float32"}
+        return pandas.DataFrame(list(visits), columns=list(types)).astype(types)
 
     def exposures(self) -> Iterator[dict[str, Any]]:
         """Each saved exposure's id, time, band, count of alerts and footprint."""

@@ -1,5 +1,4 @@
 package skytile.adql;
-import java.util.Optional;
 
 import static java.util.stream.Collectors.joining;
 
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;

@@ -1,12 +1,12 @@
 package skytile.adql;
-import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
-import net.sf.jsqlparser.expression.DoubleValue;
-import net.sf.jsqlparser.expression.LongValue;
 
 import java.util.List;
 import java.util.Optional;
+import net.sf.jsqlparser.expression.DoubleValue;
 import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.LongValue;
 import net.sf.jsqlparser.expression.NullValue;
+import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
 import skytile.world.BadInput;
 
 /** Translates CONTAINS and DISTANCE, into a {@code cone} wherever that lets a scan skip the sky. */

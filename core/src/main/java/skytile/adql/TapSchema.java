@@ -1,7 +1,7 @@
 package skytile.adql;
-import java.util.Collections;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -106,7 +106,8 @@ public final class TapSchema {
   private List<List<Object>> columnRows() {
     return tables.stream()
         .flatMap(
-            table -> IntStream.range(0, table.columns().size()).mapToObj(at -> columnRow(table, at)))
+            table ->
+                IntStream.range(0, table.columns().size()).mapToObj(at -> columnRow(table, at)))
         .toList();
   }
 

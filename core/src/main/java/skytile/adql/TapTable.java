@@ -91,11 +91,7 @@ public sealed interface TapTable {
    * and orders run on it. Those know only numbers, so a text is its place among the sorted texts.
    */
   record OfMetadata(
-      String name,
-      String description,
-      List<TapColumn> columns,
-      List<String> texts,
-      ObjectRows rows)
+      String name, String description, List<TapColumn> columns, List<String> texts, ObjectRows rows)
       implements TapTable {
     @Override
     public String schemaName() {

@@ -1,15 +1,14 @@
 package skytile.adql;
-import java.util.regex.Pattern;
-import static java.util.stream.Collectors.toSet;
-import java.util.function.Predicate;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.BooleanValue;
@@ -32,9 +31,9 @@ import net.sf.jsqlparser.schema.Column;
 import skytile.world.BadInput;
 
 /**
- * Writes a query's expressions in the language of {@code where}, whose compiler then checks and runs
- * them. What it writes has the table's own names, numbers and fixed words, and no other text of the
- * user's. Both languages have one parser, so only what is rewritten needs new parentheses.
+ * Writes a query's expressions in the language of {@code where}, whose compiler then checks and
+ * runs them. What it writes has the table's own names, numbers and fixed words, and no other text
+ * of the user's. Both languages have one parser, so only what is rewritten needs new parentheses.
  */
 final class Translator {
   private static final int MAX_PATTERN = 256;

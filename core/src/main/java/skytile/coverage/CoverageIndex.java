@@ -7,9 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skytile.coverage.VisitPage.VisitsWanted;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Withdrawals;
 import skytile.sky.Cone;
@@ -127,6 +129,22 @@ public final class CoverageIndex {
         (square, objects) ->
             groups.add(new LimitScan.Group(objects, new Visits(0).with(near(square, asOf)))));
     return new LimitScan(chips::open, anchors, groups, withdrawals, asOf);
+  }
+
+  /** The visits to a place among the next so many exposures that came near it. It blocks. */
+  public VisitPage visitsTo(VisitsWanted wanted, int count) {
+    long[] near;
+    synchronized (this) {
+      near = exposures.holding(wanted, count + 1);
+    }
+    int end = Math.min(near.length, count * CoveredExposures.LONGS);
+    Vector[] place = {Vector.of(wanted.raDeg(), wanted.decDeg())};
+    var group = new LimitScan.Group(List.of(0), new Visits(0).with(Arrays.copyOf(near, end)));
+    LimitScan scan = new LimitScan(chips::open, place, List.of(group), withdrawals, wanted.asOf());
+    scan.steps(List.of(new long[0])).forEach(Runnable::run);
+    return new VisitPage(
+        scan.limits().getFirst(),
+        end < near.length ? Optional.of(CoveredExposures.id(near, end)) : Optional.empty());
   }
 
   private synchronized long[] near(Square square, long lastId) {

@@ -2,9 +2,12 @@ package skytile.coverage;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
+import skytile.coverage.VisitPage.VisitsWanted;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.sky.Cone;
@@ -156,6 +159,29 @@ final class CoveredExposures {
       }
     }
     return found.toLongArray();
+  }
+
+  /** The first so many whose balls hold the place, packed, by rising id. */
+  long[] holding(VisitsWanted wanted, int count) {
+    Vector place = Vector.of(wanted.raDeg(), wanted.decDeg());
+    TreeMap<Long, long[]> found = new TreeMap<>();
+    long lastId = wanted.asOf();
+    for (Cell cell : inUse) {
+      if (place.chordSquared(cell.centre) > square(cell.reach)) {
+        continue;
+      }
+      long[] packed = cell.exposures.elements();
+      for (int at = LONGS * Bisection.first(cell.size(), it -> cell.id(it) >= wanted.fromId());
+          at < cell.exposures.size() && id(packed, at) <= lastId;
+          at += LONGS) {
+        double mjd = mjd(packed, at);
+        if (mjd >= wanted.fromMjd() && mjd <= wanted.untilMjd() && holds(ball(packed, at), place)) {
+          found.put(id(packed, at), Arrays.copyOfRange(packed, at, at + LONGS));
+          lastId = found.size() > count ? found.pollLastEntry().getKey() : lastId;
+        }
+      }
+    }
+    return found.values().stream().flatMapToLong(Arrays::stream).toArray();
   }
 
   /** As {@link CoverageIndex#takeDeepFields}. */

@@ -35,7 +35,8 @@ class AdqlQueryTest {
       List.of("value", "limit", "group", "count", "distance", "interval", "time", "N");
 
   private static final ObjectSchema SCHEMA =
-      ObjectSchema.of(DECLARED.stream().map(it -> new Column(it, Column.Type.LONG, false)).toList());
+      ObjectSchema.of(
+          DECLARED.stream().map(it -> new Column(it, Column.Type.LONG, false)).toList());
   private static final ObjectNames NAMES = new ObjectNames(SCHEMA, Optional.empty());
   private static final TapSchema TABLES = new TapSchema(SCHEMA);
 
@@ -249,7 +250,8 @@ class AdqlQueryTest {
       for (int depth : new int[] {11, 23, 500, 5000, 100_000}) {
         for (String end : List.of("", ")".repeat((int) open * depth))) {
           for (String around :
-              List.of("SELECT @ FROM objects", "SELECT * FROM @", "SELECT * FROM objects WHERE @")) {
+              List.of(
+                  "SELECT @ FROM objects", "SELECT * FROM @", "SELECT * FROM objects WHERE @")) {
             String adql = around.replace("@", opening.repeat(depth) + "nothing" + end);
             assertThatThrownBy(() -> run(adql)).as(opening).isInstanceOf(BadInput.class);
           }
@@ -263,14 +265,15 @@ class AdqlQueryTest {
   @Test
   void aMangledQueryIsAnsweredOrRefusedAndNeverFails() {
     String[] words =
-        ("SELECT TOP 5 o . * , - ra + 1 AS x , DISTANCE ( ra , dec , 1 , 2 ) FROM objects o WHERE NOT"
-                + " lastBand IN ( 'r' , 'g' ) AND ( score IS NULL OR 1 = CONTAINS ( POINT ( '' , ra ,"
-                + " dec ) , CIRCLE ( 1 , 2 , 3 ) ) ) AND lastBand LIKE '%' AND ra BETWEEN 1 AND 2e1"
-                + " ORDER BY 1 DESC , x ;")
+        ("SELECT TOP 5 o . * , - ra + 1 AS x , DISTANCE ( ra , dec , 1 , 2 ) FROM objects o WHERE"
+             + " NOT lastBand IN ( 'r' , 'g' ) AND ( score IS NULL OR 1 = CONTAINS ( POINT ( '' ,"
+             + " ra , dec ) , CIRCLE ( 1 , 2 , 3 ) ) ) AND lastBand LIKE '%' AND ra BETWEEN 1 AND"
+             + " 2e1 ORDER BY 1 DESC , x ;")
             .split(" ");
     List<String> others =
         Stream.concat(
-                Stream.of(words), Stream.of("COUNT", "TRUE", "1e9999999999", "9".repeat(30), "|", "<"))
+                Stream.of(words),
+                Stream.of("COUNT", "TRUE", "1e9999999999", "9".repeat(30), "|", "<"))
             .toList();
     SplittableRandom random = new SplittableRandom(1);
     int answered = 0;

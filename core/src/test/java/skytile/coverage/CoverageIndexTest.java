@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.DoubleFunction;
 import java.util.stream.LongStream;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.coverage.VisitPage.VisitsWanted;
 import skytile.exposure.Chips;
 import skytile.exposure.Coverage;
 import skytile.exposure.ExposureRecord;
@@ -142,6 +144,13 @@ class CoverageIndexTest {
               .isEqualTo(due);
           if (probe % 5 == 0) {
             assertThat(index.limits(object, now.id() - 1, seen)).as("seed " + seed).isEqualTo(all);
+            double fromMjd = now.mjd() - probe;
+            assertThat(paged(index, object, now, fromMjd, 1 + probe))
+                .as("seed " + seed)
+                .isEqualTo(
+                    plainly(outlines, object, now.id(), new long[0]).stream()
+                        .filter(visit -> visit.mjd() >= fromMjd && visit.mjd() <= now.mjd())
+                        .toList());
           }
           found += due == null ? 0 : 1;
           none += due == null ? 1 : 0;
@@ -149,6 +158,19 @@ class CoverageIndexTest {
       }
     }
     assertThat(Math.min(found, none)).isGreaterThan(3000);
+  }
+
+  private static List<UpperLimit> paged(
+      CoverageIndex index, long object, ExposureRecord last, double fromMjd, int count) {
+    Position place = Healpix.centre(object);
+    var wanted = new VisitsWanted(place.raDeg(), place.decDeg(), 0, last.id(), fromMjd, last.mjd());
+    List<UpperLimit> visits = new ArrayList<>();
+    for (Optional<Long> next = Optional.of(0L); next.isPresent(); ) {
+      VisitPage page = index.visitsTo(wanted.from(next.get()), count);
+      visits.addAll(page.visits());
+      next = page.next();
+    }
+    return visits;
   }
 
   private List<UpperLimit> plainly(

@@ -9,8 +9,11 @@ import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.coverage.UpperLimit;
+import skytile.coverage.VisitPage;
+import skytile.coverage.VisitPage.VisitsWanted;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.exposure.Withdrawals;
@@ -22,6 +25,7 @@ import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.Streams;
 import skytile.save.access.LedgerClient;
 import skytile.sky.Cone;
+import skytile.sky.Healpix;
 import skytile.world.SharedPool;
 import skytile.world.Unavailable;
 
@@ -172,6 +176,18 @@ public final class Lookups {
                 ByShard.join(replies).stream()
                     .map(BitSet::valueOf)
                     .collect(BitSet::new, BitSet::or, BitSet::or));
+  }
+
+  /** The visits to a place among so many exposures. A node without shards has no register. */
+  public CompletableFuture<VisitPage> visits(VisitsWanted wanted, int count) {
+    if (!replicas.allHave(FeatureLevel.EDITIONS)) {
+      throw new Unavailable("coverage is answered once every node is known to run release 4");
+    }
+    int shard =
+        charter().shardOf(Healpix.index(Healpix.MAX_ORDER, wanted.raDeg(), wanted.decDeg()));
+    return replicas
+        .ask(List.of(shard), PATIENCE, _ -> new TileLookups.ReadVisits(shard, wanted, count))
+        .thenApply(List::getFirst);
   }
 
   /** For reading many objects, all as of the exposure that is the last decided now. */

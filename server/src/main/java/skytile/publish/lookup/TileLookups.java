@@ -13,6 +13,8 @@ import skytile.cluster.Request;
 import skytile.cluster.Requester;
 import skytile.coverage.LimitScan;
 import skytile.coverage.UpperLimit;
+import skytile.coverage.VisitPage;
+import skytile.coverage.VisitPage.VisitsWanted;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
@@ -36,6 +38,10 @@ public final class TileLookups {
   /** The object's upper limits up to that exposure, by rising id. */
   public record ReadLimits(int shard, long exposureId, long objectId)
       implements Request.Query<List<UpperLimit>> {}
+
+  /** As {@link skytile.coverage.CoverageIndex#visitsTo}. A shard's node has the whole register. */
+  public record ReadVisits(int shard, VisitsWanted wanted, int count)
+      implements Request.Query<VisitPage> {}
 
   /** The lowest {@code limit} ids of these shards' objects in the ranges, rising. */
   public record ListObjects(List<Integer> shards, long exposureId, long[] ranges, int limit)
@@ -81,6 +87,15 @@ public final class TileLookups {
                     new FindCovering(read.shard(), new long[] {read.objectId()}, read.exposureId()),
                     store -> List.of(detectedIn(store, read)))
                 .thenApply(List::getFirst));
+    peers.handleWhileWanted(
+        ReadVisits.class,
+        (read, requester) ->
+            shards.readWithCoverage(
+                read.shard(),
+                read.wanted().asOf(),
+                requester,
+                readers.shareOf(requester),
+                (_, coverage) -> coverage.visitsTo(read.wanted(), read.count())));
     peers.handleWhileWanted(
         ListObjects.class, (list, requester) -> objects(shards, readers, list, requester));
   }

@@ -129,7 +129,8 @@ final class ConeRoutes {
     try {
       return limiter.pass(() -> voResult(call));
     } catch (BadInput mistake) {
-      return Response.of(VO_TYPE, VoTable.error(String.valueOf(mistake.getMessage())));
+      return Response.of(
+          VO_TYPE, VoTable.error(VoTable.Version.V1_1, String.valueOf(mistake.getMessage())));
     }
   }
 

@@ -27,6 +27,7 @@ public final class PublicApi {
             new LookupRoutes(lookups).routes(),
             new ConeRoutes(lookups).routes(),
             List.of(new OutburstRoute(ledger, lookups).route()),
+            List.of(new CoverageRoute(ledger, lookups).route()),
             PageRoutes.routes())
         .flatMap(List::stream)
         .toList();

@@ -1,16 +1,11 @@
 package skytile.serve.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamWriter;
 
 /** Writes a VOTable whose positions are ICRS, and whose times are MJD in TAI. */
 final class VoTable {
@@ -31,11 +26,8 @@ final class VoTable {
   /** A column, as the attributes of its FIELD. */
   record Column(String name, String datatype, String unit, String ucd) {}
 
-  private interface Content {
-    void write(XMLStreamWriter xml) throws XMLStreamException;
-  }
-
-  private static final XMLOutputFactory FACTORY = XMLOutputFactory.newDefaultFactory();
+  private static final String TIME_SYSTEM =
+      "ID tai timeorigin MJD-origin timescale TAI refposition TOPOCENTER";
 
   private VoTable() {}
 
@@ -66,108 +58,83 @@ final class VoTable {
       Iterator<List<String>> rows,
       boolean overflow,
       String warning) {
-    document(
+    XmlWriter.write(
         out,
-        version,
         xml -> {
-          start(xml, "RESOURCE", Map.of("type", "results"));
-          empty(xml, "INFO", Map.of("name", "QUERY_STATUS", "value", overflow ? "OVERFLOW" : "OK"));
+          begin(xml, version);
+          xml.start("RESOURCE", "type", "results");
+          status(xml, "OK", "");
           if (!warning.isEmpty()) {
-            empty(xml, "INFO", Map.of("name", "Warning", "value", printable(warning)));
+            xml.element("INFO", "", "name", "Warning", "value", printable(warning));
           }
-          empty(xml, "COOSYS", Map.of("ID", "icrs", "system", "ICRS"));
+          xml.element("COOSYS", "", "ID", "icrs", "system", "ICRS");
           if (version == Version.V1_4) {
-            empty(
-                xml,
-                "TIMESYS",
-                Map.of(
-                    "ID",
-                    "tai",
-                    "timeorigin",
-                    "MJD-origin",
-                    "timescale",
-                    "TAI",
-                    "refposition",
-                    "TOPOCENTER"));
+            xml.element("TIMESYS", "", TIME_SYSTEM.split(" "));
           }
-          start(xml, "TABLE", Map.of("name", name));
-          for (Column column : columns) {
-            empty(xml, "FIELD", attributes(column));
-          }
-          xml.writeStartElement("DATA");
-          xml.writeStartElement("TABLEDATA");
-          while (rows.hasNext()) {
-            xml.writeCharacters("\n");
-            xml.writeStartElement("TR");
-            for (String cell : rows.next()) {
-              xml.writeStartElement("TD");
-              xml.writeCharacters(cell);
-              xml.writeEndElement();
-            }
-            xml.writeEndElement();
+          table(xml, name, columns, rows);
+          if (overflow) {
+            status(xml, "OVERFLOW", "");
           }
         });
   }
 
-  /** An error, in the form of Simple Cone Search 1.03 and in that of later protocols. */
-  static byte[] error(String message) {
+  /** An error. The older version has it in the form of Simple Cone Search 1.03 too. */
+  static byte[] error(Version version, String message) {
     String text = printable(message);
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    document(
-        out,
-        Version.V1_1,
+    return XmlWriter.bytes(
         xml -> {
-          empty(xml, "INFO", Map.of("ID", "Error", "name", "Error", "value", text));
-          start(xml, "RESOURCE", Map.of("type", "results"));
-          start(xml, "INFO", Map.of("name", "QUERY_STATUS", "value", "ERROR"));
-          xml.writeCharacters(text);
+          begin(xml, version);
+          if (version == Version.V1_1) {
+            xml.element("INFO", "", "ID", "Error", "name", "Error", "value", text);
+          }
+          xml.start("RESOURCE", "type", "results");
+          status(xml, "ERROR", text);
         });
-    return out.toByteArray();
+  }
+
+  private static void table(
+      XmlWriter xml, String name, List<Column> columns, Iterator<List<String>> rows)
+      throws XMLStreamException {
+    xml.start("TABLE", "name", name);
+    for (Column column : columns) {
+      xml.element("FIELD", "", attributes(column));
+    }
+    xml.start("DATA");
+    xml.start("TABLEDATA");
+    while (rows.hasNext()) {
+      xml.start("TR");
+      for (String cell : rows.next()) {
+        xml.inline("TD", cell);
+      }
+      xml.end();
+    }
+    xml.end();
+    xml.end();
+    xml.end();
   }
 
   /** A message may quote a user's text, and XML cannot hold every character. */
-  private static String printable(String message) {
-    return message.replaceAll("[^\\x20-\\x7e]", "?");
+  static String printable(String message) {
+    return message.replaceAll("[^\\x20-\\x7e\\n\\t]", "?");
   }
 
-  private static Map<String, String> attributes(Column column) {
-    return Map.of(
-        "name", column.name(),
-        "datatype", column.datatype(),
-        "arraysize", column.datatype().equals("char") ? "*" : "",
-        "unit", column.unit(),
-        "ucd", column.ucd(),
-        "ref", column.unit().equals("d") ? "tai" : column.unit().equals("deg") ? "icrs" : "");
+  private static String[] attributes(Column column) {
+    boolean isEquatorial = column.ucd().matches("(?i)pos.eq.*");
+    return new String[] {
+      "name", column.name(),
+      "datatype", column.datatype(),
+      "arraysize", column.datatype().equals("char") ? "*" : "",
+      "unit", column.unit(),
+      "ucd", column.ucd(),
+      "ref", column.unit().equals("d") ? "tai" : isEquatorial ? "icrs" : ""
+    };
   }
 
-  private static void document(OutputStream out, Version version, Content content) {
-    try {
-      XMLStreamWriter xml = FACTORY.createXMLStreamWriter(out, UTF_8.name());
-      xml.writeStartDocument(UTF_8.name(), "1.0");
-      start(xml, "VOTABLE", Map.of("version", version.number));
-      xml.writeDefaultNamespace(version.namespace);
-      content.write(xml);
-      xml.writeEndDocument();
-      xml.close();
-    } catch (XMLStreamException e) {
-      throw new IllegalStateException(e);
-    }
+  private static void begin(XmlWriter xml, Version version) throws XMLStreamException {
+    xml.start("VOTABLE", "version", version.number, "xmlns", version.namespace);
   }
 
-  private static void empty(XMLStreamWriter xml, String name, Map<String, String> attributes)
-      throws XMLStreamException {
-    start(xml, name, attributes);
-    xml.writeEndElement();
-  }
-
-  private static void start(XMLStreamWriter xml, String name, Map<String, String> attributes)
-      throws XMLStreamException {
-    xml.writeCharacters("\n");
-    xml.writeStartElement(name);
-    for (Map.Entry<String, String> attribute : new TreeMap<>(attributes).entrySet()) {
-      if (!attribute.getValue().isEmpty()) {
-        xml.writeAttribute(attribute.getKey(), attribute.getValue());
-      }
-    }
+  private static void status(XmlWriter xml, String value, String text) throws XMLStreamException {
+    xml.element("INFO", text, "name", "QUERY_STATUS", "value", value);
   }
 }

@@ -27,7 +27,7 @@ public final class MirrorRoutes {
     return routes.stream()
         .map(
             route ->
-                route.path().startsWith("/v1/")
+                route.path().matches("/v1/.*|/tap/sync")
                         && route.access() == Route.Access.PUBLIC
                         && !route.path().equals("/v1/status")
                     ? route.handledBy(call -> handle(ledger, route, call))
@@ -39,7 +39,7 @@ public final class MirrorRoutes {
     long asOf = Call.await(ledger.freshDecided());
     if (route.path().equals("/v1/alerts")) {
       vouchForEnd(ledger, call.query(), asOf);
-    } else if (route.path().equals("/v1/exposures")) {
+    } else if (List.of("/v1/exposures", "/v1/coverage").contains(route.path())) {
       vouchForTime(ledger, call.query(), asOf);
     }
     try {

@@ -29,7 +29,7 @@ public final class HttpError extends RuntimeException {
   }
 
   /** What a client is told of a failure. Only a bug is logged. */
-  static HttpError of(Throwable failure) {
+  public static HttpError of(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
@@ -44,8 +44,13 @@ public final class HttpError extends RuntimeException {
     };
   }
 
+  /** With another protocol's body. */
+  public Response.Whole response(String contentType, byte[] body) {
+    return new Response.Whole(status, contentType, headers, body);
+  }
+
   Response.Whole response() {
     byte[] body = Json.bytes(Map.of("error", String.valueOf(getMessage())));
-    return new Response.Whole(status, Response.JSON, headers, body);
+    return response(Response.JSON, body);
   }
 }

@@ -181,6 +181,7 @@ class RoutesEndToEndTest {
         .containsExactlyInAnyOrderElementsOf(OpenApi.routesOf(get(0, "/v1").json()));
     api.check("/v1/alerts/{alertId}", get(0, "/v1/alerts/" + Ids.alertId(3, 0)));
     api.check("/v1/objects/{objectId}", get(0, "/v1/objects/" + STAR));
+    api.check("/v1/coverage", get(0, "/v1/coverage?ra=0&dec=0"));
     api.check("/v1/objects", get(0, "/v1/objects?ra=0&dec=0&radius=99"));
     for (String path :
         List.of("/v1", "/v1/status", "/v1/exposures", "/v1/waits", "/v1/outbursts")) {
