@@ -1,77 +1,56 @@
 package skytile.arrow;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
 import org.apache.parquet.bytes.BytesUtils;
-import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.DataPageHeader;
-import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.KeyValue;
-import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
-import org.apache.parquet.format.Util;
 
-/**
- * One Parquet file, with a row group for each batch, and in it one plain Zstandard page for each
- * column. Parquet's own classes write the headers and the footer. Its row writer is not used,
- * because that is slower and keeps to one thread (journal/many-light-curves.md).
- */
+/** One Parquet file, with a row group of plain pages for each batch. */
 public final class ParquetTableWriter implements TableWriter {
-  private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
-  private static final List<Encoding> ENCODINGS = List.of(Encoding.PLAIN, Encoding.RLE);
-
   private final ArrowField root;
-  private final List<RowGroup> groups = new ArrayList<>();
+  private final ParquetFooter footer;
   private final Set<String> longsWithNulls = new TreeSet<>();
-  private long offset = MAGIC.length;
 
   public ParquetTableWriter(Schema record) {
     root = new ArrowField(record.getName(), record);
+    footer =
+        new ParquetFooter(
+            root.name(), root.children().stream().map(ParquetTableWriter::describe).toList());
   }
 
   @Override
   public byte[] header() {
-    return MAGIC.clone();
+    return ParquetFooter.header();
   }
 
   @Override
   public Supplier<byte[]> batch(byte[] records, int length) {
     ArrowColumn table = ArrowColumn.of(root, records, length);
     ByteArrayOutputStream pages = new ByteArrayOutputStream(length / 2);
-    RowGroup group = new RowGroup(new ArrayList<>(), 0, table.rows());
+    ParquetGroup group = new ParquetGroup(table.rows(), pages);
     try {
       for (ArrowColumn column : table.children()) {
-        ColumnMetaData written = writePage(column, pages);
-        group.addToColumns(new ColumnChunk(0).setMeta_data(written));
-        group.total_byte_size += written.total_uncompressed_size;
+        byte[] page = page(column);
+        group.addPlain(describe(column.field()), ByteBuffer.wrap(page).position(page.length));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     byte[] bytes = pages.toByteArray();
+    RowGroup about = group.about();
     List<String> withGaps =
         table.children().stream()
             .filter(it -> it.nullCount() > 0 && it.field().schema().getType() == Schema.Type.LONG)
@@ -79,73 +58,14 @@ public final class ParquetTableWriter implements TableWriter {
             .toList();
     return () -> {
       longsWithNulls.addAll(withGaps);
-      group.columns.forEach(column -> column.meta_data.data_page_offset += offset);
-      groups.add(group);
-      offset += bytes.length;
+      footer.add(about);
       return bytes;
     };
   }
 
   @Override
   public byte[] end() {
-    List<SchemaElement> schema = new ArrayList<>();
-    schema.add(new SchemaElement(root.name()).setNum_children(root.children().size()));
-    root.children().forEach(field -> schema.add(describe(field)));
-    long rows = groups.stream().mapToLong(RowGroup::getNum_rows).sum();
-    ByteArrayOutputStream footer = new ByteArrayOutputStream();
-    FileMetaData about = new FileMetaData(1, schema, rows, groups);
-    if (!longsWithNulls.isEmpty()) {
-      about.addToKey_value_metadata(new KeyValue("pandas").setValue(noteForPandas()));
-    }
-    try {
-      Util.writeFileMetaData(about, footer);
-      BytesUtils.writeIntLittleEndian(footer, footer.size());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    footer.writeBytes(MAGIC);
-    return footer.toByteArray();
-  }
-
-  /** Without it, pandas reads whole numbers beside a null as floats, and ids lose digits. */
-  private String noteForPandas() {
-    ObjectNode note = JsonNodeFactory.instance.objectNode();
-    note.putArray("index_columns");
-    note.putArray("column_indexes");
-    ArrayNode columns = note.putArray("columns");
-    for (String name : longsWithNulls) {
-      columns
-          .addObject()
-          .put("name", name)
-          .put("field_name", name)
-          .put("pandas_type", "int64")
-          .put("numpy_type", "Int64")
-          .putNull("metadata");
-    }
-    return note.toString();
-  }
-
-  private static ColumnMetaData writePage(ArrowColumn column, ByteArrayOutputStream out)
-      throws IOException {
-    byte[] plain = page(column);
-    byte[] packed = Zstd.compress(plain, 1);
-    int start = out.size();
-    Util.writePageHeader(
-        new PageHeader(PageType.DATA_PAGE, plain.length, packed.length)
-            .setData_page_header(
-                new DataPageHeader(column.rows(), Encoding.PLAIN, Encoding.RLE, Encoding.RLE)),
-        out);
-    long headerBytes = (long) out.size() - start;
-    out.writeBytes(packed);
-    return new ColumnMetaData(
-        describe(column.field()).type,
-        ENCODINGS,
-        List.of(column.field().name()),
-        CompressionCodec.ZSTD,
-        column.rows(),
-        headerBytes + plain.length,
-        headerBytes + packed.length,
-        start);
+    return footer.bytes(longsWithNulls);
   }
 
   /** Definition levels, which as one bit-packed run are Arrow's bitmap, and the values not null. */

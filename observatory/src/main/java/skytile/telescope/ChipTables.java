@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import skytile.archive.ParquetExport;
+import skytile.export.ParquetExport;
 import skytile.telescope.FileReading.Source;
 
 /** Which chips of an exposure have a table, where its rows are divided into tables by chip. */

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Pattern;
-import skytile.archive.ParquetExport;
+import skytile.export.ParquetExport;
 import skytile.table.ExposureStamp;
 import skytile.telescope.FileReading.Source;
 import skytile.telescope.Numbering.Step;

@@ -28,6 +28,7 @@ import skytile.node.Services;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Terms;
 import skytile.store.replica.ShardCopy;
+import skytile.store.replica.ShardPages;
 import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
 
@@ -161,7 +162,7 @@ class ExtrasSimulationTest {
           .as("a mirror catches up")
           .isTrue();
       Map<Long, String> found = new HashMap<>();
-      Consumer<LightCurves> add = page -> found.putAll(byDetection(page));
+      Consumer<ShardPages.CurvePage> add = page -> found.putAll(byDetection(page.curves()));
       for (int shard : map.allShards()) {
         await(
             () ->

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -15,12 +16,12 @@ import picocli.CommandLine.Parameters;
 import skytile.archive.AdminPost;
 import skytile.archive.Backup;
 import skytile.archive.BackupWriter;
-import skytile.archive.ParquetExport;
 import skytile.archive.Preload;
 import skytile.archive.Resharding;
 import skytile.archive.SnapshotCopy;
 import skytile.client.Client;
 import skytile.cluster.Charter;
+import skytile.export.ParquetExport;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.EarlierRelease;
@@ -135,11 +136,26 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         description = "Read a backup, and not a running cluster.")
     private Optional<Path> source = Optional.empty();
 
+    @Option(
+        names = "--hats",
+        description = "Write the objects and detections as HATS catalogs, which LSDB opens.")
+    private boolean hats;
+
+    @Option(
+        showDefaultValue = Visibility.NEVER,
+        names = "--partition-rows",
+        paramLabel = "N",
+        description = "With --hats, split a part of the sky that has more rows (default: 1000000).")
+    private Optional<Long> partitionRows = Optional.empty();
+
     @Override
     String run() throws IOException {
       if (source.isPresent() == cluster.isGiven()) {
         throw new BadInput("name either a cluster, with --dir or --url, or a --backup");
       }
+      BadInput.require(
+          partitionRows.map(rows -> hats && rows > 0).orElse(true),
+          "--partition-rows goes with --hats, and is at least 1");
       if (source.isPresent()) {
         try (Backup backup = new Backup(source.get())) {
           return export(backup.snapshot(folder));
@@ -151,7 +167,10 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
     }
 
     private String export(SurveySnapshot snapshot) throws IOException {
-      ParquetExport.write(snapshot, folder);
+      ParquetExport.write(
+          snapshot,
+          folder,
+          hats ? OptionalLong.of(partitionRows.orElse(1_000_000L)) : OptionalLong.empty());
       return "Exported " + snapshot.contents().describe();
     }
   }

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import skytile.archive.ParquetExport;
 import skytile.bench.Bench;
+import skytile.export.ParquetExport;
 import skytile.node.settings.Address;
 import skytile.node.settings.Settings;
 

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
-import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
 import skytile.store.shard.CurvePosition;
@@ -121,7 +120,7 @@ public final class ShardCopy {
     Region region =
         new Region(left.fromKey(), left.toKey(), left.after(), Math.min(asOf, left.through()));
     return new ShardCopy(source, writer, shard, region)
-        .lightCurves(into::addLightCurves)
+        .lightCurves(page -> into.addLightCurves(page.curves()))
         .thenCompose(_ -> new ShardCopy(source, writer, shard, region).visits(into::addVisit));
   }
 
@@ -133,11 +132,11 @@ public final class ShardCopy {
 
   /** Reads the light curves alone, by rising object id. A long one goes on over pages. */
   public static CompletableFuture<Void> lightCurves(
-      Source source, Executor writer, int shard, long asOf, Consumer<LightCurves> into) {
+      Source source, Executor writer, int shard, long asOf, Consumer<ShardPages.CurvePage> into) {
     return new ShardCopy(source, writer, shard, Region.ofExposures(0, asOf)).lightCurves(into);
   }
 
-  private CompletableFuture<Void> lightCurves(Consumer<LightCurves> into) {
+  private CompletableFuture<Void> lightCurves(Consumer<ShardPages.CurvePage> into) {
     if (region.fromKey() < region.toObjectId()) {
       curves(CurvePosition.at(region.fromKey()), into);
     } else {
@@ -155,12 +154,12 @@ public final class ShardCopy {
     return done;
   }
 
-  private void curves(CurvePosition from, Consumer<LightCurves> into) {
+  private void curves(CurvePosition from, Consumer<ShardPages.CurvePage> into) {
     page(
         source.curves(new ShardPages.CopyCurves(shard, region, from, pageSize)),
         () -> curves(from, into),
         page -> {
-          into.accept(page.curves());
+          into.accept(page);
           if (page.next().equals(CurvePosition.END)) {
             done.complete(null);
           } else {

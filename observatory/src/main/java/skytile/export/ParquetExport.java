@@ -1,0 +1,166 @@
+package skytile.export;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import skytile.alert.ObjectSchema;
+import skytile.alert.ObjectWalk;
+import skytile.alert.Recipe;
+import skytile.exposure.Column;
+import skytile.exposure.Edition;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.Rider;
+import skytile.exposure.Withdrawals;
+import skytile.save.ledger.Register;
+import skytile.serve.backup.SurveySnapshot;
+import skytile.table.NativeCodecs;
+import skytile.world.BadInput;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
+
+/** Writes a snapshot as Parquet tables, each in a folder. */
+public final class ParquetExport {
+  private static final String DETECTIONS = "detections";
+  private static final String OBJECTS = "objects";
+
+  private final SurveySnapshot snapshot;
+  private final Path folder;
+  private final long asOf;
+  private final List<Column> columns;
+  private final Withdrawals withdrawals;
+
+  /** Each exposure at which the recipe changes, and its recipe. */
+  private final NavigableMap<Long, Integer> recipes = new TreeMap<>();
+
+  private ParquetExport(SurveySnapshot snapshot, Path folder) {
+    this.snapshot = snapshot;
+    this.folder = folder;
+    asOf = snapshot.contents().through();
+    List<Rider.Carried> riders =
+        snapshot.contents().base().map(Register.Base::riders).orElse(List.of());
+    columns = Edition.of(Recipe.NEWEST, riders.stream().map(Rider.Carried::rider)).columns();
+    withdrawals = Withdrawals.NONE;
+  }
+
+  /**
+   * The folder appears only once it is complete and synced.
+   *
+   * @param hatsRows for HATS catalogs, the most rows of a partition. Without it, each shard has a
+   *     file
+   */
+  public static void write(SurveySnapshot snapshot, Path folder, OptionalLong hatsRows)
+      throws IOException {
+    NativeCodecs.requireZstandard();
+    Path partial = folder.resolveSibling(folder.getFileName() + ".partial");
+    for (Path taken : new Path[] {folder, partial}) {
+      if (FolderDisk.exists(taken)) {
+        throw new BadInput(taken + " exists already. Delete it, or export to a new folder.");
+      }
+    }
+    ParquetExport export = new ParquetExport(snapshot, partial);
+    export.writeRegister();
+    if (hatsRows.isPresent()) {
+      export.writeHats(hatsRows.getAsLong());
+    } else {
+      export.writeShards();
+    }
+    Files.move(partial, folder);
+    FolderDisk.sync(folder.toAbsolutePath().resolve(".."));
+  }
+
+  /** Whether a file has the name of one shard's rows, which are those of some part of the sky. */
+  public static boolean isShardFile(Path file) {
+    return String.valueOf(file.getFileName()).matches("shard-\\d{4}\\.parquet");
+  }
+
+  private void writeRegister() {
+    CoverageTable table = new CoverageTable(withdrawals, asOf);
+    Disk coverage = new FolderDisk(folder.resolve("coverage"));
+    Disk empty = new FolderDisk(folder.resolve("empty"));
+    try (TableFile chips = new TableFile(table.layout(), coverage, "chips.parquet")) {
+      snapshot.forEachRow(
+          row -> {
+            ExposureRecord exposure = row.head().exposure();
+            if (recipes.isEmpty() || recipeOf(exposure.id()) != exposure.recipe()) {
+              recipes.put(exposure.id(), exposure.recipe());
+            }
+            if (exposure.detections() == 0 && !row.coverage().isEmpty()) {
+              writeEmpty(exposure, empty);
+            }
+            table.write(exposure, row.coverage(), chips.rows());
+          });
+      chips.finish();
+    }
+    coverage.syncFolder();
+    empty.syncFolder();
+  }
+
+  private int recipeOf(long exposureId) {
+    return requireNonNull(recipes.floorEntry(exposureId)).getValue();
+  }
+
+  /** Coverage alone is not taken for an exposure, since its detections may just be missing. */
+  private static void writeEmpty(ExposureRecord exposure, Disk folder) {
+    folder.write(
+        "exposureId=%s_mjd=%s_band=%s.csv"
+            .formatted(exposure.id(), exposure.mjd(), exposure.band().letter()),
+        "ra,dec,flux,fluxErr\n".getBytes(US_ASCII));
+  }
+
+  private ShardReading reading(boolean isHats) {
+    ObjectWalk walk = new ObjectWalk(ObjectSchema.of(columns), withdrawals, this::recipeOf, asOf);
+    return new ShardReading(
+        snapshot.pages(),
+        asOf,
+        new DetectionTable(columns, withdrawals, asOf, isHats),
+        new ObjectTable(walk, isHats));
+  }
+
+  private void writeShards() {
+    ShardReading reading = reading(false);
+    Disk ofDetections = new FolderDisk(folder.resolve(DETECTIONS));
+    Disk ofObjects = new FolderDisk(folder.resolve(OBJECTS));
+    Workers.forEach(
+        snapshot.allShards(),
+        shard -> {
+          String name = String.format(Locale.ROOT, "shard-%04d.parquet", shard);
+          try (var detections = new TableFile(reading.detections().layout(), ofDetections, name);
+              var objects = new TableFile(reading.objects().layout(), ofObjects, name)) {
+            reading.read(shard, detections.rows(), objects.rows());
+            detections.finish();
+            objects.finish();
+          }
+        });
+    ofDetections.syncFolder();
+    ofObjects.syncFolder();
+  }
+
+  /** Every shard has tiles from all over the sky, so the rows are sorted by way of the disk. */
+  private void writeHats(long partitionRows) throws IOException {
+    ShardReading reading = reading(true);
+    try (Spill spill = new Spill(folder)) {
+      HatsCatalog detections = new HatsCatalog(DETECTIONS, reading.detections().layout(), spill);
+      HatsCatalog objects = new HatsCatalog(OBJECTS, reading.objects().layout(), spill);
+      Workers.forEach(
+          snapshot.allShards(),
+          shard -> {
+            RowSink detectionRows = detections.rowsOf(shard);
+            RowSink objectRows = objects.rowsOf(shard);
+            reading.read(shard, detectionRows, objectRows);
+            detectionRows.flush();
+            objectRows.flush();
+          });
+      double radiusArcsec = snapshot.contents().charter().matchRadiusArcsec();
+      detections.write(folder, "source", partitionRows, radiusArcsec);
+      objects.write(folder, "object", partitionRows, radiusArcsec);
+    }
+  }
+}
