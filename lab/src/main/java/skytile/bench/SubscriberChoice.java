@@ -57,7 +57,9 @@ sealed interface SubscriberChoice {
     /** Any hash gives just one index below {@code of}, so the parts are disjoint and complete. */
     boolean holds(long objectId) {
       long spread =
-          isByPlace ? (objectId >> 38) * 0x9E3779B97F4A7C15L : HashCommon.murmurHash3(objectId);
+          isByPlace
+              ? Long.reverse(HashCommon.murmurHash3(objectId >> 38) >>> 1)
+              : HashCommon.murmurHash3(objectId);
       return Math.unsignedMultiplyHigh(spread, of) == index;
     }
 

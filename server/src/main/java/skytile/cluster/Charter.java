@@ -18,6 +18,11 @@ public record Charter(int tileOrder, double matchRadiusArcsec, int shards, int r
 
   /** Tiles are scattered, so that every exposure and every dense patch spreads over all nodes. */
   public int shardOf(long objectId) {
-    return (int) ((HashCommon.murmurHash3(tileOf(objectId)) >>> 1) % shards);
+    return (int) (hashOf(tileOf(objectId)) % shards);
+  }
+
+  /** Its remainder is the tile's shard. */
+  public static long hashOf(long tile) {
+    return HashCommon.murmurHash3(tile) >>> 1;
   }
 }

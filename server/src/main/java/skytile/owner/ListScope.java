@@ -77,7 +77,7 @@ public record ListScope(StreamPart part, List<Long> patch) {
   /** The shards that can hold none of its alerts. */
   public List<Integer> shardsWithout(ClusterMap map) {
     if (patch.isEmpty()) {
-      return List.of();
+      return map.allShards().stream().filter(it -> !part.meets(it, map.charter())).toList();
     }
     Set<Integer> without = new TreeSet<>(map.allShards());
     int order = map.charter().tileOrder();

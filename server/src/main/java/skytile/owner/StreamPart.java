@@ -1,6 +1,7 @@
 package skytile.owner;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import skytile.cluster.Charter;
 import skytile.sky.Healpix;
 import skytile.world.BadInput;
 
@@ -16,13 +17,10 @@ public record StreamPart(int index, int count, boolean isByPlace) {
   /** An object never changes its part, so surveys that began under earlier recipes keep theirs. */
   private static final int FIRST_RECIPE_BY_PLACE = 3;
 
-  /** Larger cells are cheaper to read, and smaller ones divide a small field more evenly. */
-  private static final int CELL_ORDER = 10;
-
   /**
-   * 2^64 over the golden ratio. Its multiples deal any run of cells evenly to any count of parts.
+   * The usual order of tiles. A survey with another has the same parts, which cost more to read.
    */
-  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+  private static final int CELL_ORDER = 10;
 
   public StreamPart {
     if (index < 0 || index >= count || count > MAX_COUNT) {
@@ -42,10 +40,33 @@ public record StreamPart(int index, int count, boolean isByPlace) {
   }
 
   public boolean holds(long objectId) {
-    long spread =
-        isByPlace
-            ? Healpix.parent(objectId, CELL_ORDER) * GOLDEN
-            : HashCommon.murmurHash3(objectId);
-    return Math.unsignedMultiplyHigh(spread, count) == index;
+    return index
+        == indexOf(
+            isByPlace
+                ? spreadOf(Charter.hashOf(Healpix.parent(objectId, CELL_ORDER)))
+                : HashCommon.murmurHash3(objectId));
+  }
+
+  /** False only if none of a shard's objects is in this part. */
+  boolean meets(int shard, Charter charter) {
+    if (!isByPlace || charter.tileOrder() != CELL_ORDER) {
+      return true;
+    }
+    // All tiles of a shard have these bits of their hash in common.
+    long common = Integer.lowestOneBit(charter.shards()) - 1;
+    return indexOf(spreadOf(shard & common)) <= index
+        && index <= indexOf(spreadOf(shard | ~common));
+  }
+
+  /**
+   * The lowest bits of a tile's hash choose its shard, and here they count the most. So a part is
+   * some whole shards, and no leaf of an index is read for two parts.
+   */
+  private static long spreadOf(long hash) {
+    return Long.reverse(hash);
+  }
+
+  private int indexOf(long spread) {
+    return (int) Math.unsignedMultiplyHigh(spread, count);
   }
 }

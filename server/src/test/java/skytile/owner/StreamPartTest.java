@@ -6,20 +6,27 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import skytile.cluster.Charter;
 import skytile.sky.Healpix;
 
 class StreamPartTest {
   private static final int OBJECTS = 60_000;
+  private static final double CELL_ARCMIN = 3.44;
 
+  /**
+   * Cells are dealt as if at random, so a part lies within four standard deviations of the mean.
+   */
   @ParameterizedTest
-  @CsvSource({"20, 2, 0.2", "30, 4, 0.2", "60, 12, 0.25", "180, 12, 0.1"})
-  void evenASmallFieldIsDividedEvenly(double sideArcmin, int count, double tolerance) {
+  @CsvSource({"30, 2", "60, 4", "180, 2", "180, 12", "600, 12"})
+  void aFieldIsDividedAsEvenlyAsItsCellsAllow(double sideArcmin, int count) {
+    double tolerance = 4 * Math.sqrt(count - 1.0) * CELL_ARCMIN / sideArcmin;
     SplittableRandom random = new SplittableRandom(count);
     for (int field = 0; field < 10; field++) {
-      double ra = random.nextDouble(350);
+      double ra = random.nextDouble(330);
       double dec = random.nextDouble(-30, 30);
       double side = sideArcmin / 60;
       long[] objects =
@@ -32,8 +39,7 @@ class StreamPartTest {
               .limit(OBJECTS)
               .toArray();
       long[] sizes =
-          IntStream.range(0, count)
-              .mapToObj(index -> new StreamPart(index, count).inSurveyFrom(3))
+          parts(count)
               .mapToLong(part -> LongStream.of(objects).filter(part::holds).count())
               .toArray();
 
@@ -42,6 +48,34 @@ class StreamPartTest {
         assertThat((double) size * count / OBJECTS).isBetween(1 - tolerance, 1 + tolerance);
       }
     }
+  }
+
+  @Test
+  void aPartMeetsEveryShardThatHasOneOfItsObjects() {
+    SplittableRandom random = new SplittableRandom(2);
+    for (int trial = 0; trial < 5000; trial++) {
+      int shards = random.nextBoolean() ? 1 << random.nextInt(13) : random.nextInt(1, 4097);
+      Charter charter = new Charter(random.nextInt(9, 12), 2, shards, 3);
+      int count = random.nextInt(1, 1 + (1 << random.nextInt(11)));
+      long object = random.nextLong(12L << 58);
+      assertThat(parts(count).filter(part -> part.holds(object)))
+          .singleElement()
+          .matches(part -> part.meets(charter.shardOf(object), charter));
+    }
+  }
+
+  @Test
+  void twelvePartsShareOnlyTheShardsAtTheirEnds() {
+    Charter charter = new Charter(10, 2, 256, 3);
+    assertThat(
+            parts(12)
+                .map(part -> IntStream.range(0, 256).filter(it -> part.meets(it, charter)).count()))
+        .containsOnly(22L);
+  }
+
+  private static Stream<StreamPart> parts(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new StreamPart(index, count).inSurveyFrom(3));
   }
 
   @Test
